@@ -1,0 +1,33 @@
+//! What the engine needs from the world around it: logs, a store, a network and a clock.
+//!
+//! The engine is written against these interfaces alone. A real node supplies Kafka, S3, TCP and tokio; the simulator
+//! supplies versions that live in memory and fail on a seeded schedule.
+
+mod log;
+mod network;
+mod runtime;
+mod store;
+
+use std::sync::Arc;
+
+pub use log::{Entry, Log, LogError, LogReader};
+pub use network::{Address, Network, Service, Unreachable};
+pub use runtime::Runtime;
+pub use store::{Store, StoreError};
+
+/// One node's whole world.
+#[derive(Clone)]
+pub struct Host {
+    /// Time and tasks.
+    pub runtime: Arc<dyn Runtime>,
+    /// The other nodes.
+    pub network: Arc<dyn Network>,
+    /// The log of updates. Most workers never touch it, so it should connect on first use.
+    pub updates: Arc<dyn Log>,
+    /// The log of epochs, supersteps and checkpoints. The same goes for it.
+    pub control: Arc<dyn Log>,
+    /// Checkpoints and bulk imports, shared by the cluster.
+    pub store: Arc<dyn Store>,
+    /// This node's own disk. It may come back old, empty or damaged.
+    pub cache: Arc<dyn Store>,
+}

@@ -1,0 +1,51 @@
+//! A durable sequence of records, with many writers and readers.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_model::Position;
+
+/// A record and its place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Positions start at 1 and have no gaps.
+    pub position: Position,
+    /// What was appended.
+    pub payload: Bytes,
+}
+
+/// Why a log did not do what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// Worth trying again. An append that fails this way may still reach the log, even later and even twice.
+    #[error("the log is unavailable: {0}")]
+    Unavailable(String),
+    /// The record at this position has been trimmed away.
+    #[error("the log no longer holds position {0}")]
+    Trimmed(Position),
+    /// The log is damaged, has lost records or cannot keep its promise. Trying again will not help.
+    #[error("the log cannot be trusted: {0}")]
+    Untrustworthy(String),
+}
+
+/// A durable sequence of records. Every call but [`LogReader::next`] returns within a few seconds.
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// Returns once the record is durable. A record appended after that gets a greater position.
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError>;
+
+    /// The position of the last record, or 0. It may be out of date: only an append proves where the end is.
+    async fn end(&self) -> Result<Position, LogError>;
+
+    /// Reads the records after `position`, and goes on as more are appended.
+    fn read_after(&self, position: Position) -> Box<dyn LogReader>;
+
+    /// Allows the records before `position` to be deleted.
+    async fn trim_before(&self, position: Position) -> Result<(), LogError>;
+}
+
+/// A place in a log. It sees only durable records.
+#[async_trait]
+pub trait LogReader: Send {
+    /// Waits for the next record, through any outage. Dropping the future loses nothing.
+    async fn next(&mut self) -> Result<Entry, LogError>;
+}

@@ -1,0 +1,46 @@
+//! Time and tasks.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Either, select};
+
+/// Time and tasks. Time only paces work and raises suspicion: no promise rests on it.
+pub trait Runtime: Send + Sync {
+    /// The time since some moment before this node started. It never goes back.
+    fn now(&self) -> Duration;
+
+    /// Completes after `duration`. It may be made and awaited on any thread.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Runs a task that never computes for long, beside the network.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs a long computation where it holds up neither supersteps nor reads.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// The memory that this node uses, in bytes.
+    fn resident_bytes(&self) -> u64;
+}
+
+impl dyn Runtime {
+    /// The future's output, unless `limit` passes first.
+    pub async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(future), self.sleep(limit)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// [`Runtime::spawn_blocking`], with a result.
+    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(output) => output,
+            // Work is dropped undone only when the node is shutting down.
+            Err(oneshot::Canceled) => std::future::pending().await,
+        }
+    }
+}

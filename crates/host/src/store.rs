@@ -1,0 +1,31 @@
+//! Immutable objects by name.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Why a store did not do what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// There is no object of this name.
+    #[error("the store has no object {0}")]
+    Missing(String),
+    /// Worth trying again.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// Immutable objects under names like `a/b/c`. Every call has a time limit. Callers bring their own checksums.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Returns once the object is saved. Nobody ever sees half of it.
+    async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError>;
+
+    /// The whole object.
+    async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
+
+    /// The full names of all objects under `folder`, at any depth, in any order.
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
+
+    /// Removes an object, if it is there.
+    async fn delete(&self, key: &str) -> Result<(), StoreError>;
+}

@@ -1,0 +1,92 @@
+//! The envelope around everything that Tidewater stores or sends: a tag, a version and a checksum.
+//!
+//! ```
+//! use tidewater_model::format::Format;
+//!
+//! const GREETING: Format = Format { name: "greeting", tag: *b"TWgr", version: 1 };
+//! let bytes = GREETING.encode(&"hello");
+//! assert_eq!(GREETING.decode::<String>(&bytes).unwrap(), "hello");
+//! assert!(Format { version: 2, ..GREETING }.decode::<String>(&bytes).is_err());
+//! ```
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::checksum;
+
+const HEADER_BYTES: usize = 5;
+const CHECKSUM_BYTES: usize = 8;
+
+/// One kind of stored or sent thing.
+#[derive(Clone, Copy, Debug)]
+pub struct Format {
+    /// What to call it in an error.
+    pub name: &'static str,
+    /// Its first four bytes.
+    pub tag: [u8; 4],
+    /// Raised whenever the layout of the payload changes.
+    pub version: u8,
+}
+
+/// Why some bytes are not what they should be. Each variant names the format that was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum FormatError {
+    #[error("this is not a Tidewater {0}")]
+    Foreign(&'static str),
+    #[error("this {name} has format version {found}, and this build reads only version {expected}")]
+    Version { name: &'static str, found: u8, expected: u8 },
+    #[error("this {0} is damaged: its checksum does not match")]
+    Checksum(&'static str),
+    #[error("this {0} is malformed")]
+    Malformed(&'static str),
+}
+
+impl Format {
+    /// Wraps whatever `write` appends.
+    pub fn seal(&self, capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + capacity + CHECKSUM_BYTES);
+        bytes.extend(self.tag);
+        bytes.push(self.version);
+        write(&mut bytes);
+        bytes.extend(checksum(0, &bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Checks the envelope and returns what is inside.
+    pub fn open<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
+        if bytes.len() < HEADER_BYTES + CHECKSUM_BYTES || !bytes.starts_with(&self.tag) {
+            return Err(FormatError::Foreign(self.name));
+        }
+        let (covered, sum) = bytes.split_at(bytes.len() - CHECKSUM_BYTES);
+        if sum != checksum(0, covered).to_le_bytes() {
+            return Err(FormatError::Checksum(self.name));
+        }
+        match covered[self.tag.len()] {
+            found if found == self.version => Ok(&covered[HEADER_BYTES..]),
+            found => Err(FormatError::Version { name: self.name, found, expected: self.version }),
+        }
+    }
+
+    /// Serialises and wraps a value.
+    pub fn encode<T: Serialize>(&self, value: &T) -> Bytes {
+        self.seal(64, |bytes| append(bytes, value))
+    }
+
+    /// The inverse of [`Format::encode`].
+    pub fn decode<'a, T: Deserialize<'a>>(&self, bytes: &'a [u8]) -> Result<T, FormatError> {
+        postcard::from_bytes(self.open(bytes)?).map_err(|_| FormatError::Malformed(self.name))
+    }
+}
+
+/// Serialises a value onto the end of `bytes`, with no envelope.
+pub fn append<T: Serialize>(bytes: &mut Vec<u8>, value: &T) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("plain data always serialises");
+}
+
+/// Takes one value that [`append`] wrote from the front of `bytes`.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, FormatError> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| FormatError::Malformed("message"))?;
+    *bytes = rest;
+    Ok(value)
+}

@@ -1,0 +1,24 @@
+//! The words that every other crate shares: ids, updates, the records of the log, and how they become bytes.
+
+pub mod format;
+pub mod hash;
+mod record;
+mod update;
+
+pub use record::{BulkChunk, Record};
+pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Update};
+
+/// A subscriber's number. Every value is allowed.
+pub type VertexId = u64;
+
+/// Unix seconds.
+pub type Time = u32;
+
+/// A record's place in a log, counted from 1. As a cutoff, 0 means "before the first record".
+pub type Position = u64;
+
+/// A superstep's number. It always means the same cutoff.
+pub type Superstep = u64;
+
+/// A worker's number within one epoch, counted from 0.
+pub type Rank = usize;

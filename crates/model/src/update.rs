@@ -1,0 +1,110 @@
+//! Updates as clients send them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Time, VertexId};
+
+/// The most updates that one batch may hold.
+pub const BATCH_UPDATES_MAX: usize = 10_000;
+
+/// A directed edge, or some calls to add to one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edge {
+    /// The caller.
+    pub src: VertexId,
+    /// The one called.
+    pub dst: VertexId,
+    /// The number of calls; at least 1.
+    pub weight: u32,
+    /// The time of the latest call.
+    pub time: Time,
+}
+
+/// What an update does to the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds the weight to the edge, creating it if need be, and raises its time. A self-call has no effect at all.
+    Insert(Edge),
+    /// Removes the edge whole, if it is there.
+    #[allow(missing_docs)]
+    Expire { src: VertexId, dst: VertexId },
+    /// Marks a subscriber as known fraud.
+    Flag(VertexId),
+    /// Takes that mark away.
+    Unflag(VertexId),
+}
+
+/// A change with the id that makes it apply only once: its source and its number there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// An index into [`Batch::sources`].
+    pub source: u16,
+    /// The update's number at its source. Numbers may arrive in any order, with gaps.
+    pub seq: u64,
+    /// What it does.
+    pub change: Change,
+}
+
+/// Updates that enter the log together or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The sources that the updates refer to.
+    pub sources: Vec<Source>,
+    /// The updates, in the order in which they apply.
+    pub updates: Vec<Update>,
+}
+
+impl Batch {
+    /// A batch from one source, numbered upwards from `first_seq`.
+    pub fn numbered(source: Source, first_seq: u64, changes: impl IntoIterator<Item = Change>) -> Self {
+        let updates = changes.into_iter().zip(first_seq..).map(|(change, seq)| Update { source: 0, seq, change });
+        Self { sources: vec![source], updates: updates.collect() }
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.updates.iter().all(|update| {
+            usize::from(update.source) < self.sources.len()
+                && !matches!(update.change, Change::Insert(Edge { weight: 0, .. }))
+        })
+    }
+}
+
+/// The name of something that numbers its own updates, such as a switch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Source(String);
+
+/// A name that cannot be a [`Source`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a source must be 1 to 64 characters from A-Z, a-z, 0-9 and . _ : -")]
+pub struct InvalidSource;
+
+impl Source {
+    /// Checks a name.
+    pub fn new(name: impl Into<String>) -> Result<Self, InvalidSource> {
+        let name = name.into();
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
+        if (1..=64).contains(&name.len()) && name.bytes().all(allowed) { Ok(Self(name)) } else { Err(InvalidSource) }
+    }
+
+    /// The name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Source {
+    type Error = InvalidSource;
+
+    fn try_from(name: String) -> Result<Self, InvalidSource> {
+        Self::new(name)
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}

@@ -1,0 +1,11 @@
+//! Who should move where. Every worker runs its own [`Policy`], which sees that worker's partition and a few numbers
+//! about the others, and never a socket or a clock.
+//!
+//! A *round* of placement happens between two supersteps: workers offer groups of their vertices, each destination
+//! grants what it has room for, and the engine moves what was granted. No decision here can change a result.
+
+mod policy;
+mod strategy;
+
+pub use policy::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, Still};
+pub use strategy::Strategy;

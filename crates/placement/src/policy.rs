@@ -1,0 +1,113 @@
+//! The seam between the engine and a placement policy.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Rank, VertexId};
+
+/// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
+pub type Slot = u32;
+
+/// One worker's partition, as a policy sees it.
+pub trait LocalGraph {
+    /// Every slot is below this.
+    fn slot_count(&self) -> Slot;
+    /// Who owns the vertex in a slot; `None` if the slot is empty.
+    fn owner(&self, slot: Slot) -> Option<Rank>;
+    /// The vertex in a slot that is not empty.
+    fn id(&self, slot: Slot) -> VertexId;
+    /// Whether that vertex, owned or mirrored, has over a thousand or so neighbours.
+    fn is_hub(&self, slot: Slot) -> bool;
+    /// An owned vertex's load: 1 plus the edges at it, in and out.
+    fn load(&self, slot: Slot) -> u64;
+    /// Calls `visit` with each neighbour of an owned vertex, and the number of directed edges between them: 1 or 2.
+    fn for_each_tie(&self, slot: Slot, visit: impl FnMut(Slot, u32));
+}
+
+/// What every worker knows about one worker, as of the last superstep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The vertices that it owns.
+    pub vertices: u64,
+    /// The sum of their loads.
+    pub load: u64,
+    /// The directed edges that start at them.
+    pub edges: u64,
+    /// Those of them that end on another worker.
+    pub cut_edges: u64,
+    /// The other workers' vertices that it mirrors.
+    pub mirrors: u64,
+    /// Whatever its policy returned from [`Policy::signal`].
+    pub signal: [u64; 4],
+}
+
+/// The circumstances of one round. All but `rank` are the same on every worker.
+#[derive(Clone, Copy, Debug)]
+pub struct Round<'a> {
+    /// This worker.
+    pub rank: Rank,
+    /// Every worker, by rank.
+    pub standings: &'a [Standing],
+    /// The most load that one worker may offer in this round, if an operator has capped migration.
+    pub load_allowance: u64,
+}
+
+/// Vertices that would like to move together.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Offer {
+    /// Where to.
+    pub to: Rank,
+    /// Owned vertices. None of them is in another offer of the same round.
+    pub vertices: Vec<Slot>,
+    /// What the destination is told.
+    pub request: Request,
+}
+
+/// An offer as its destination sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The load of the vertices.
+    pub load: u64,
+    /// How much the move is worth, in the policy's own unit.
+    pub score: f32,
+}
+
+/// One worker's part in deciding the placement. It lives for one epoch.
+pub trait Policy<Graph: LocalGraph>: Send {
+    /// Called in every superstep, with the owned vertices whose ties changed or whose neighbours moved.
+    fn notice(&mut self, _graph: &Graph, _changed: &[Slot]) {}
+
+    /// Called when every slot has been given a new number.
+    fn forget_slots(&mut self) {}
+
+    /// A few numbers for the other workers' policies, which find them in [`Standing::signal`].
+    fn signal(&self) -> [u64; 4] {
+        [0; 4]
+    }
+
+    /// Called after every superstep: whether a round follows it. The answer must be the same on every worker, so it may
+    /// depend only on the standings, present and past. While it is yes, supersteps go on even with no updates.
+    fn wants_round(&mut self, standings: &[Standing]) -> bool;
+
+    /// This worker's offers. The next superstep waits for this, so long work is spread over several rounds.
+    fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer>;
+
+    /// For each request made to this worker, whether it is granted.
+    fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool>;
+}
+
+/// Never moves anything.
+#[derive(Clone, Copy, Debug)]
+pub struct Still;
+
+impl<Graph: LocalGraph> Policy<Graph> for Still {
+    fn wants_round(&mut self, _: &[Standing]) -> bool {
+        false
+    }
+
+    fn offer(&mut self, _: &Graph, _: Round<'_>) -> Vec<Offer> {
+        Vec::new()
+    }
+
+    fn grant(&mut self, requests: &[Request], _: Round<'_>) -> Vec<bool> {
+        vec![false; requests.len()]
+    }
+}
