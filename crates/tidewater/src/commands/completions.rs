@@ -1,0 +1,21 @@
+//! `tidewater completions`: a script that teaches a shell the command line.
+
+use std::io::{Write, stdout};
+
+use anyhow::Result;
+use clap::CommandFactory;
+use clap_complete::Shell;
+
+use crate::CommandLine;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The shell, as in `source <(tidewater completions bash)`
+    shell: Shell,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(arguments.shell, &mut CommandLine::command(), "tidewater", &mut script);
+    Ok(stdout().write_all(&script)?)
+}

@@ -1,0 +1,28 @@
+//! Diagnostics go to standard error, for people or for a collector. `RUST_LOG` chooses how much.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// How diagnostics are written.
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Write diagnostics as JSON, one object a line
+    #[arg(long, global = true, env = "TIDEWATER_JSON_LOGS", display_order = 1000)]
+    json_logs: bool,
+}
+
+impl Options {
+    /// Sets up this process's diagnostics.
+    pub fn install(&self) {
+        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        if self.json_logs {
+            logger.json().flatten_event(true).init();
+        } else {
+            logger.with_ansi(stderr().is_terminal()).with_target(false).init();
+        }
+    }
+}
