@@ -4,8 +4,13 @@
 //! A *round* of placement happens between two supersteps: workers offer groups of their vertices, each destination
 //! grants what it has room for, and the engine moves what was granted. No decision here can change a result.
 
+mod classic;
+mod dice;
 mod policy;
+mod quota;
 mod strategy;
+mod tally;
+mod worklist;
 
 pub use policy::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, Still};
-pub use strategy::Strategy;
+pub use strategy::{Strategy, UnknownStrategy};

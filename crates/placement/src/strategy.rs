@@ -1,8 +1,14 @@
 //! The policies that an operator can choose between.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
+use tidewater_model::hash::mix_all;
 
+use crate::classic::{Classic, Rule};
+use crate::dice::Dice;
 use crate::{LocalGraph, Policy, Still};
 
 /// A policy, by name.
@@ -16,11 +22,66 @@ pub enum Strategy {
     Hash,
     /// Builds a placement, and then stops.
     Frozen,
+    /// xDGP's single-vertex rule, for comparison.
+    Xdgp,
+    /// Spinner's single-vertex rule, for comparison.
+    Spinner,
 }
 
 impl Strategy {
+    /// Every strategy.
+    pub const ALL: [Self; 5] = [Self::Adaptive, Self::Hash, Self::Frozen, Self::Xdgp, Self::Spinner];
+
     /// The policy of worker `rank`, with its own stream of coin tosses.
-    pub fn policy<Graph: LocalGraph>(self, _rank: Rank, _seed: u64) -> Box<dyn Policy<Graph>> {
-        Box::new(Still)
+    pub fn policy<Graph: LocalGraph>(self, rank: Rank, seed: u64) -> Box<dyn Policy<Graph>> {
+        let dice = Dice::new(mix_all([seed, rank as u64]));
+        match self {
+            Self::Hash => Box::new(Still),
+            Self::Adaptive | Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, false, dice)),
+            Self::Frozen => Box::new(Classic::new(Rule::Xdgp, true, dice)),
+            Self::Spinner => Box::new(Classic::new(Rule::Spinner, false, dice)),
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Adaptive => "adaptive",
+            Self::Hash => "hash",
+            Self::Frozen => "frozen",
+            Self::Xdgp => "xdgp",
+            Self::Spinner => "spinner",
+        }
+    }
+}
+
+impl fmt::Display for Strategy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.name())
+    }
+}
+
+/// A name that is no [`Strategy`]'s.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no placement called {0:?}; choose from {names}", names = Strategy::ALL.map(Strategy::name).join(", "))]
+pub struct UnknownStrategy(String);
+
+impl FromStr for Strategy {
+    type Err = UnknownStrategy;
+
+    fn from_str(name: &str) -> Result<Self, UnknownStrategy> {
+        Self::ALL.into_iter().find(|strategy| strategy.name() == name).ok_or_else(|| UnknownStrategy(name.to_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip_and_a_wrong_one_lists_the_choices() {
+        for strategy in Strategy::ALL {
+            assert_eq!(strategy.to_string().parse(), Ok(strategy));
+        }
+        assert!("metis".parse::<Strategy>().unwrap_err().to_string().contains("adaptive, hash"));
     }
 }
