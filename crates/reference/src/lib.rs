@@ -1,0 +1,31 @@
+//! Plain one-machine versions of the graph and of every program, to check the engine against.
+//!
+//! Everything here is written straight from the definitions and computes from scratch. It shares no logic with the
+//! engine, so that the two cannot share a mistake.
+//!
+//! ```
+//! use tidewater_model::{Batch, Change, Edge, Record, Source};
+//! use tidewater_reference::{Graph, Program};
+//!
+//! let call = Change::Insert(Edge { src: 1, dst: 2, weight: 3, time: 100 });
+//! let mut graph = Graph::new(None);
+//! graph.apply(&Record::Batch(Batch::numbered(Source::new("switch")?, 0, [call, Change::Flag(1)])), &[]);
+//!
+//! let results = "cdlp:1".parse::<Program>()?.run(&graph.snapshot());
+//! assert_eq!(results.get(1), Some(&[2][..]));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod cdlp;
+mod fraud;
+mod graph;
+mod pagerank;
+mod program;
+mod snapshot;
+
+pub use cdlp::cdlp;
+pub use fraud::{Fraud, Ring, Subscriber, fraud};
+pub use graph::Graph;
+pub use pagerank::{RANK_ONE, pagerank};
+pub use program::{Program, Results, UnknownProgram};
+pub use snapshot::Snapshot;

@@ -1,0 +1,99 @@
+//! One state of the graph as sorted arrays, with vertices numbered in order of id.
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+use tidewater_model::{Edge, VertexId};
+
+/// Less work than this stays on the calling thread, which keeps tiny graphs cheap.
+const ITEMS_PER_TASK_MIN: usize = 4096;
+
+/// One state of the graph. Programs give their results in the order of [`Snapshot::vertices`].
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    vertices: Vec<VertexId>,
+    edges: Vec<Edge>,
+    flagged: Vec<bool>,
+    /// In order of vertex. Those of vertex `v` are at `starts[v]..starts[v + 1]`.
+    contacts: Vec<Contact>,
+    starts: Vec<usize>,
+}
+
+/// What passes between a vertex and one other. A weight of 0 means that there is no edge that way.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Contact {
+    vertex: u32,
+    other: u32,
+    pub weight_out: u32,
+    pub weight_in: u32,
+}
+
+impl Contact {
+    pub fn other(&self) -> usize {
+        self.other as usize
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn new(mut edges: Vec<Edge>, flagged: &BTreeSet<VertexId>) -> Self {
+        edges.par_sort_unstable();
+        let ends = edges.iter().flat_map(|edge| [edge.src, edge.dst]);
+        let mut vertices: Vec<_> = ends.chain(flagged.iter().copied()).collect();
+        vertices.par_sort_unstable();
+        vertices.dedup();
+        vertices.shrink_to_fit();
+        assert!(u32::try_from(vertices.len()).is_ok(), "too many vertices for one machine");
+
+        let number = |id| vertices.partition_point(|&other| other < id) as u32;
+        let mut contacts = in_parallel(edges.len(), |index| {
+            let edge = edges[index];
+            let (src, dst) = (number(edge.src), number(edge.dst));
+            [
+                Contact { vertex: src, other: dst, weight_out: edge.weight, weight_in: 0 },
+                Contact { vertex: dst, other: src, weight_out: 0, weight_in: edge.weight },
+            ]
+        })
+        .into_flattened();
+        contacts.par_sort_unstable_by_key(|contact| (contact.vertex, contact.other));
+        contacts.dedup_by(|later, kept| {
+            let same = (later.vertex, later.other) == (kept.vertex, kept.other);
+            if same {
+                kept.weight_out += later.weight_out;
+                kept.weight_in += later.weight_in;
+            }
+            same
+        });
+
+        let starts = in_parallel(vertices.len() + 1, |v| contacts.partition_point(|at| (at.vertex as usize) < v));
+        let flagged = vertices.iter().map(|id| flagged.contains(id)).collect();
+        Self { vertices, edges, flagged, contacts, starts }
+    }
+
+    /// The ends of the edges and the flagged ids, ascending.
+    pub fn vertices(&self) -> &[VertexId] {
+        &self.vertices
+    }
+
+    /// The edges, by source and then by destination.
+    pub fn edges(&self) -> &[Edge] {
+        &self.edges
+    }
+
+    /// Whether each vertex is flagged.
+    pub fn flagged(&self) -> &[bool] {
+        &self.flagged
+    }
+
+    pub(crate) fn contacts(&self, vertex: usize) -> &[Contact] {
+        &self.contacts[self.starts[vertex]..self.starts[vertex + 1]]
+    }
+
+    /// One synchronous round: a value for every vertex.
+    pub(crate) fn for_each_vertex<T: Send>(&self, value: impl Fn(usize) -> T + Send + Sync) -> Vec<T> {
+        in_parallel(self.vertices.len(), value)
+    }
+}
+
+fn in_parallel<T: Send>(count: usize, value: impl Fn(usize) -> T + Send + Sync) -> Vec<T> {
+    (0..count).into_par_iter().with_min_len(ITEMS_PER_TASK_MIN).map(value).collect()
+}
