@@ -1,0 +1,23 @@
+//! The shapes of the HTTP API, shared by the gateway and its clients. The OpenAPI document is generated from them.
+
+mod problem;
+mod reads;
+mod status;
+mod writes;
+
+pub use problem::Problem;
+pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
+pub use status::Status;
+pub use writes::{Acknowledgement, StoredChunk};
+
+/// The header that names the superstep of an answer.
+pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";
+
+/// The header that names the cutoff of an answer.
+pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
+
+/// The media type of Tidewater's own encodings: a batch of updates, a chunk of a bulk import, or the log.
+pub const BINARY: &str = "application/vnd.tidewater";
+
+/// The most inserts that one chunk of a bulk import may hold.
+pub const CHUNK_ROWS_MAX: usize = 1 << 20;

@@ -1,0 +1,24 @@
+//! Refusals, as RFC 9457 describes them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The HTTP status.
+    pub status: u16,
+    /// The status in words.
+    pub title: String,
+    /// What is wrong, and how to mend it.
+    pub detail: String,
+    /// For a bad update, its number in the batch, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub row: Option<usize>,
+    /// For an unknown subscriber, the superstep that does not have it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superstep: Option<u64>,
+    /// That superstep's cutoff.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutoff: Option<u64>,
+}

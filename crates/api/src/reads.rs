@@ -1,0 +1,159 @@
+//! What reads ask for, and what they are answered with.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Which supersteps may answer a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct Wanted {
+    /// Only this superstep or a later one.
+    pub min_superstep: u64,
+    /// Only a superstep that includes this position of the log.
+    pub min_cutoff: u64,
+    /// How long to wait for such a superstep before answering 503.
+    #[param(default = 5000)]
+    pub wait_ms: u64,
+}
+
+impl Wanted {
+    /// Whichever superstep is the latest.
+    pub const LATEST: Self = Self { min_superstep: 0, min_cutoff: 0, wait_ms: 5000 };
+
+    /// A superstep that includes the write at `position`.
+    pub fn including(position: u64) -> Self {
+        Self { min_cutoff: position, ..Self::LATEST }
+    }
+
+    /// A superstep later than this one.
+    pub fn after(superstep: u64) -> Self {
+        Self { min_superstep: superstep + 1, ..Self::LATEST }
+    }
+
+    /// [`Wanted::wait_ms`] as a duration.
+    pub fn wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms)
+    }
+}
+
+impl Default for Wanted {
+    fn default() -> Self {
+        Self::LATEST
+    }
+}
+
+/// The completed superstep that an answer comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stamp {
+    /// Its number.
+    pub superstep: u64,
+    /// The last position of the log that it includes.
+    pub cutoff: u64,
+}
+
+/// An answer, with the superstep that it comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[allow(missing_docs)]
+pub struct Stamped<T> {
+    /// The superstep's number.
+    pub superstep: u64,
+    /// The last position of the log that it includes.
+    pub cutoff: u64,
+    #[serde(flatten)]
+    pub value: T,
+}
+
+/// What the fraud program says of one subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Subscriber {
+    /// The subscriber's number.
+    pub id: u64,
+    /// The label of its community.
+    pub community: u64,
+    /// How close it is to known fraud, from 0 to 1000.
+    pub risk: u64,
+    /// Its risk plus its share of its ring's score, from 0 to 1000.
+    pub score: u64,
+}
+
+/// The head of the ring list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rings {
+    /// Best first, and then by label.
+    pub rings: Vec<Ring>,
+}
+
+/// A community with known fraud in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ring {
+    /// The community's label.
+    pub label: u64,
+    /// From 1 to 999.
+    pub score: u64,
+    /// How many members it has.
+    pub size: u64,
+    /// How many of them are flagged.
+    pub flagged: u64,
+}
+
+/// A superstep that one gateway holds still, so that several exports agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pinned {
+    /// Pass this as `pin` to an export on the same gateway.
+    pub pin: String,
+}
+
+/// A table of one superstep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Export {
+    /// `id`, a program's results, and the `worker` that the vertex's home has on record.
+    Subscribers,
+    /// `src,dst,weight,time`.
+    Edges,
+    /// `id,worker`, by each worker's own account of what it holds.
+    Owners,
+    /// The whole ring list.
+    Rings,
+}
+
+impl Export {
+    /// Its name in a path.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Subscribers => "subscribers",
+            Self::Edges => "edges",
+            Self::Owners => "owners",
+            Self::Rings => "rings",
+        }
+    }
+}
+
+/// How a table is written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum ExportFormat {
+    #[default]
+    Csv,
+    Parquet,
+}
+
+/// The details of an export.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ExportOptions {
+    /// Whose results to export. By default the cluster's first program's.
+    pub program: Option<String>,
+    /// CSV or Parquet.
+    #[param(inline)]
+    pub format: ExportFormat,
+    /// Give every column that the program publishes, as the integer that it computed.
+    pub raw: bool,
+    /// Export the superstep that this pin holds.
+    pub pin: Option<String>,
+}

@@ -1,0 +1,90 @@
+//! Exports as they arrive. A gateway breaks the connection if it cannot finish, so a clean end means a whole export.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use reqwest::Response;
+use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp};
+use tidewater_model::{Edge, Record};
+
+use crate::Error;
+
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+
+/// An export on its way. Read it by one of its methods only.
+pub struct Download {
+    gateway: String,
+    response: Response,
+    unread: BytesMut,
+}
+
+impl Download {
+    pub(crate) fn new(gateway: &str, response: Response) -> Self {
+        Self { gateway: gateway.into(), response, unread: BytesMut::new() }
+    }
+
+    /// The superstep that a table comes from.
+    pub fn stamp(&self) -> Result<Stamp, Error> {
+        let number = |name| self.response.headers().get(name)?.to_str().ok()?.parse().ok();
+        let stamp = number(SUPERSTEP_HEADER).zip(number(CUTOFF_HEADER));
+        let (superstep, cutoff) = stamp.ok_or_else(|| Error::Unexpected("it names no superstep".into()))?;
+        Ok(Stamp { superstep, cutoff })
+    }
+
+    /// The next bytes, or `None` at the end.
+    pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
+        match tokio::time::timeout(SILENCE_LIMIT, self.response.chunk()).await {
+            Ok(bytes) => bytes.map_err(|error| Error::unreachable(&self.gateway, &error)),
+            Err(_) => Err(Error::Unreachable { url: self.gateway.clone(), reason: "the export stalled".into() }),
+        }
+    }
+
+    /// Visits every row of a CSV table of integers, such as any raw export.
+    pub async fn for_each_row(mut self, mut visit: impl FnMut(&[u64])) -> Result<(), Error> {
+        let (mut in_header, mut row, mut number) = (true, Vec::new(), 0_u64);
+        while let Some(bytes) = self.next_bytes().await? {
+            for byte in bytes {
+                match byte {
+                    _ if in_header => in_header = byte != b'\n',
+                    b'0'..=b'9' => number = number.wrapping_mul(10).wrapping_add((byte - b'0').into()),
+                    b',' => row.push(std::mem::take(&mut number)),
+                    b'\n' => {
+                        row.push(std::mem::take(&mut number));
+                        visit(&row);
+                        row.clear();
+                    }
+                    _ => return Err(Error::Unexpected("the table holds more than integers".into())),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The log's next record, with the inserts that it names if it is a bulk chunk, or `None` at the end.
+    pub async fn next_record(&mut self) -> Result<Option<(Record, Vec<Edge>)>, Error> {
+        let malformed = |error: tidewater_model::format::FormatError| Error::Unexpected(error.to_string());
+        let Some(frame) = self.next_frame().await? else { return Ok(None) };
+        let record = Record::decode(&frame).map_err(malformed)?;
+        let edges = match &record {
+            Record::Bulk(chunk) => chunk.unpack(&self.next_frame().await?.unwrap_or_default()).map_err(malformed)?,
+            Record::Batch(_) | Record::Advance(_) => Vec::new(),
+        };
+        Ok(Some((record, edges)))
+    }
+
+    /// A frame is its length, as four bytes with the lowest first, and then that many bytes.
+    async fn next_frame(&mut self) -> Result<Option<Bytes>, Error> {
+        loop {
+            let length = self.unread.first_chunk().map(|&length| u32::from_le_bytes(length) as usize);
+            if let Some(length) = length.filter(|length| self.unread.len() >= 4 + length) {
+                self.unread.advance(4);
+                return Ok(Some(self.unread.split_to(length).freeze()));
+            }
+            match self.next_bytes().await? {
+                Some(bytes) => self.unread.extend_from_slice(&bytes),
+                None if self.unread.is_empty() => return Ok(None),
+                None => return Err(Error::Unexpected("the log ends within a record".into())),
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Why a request failed.
+
+use tidewater_api::Problem;
+
+/// Why a request failed. For one that was retried, this is why the last attempt did.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The URLs or the credentials cannot be used.
+    #[error("{0}")]
+    Setup(String),
+    /// No complete answer came. A write may have been carried out all the same, and is safe to send again.
+    #[error("no answer from {url}: {reason}")]
+    #[allow(missing_docs)]
+    Unreachable { url: String, reason: String },
+    /// The gateway said no.
+    #[error("{} ({} {})", .0.detail, .0.status, .0.title)]
+    Refused(Box<Problem>),
+    /// The answer is not one that a gateway would give.
+    #[error("unexpected answer: {0}")]
+    Unexpected(String),
+}
+
+impl Error {
+    /// Whether the same request might succeed later.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Self::Unreachable { .. } => true,
+            // 502 and 504 come from a proxy in front of a gateway.
+            Self::Refused(problem) => matches!(problem.status, 408 | 429 | 502..=504),
+            Self::Setup(_) | Self::Unexpected(_) => false,
+        }
+    }
+
+    /// Names only the gateway and the root cause: a path may hold a subscriber's number.
+    pub(crate) fn unreachable(gateway: &str, error: &reqwest::Error) -> Self {
+        let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+        let reason = causes.last().map_or_else(|| "the connection failed".into(), ToString::to_string);
+        Self::Unreachable { url: gateway.into(), reason }
+    }
+}

@@ -1,0 +1,168 @@
+//! Choosing a gateway, and trying again. Every request is safe to repeat, so one loop serves them all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+use tidewater_api::Problem;
+
+use crate::{Client, Credentials, Error};
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const PAUSE_MIN: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Shorter than a gateway's own limit, so that a request is never sent on a connection that is about to close.
+const IDLE_LIMIT: Duration = Duration::from_secs(20);
+/// How long others are preferred to a gateway that did not answer.
+const AVOIDED_FOR: Duration = Duration::from_secs(5);
+
+/// How long a gateway may take over an ordinary request, besides any wait that the request asks for.
+pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct Gateways {
+    all: Vec<Arc<Gateway>>,
+    turn: AtomicUsize,
+}
+
+pub struct Gateway {
+    url: String,
+    http: reqwest::Client,
+    silent_at: Mutex<Option<Instant>>,
+}
+
+/// A failed attempt.
+pub struct Failure {
+    error: Error,
+    retry_after: Option<Duration>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, retry_after: None }
+    }
+}
+
+impl Gateways {
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, credentials: &Credentials) -> Result<Self, Error> {
+        let urls: Vec<_> = urls.into_iter().map(|url| checked(url.as_ref())).collect::<Result<_, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Setup("give the URL of at least one gateway".into()));
+        }
+        let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
+        let all =
+            urls.into_iter().map(|url| Arc::new(Gateway { url, http: http.clone(), silent_at: Mutex::default() }));
+        Ok(Self { all: all.collect(), turn: AtomicUsize::new(0) })
+    }
+
+    pub fn only(gateway: Arc<Gateway>) -> Self {
+        Self { all: vec![gateway], turn: AtomicUsize::new(0) }
+    }
+
+    /// The first gateway from `turn` on that has not just been silent.
+    fn choose(&self, turn: usize) -> &Arc<Gateway> {
+        let at = |offset: usize| &self.all[turn.wrapping_add(offset) % self.all.len()];
+        let answers = |gateway: &&Arc<Gateway>| gateway.silent_at.lock().is_none_or(|at| at.elapsed() > AVOIDED_FOR);
+        (0..self.all.len()).map(at).find(answers).unwrap_or(at(0))
+    }
+}
+
+fn checked(url: &str) -> Result<String, Error> {
+    match Url::parse(url) {
+        Ok(parsed) if matches!(parsed.scheme(), "http" | "https") => Ok(parsed.as_str().trim_end_matches('/').into()),
+        _ => Err(Error::Setup(format!("{url} is not a gateway's URL, which looks like http://127.0.0.1:7400"))),
+    }
+}
+
+fn http_client(credentials: &Credentials, uses_tls: bool) -> Result<reqwest::Client, Error> {
+    let mut builder =
+        reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_LIMIT).pool_idle_timeout(IDLE_LIMIT);
+    if let Some(token) = &credentials.token {
+        let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::Setup("the token has characters that no token has".into()))?;
+        value.set_sensitive(true);
+        builder = builder.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)]));
+    }
+    if let Some(pem) = &credentials.authorities {
+        let authorities = Certificate::from_pem_bundle(pem).ok().filter(|found| !found.is_empty());
+        let authorities = authorities.ok_or_else(|| Error::Setup("the CA file holds no PEM certificate".into()))?;
+        builder = builder.tls_certs_only(authorities);
+    } else if !uses_tls {
+        // Loading the system's certificates is slow, and fails on machines that have none.
+        builder = builder.tls_certs_only([]);
+    }
+    builder.build().map_err(|error| Error::Setup(format!("cannot set up HTTP: {error}")))
+}
+
+impl Gateway {
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    /// The head of a successful answer.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
+        let response = request.send().await.map_err(|error| Error::unreachable(&self.url, &error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let problem = serde_json::from_slice(&self.body(response).await?).unwrap_or_else(|_| Problem {
+            status: status.as_u16(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            detail: format!("{} did not answer as a Tidewater gateway does", self.url),
+            row: None,
+            superstep: None,
+            cutoff: None,
+        });
+        Err(Failure { error: Error::Refused(Box::new(problem)), retry_after: retry_after.map(Duration::from_secs) })
+    }
+
+    /// The whole of a successful answer.
+    pub async fn fetch<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Failure> {
+        let body = self.body(self.send(request).await?).await?;
+        Ok(serde_json::from_slice(&body).map_err(|error| Error::Unexpected(error.to_string()))?)
+    }
+
+    async fn body(&self, response: Response) -> Result<Bytes, Error> {
+        response.bytes().await.map_err(|error| Error::unreachable(&self.url, &error))
+    }
+}
+
+impl Client {
+    /// Tries gateways in turn, each for at most `limit`, until one gives a final answer or patience runs out.
+    pub(crate) async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        limit: Duration,
+        attempt: impl Fn(Arc<Gateway>) -> Attempt,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let mut turn = self.gateways.turn.fetch_add(1, Ordering::Relaxed);
+        let mut pause = PAUSE_MIN;
+        loop {
+            let gateway = self.gateways.choose(turn);
+            let Failure { error, retry_after } = match tokio::time::timeout(limit, attempt(gateway.clone())).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(failure)) => failure,
+                Err(_) => Error::Unreachable { url: gateway.url.clone(), reason: "timed out".into() }.into(),
+            };
+            if matches!(error, Error::Unreachable { .. }) {
+                *gateway.silent_at.lock() = Some(Instant::now());
+            }
+            if !error.is_temporary() || began.elapsed() >= self.patience {
+                return Err(error);
+            }
+            tokio::time::sleep(retry_after.unwrap_or(pause).min(PAUSE_MAX)).await;
+            pause = (2 * pause).min(PAUSE_MAX);
+            turn = turn.wrapping_add(1);
+        }
+    }
+}

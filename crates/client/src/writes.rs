@@ -1,0 +1,62 @@
+//! Writes. Each carries its ids, so sending it twice applies it once.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_api::{Acknowledgement, BINARY, StoredChunk};
+use tidewater_model::{Batch, BulkChunk, Position, Record};
+
+use crate::gateways::ANSWER_LIMIT;
+use crate::{Client, Error};
+
+/// A chunk is tens of megabytes, which go to the store and back.
+const CHUNK_LIMIT: Duration = Duration::from_secs(120);
+
+impl Client {
+    /// Returns once the whole batch is durable.
+    pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
+        let body = Record::Batch(batch.clone()).encode();
+        let answer: Acknowledgement = self.post("/v1/updates", BINARY, body, ANSWER_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    /// Puts what [`BulkChunk::pack`] made into the cluster's store. Chunks may be stored in any order.
+    pub async fn store_chunk(&self, chunk: &BulkChunk, object: Bytes) -> Result<StoredChunk, Error> {
+        let path = format!("/v1/imports/chunks?source={}&seq={}", chunk.source, chunk.seq);
+        self.post(&path, BINARY, object, CHUNK_LIMIT).await
+    }
+
+    /// Gives a stored chunk its place in the log, which makes it apply.
+    pub async fn log_chunk(&self, chunk: &StoredChunk) -> Result<Position, Error> {
+        let answer: Acknowledgement = self.post_json("/v1/imports", chunk, CHUNK_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).expect("plain data always serialises");
+        self.post(path, "application/json", body.into(), limit).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        kind: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let body = &body;
+        self.persist(limit, |gateway| async move {
+            gateway.fetch(gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone())).await
+        })
+        .await
+    }
+}
