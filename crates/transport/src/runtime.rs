@@ -1,0 +1,76 @@
+//! Time and tasks, from tokio.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use tidewater_host::Runtime;
+use tokio::runtime::{Builder, Handle};
+
+/// More than one, so that a long piece of work does not hold up a short one.
+const BACKGROUND_THREADS: usize = 4;
+
+/// [`Runtime`] over tokio.
+pub struct TokioRuntime {
+    started: Instant,
+    io: Handle,
+    /// Only its pool of threads is used. The I/O runtime's own pool syncs the log, and must keep its priority.
+    background: Option<tokio::runtime::Runtime>,
+}
+
+impl TokioRuntime {
+    /// Time and tasks driven by the current tokio runtime.
+    pub fn new() -> io::Result<Self> {
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .max_blocking_threads(BACKGROUND_THREADS)
+            .on_thread_start(lower_priority)
+            .build()?;
+        Ok(Self { started: Instant::now(), io: Handle::current(), background: Some(background) })
+    }
+}
+
+impl Runtime for TokioRuntime {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// This wakes the I/O thread only if no earlier timer is set.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _entered = self.io.enter();
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.io.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        if let Some(background) = &self.background {
+            background.spawn_blocking(work);
+        }
+    }
+
+    fn resident_bytes(&self) -> u64 {
+        memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64)
+    }
+}
+
+impl Drop for TokioRuntime {
+    fn drop(&mut self) {
+        // A plain drop would wait for the work, which asynchronous code may not do.
+        if let Some(background) = self.background.take() {
+            background.shutdown_background();
+        }
+    }
+}
+
+/// Leaves this thread about a tenth of a core that a superstep also wants: enough for a checkpoint to finish.
+fn lower_priority() {
+    // Elsewhere a priority belongs to the whole process.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(10)
+    {
+        tracing::warn!("background work keeps its priority: {error}");
+    }
+}
