@@ -1,0 +1,85 @@
+//! A log in a folder, shared by the processes of one machine with no server between them.
+//!
+//! The log is a row of [`segment`] files. A writer appends in three steps: it copies its records to the end of the
+//! newest segment, syncs the file, and raises the *mark* in the segment's header. Readers stop at the mark, so they see
+//! only durable records. The first and last steps hold a file lock for some microseconds; the sync holds nothing, so a
+//! writer that is frozen there delays nobody, and the next writer's sync and mark cover its records too.
+//!
+//! The mark also tells accidents from damage. A broken record above it was never acknowledged and is cut off. A broken
+//! record below it was, and the log says that it cannot be trusted.
+
+mod bell;
+mod reader;
+mod segment;
+mod writer;
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_host::{Log, LogError, LogReader};
+use tidewater_model::Position;
+use tokio::runtime::Handle;
+
+use crate::{OpenError, check_size, in_time, tail};
+use bell::Bell;
+use reader::FolderCursor;
+use segment::Segments;
+use writer::Writer;
+
+/// A seek scans at most this much, and a trim frees this much at a time.
+const SEGMENT_BYTES: u64 = 32 << 20;
+
+/// A log in a folder. It is durable, but it is one copy.
+pub struct FolderLog {
+    segments: Segments,
+    runtime: Handle,
+    writer: OnceLock<Writer>,
+    bell: OnceLock<Arc<Bell>>,
+}
+
+impl FolderLog {
+    /// Opens the log in `folder`, which is made if need be.
+    pub fn open(folder: &Path, runtime: &Handle) -> Result<Self, OpenError> {
+        Self::with_segment_bytes(folder, SEGMENT_BYTES, runtime)
+    }
+
+    /// [`FolderLog::open`], choosing the size at which the segments that this process starts are full.
+    pub fn with_segment_bytes(folder: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Self, OpenError> {
+        let segments = Segments::open(folder, segment_bytes)
+            .map_err(|error| OpenError::new(format!("the log in {}", folder.display()), error))?;
+        Ok(Self { segments, runtime: runtime.clone(), writer: OnceLock::new(), bell: OnceLock::new() })
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(Segments) -> Result<T, LogError> + Send + 'static,
+    ) -> Result<T, LogError> {
+        let segments = self.segments.clone();
+        let task = self.runtime.spawn_blocking(move || work(segments));
+        in_time(&self.runtime, async { task.await.map_err(|error| LogError::Unavailable(error.to_string()))? }).await
+    }
+}
+
+#[async_trait]
+impl Log for FolderLog {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        check_size(&payload)?;
+        let writer = self.writer.get_or_init(|| Writer::start(self.segments.clone()));
+        in_time(&self.runtime, writer.append(payload)).await
+    }
+
+    async fn end(&self) -> Result<Position, LogError> {
+        self.on_disk(|segments| Ok(segments.newest()?.settle()?.position)).await
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        let bell = self.bell.get_or_init(|| Arc::new(Bell::watch(self.segments.folder())));
+        tail::follow(FolderCursor::new(self.segments.clone(), bell.clone(), position))
+    }
+
+    async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        self.on_disk(move |segments| segments.trim_before(position)).await
+    }
+}

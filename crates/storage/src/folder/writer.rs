@@ -1,0 +1,70 @@
+//! A process's one writing thread. Whatever queues up during one sync shares the next.
+
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use tidewater_host::LogError;
+use tidewater_model::Position;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::segment::{Segment, Segments};
+use crate::QUEUED_BYTES_MAX;
+
+struct Request {
+    payload: Bytes,
+    reply: oneshot::Sender<Result<Position, LogError>>,
+    _room: OwnedSemaphorePermit,
+}
+
+pub(super) struct Writer {
+    queue: mpsc::Sender<Request>,
+    room: Arc<Semaphore>,
+}
+
+impl Writer {
+    pub fn start(segments: Segments) -> Self {
+        let (queue, requests) = mpsc::channel();
+        std::thread::spawn(move || serve(&segments, &requests));
+        Self { queue, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
+    }
+
+    pub async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        let room = self.room.clone().try_acquire_many_owned((payload.len() + size_of::<Request>()) as u32);
+        let room = room.map_err(|_| LogError::Unavailable("too much is waiting for the disk".into()))?;
+        let (reply, outcome) = oneshot::channel();
+        // If the thread has gone, the reply is dropped with the request.
+        drop(self.queue.send(Request { payload, reply, _room: room }));
+        outcome.await.map_err(|_| LogError::Untrustworthy("its writer has stopped".into()))?
+    }
+}
+
+fn serve(segments: &Segments, requests: &mpsc::Receiver<Request>) {
+    let mut segment = None;
+    let mut outcome = Ok(0);
+    while let Ok(first) = requests.recv() {
+        let group: Vec<Request> = std::iter::once(first).chain(requests.try_iter()).collect();
+        if !matches!(outcome, Err(LogError::Untrustworthy(_))) {
+            let payloads: Vec<Bytes> = group.iter().map(|request| request.payload.clone()).collect();
+            outcome = commit(segments, &mut segment, &payloads);
+        }
+        for (request, index) in group.into_iter().zip(1..) {
+            drop(request.reply.send(outcome.clone().map(|before| before + index)));
+        }
+    }
+}
+
+/// Commits to the newest segment, starting another if that is full. Returns the position before the first payload.
+fn commit(segments: &Segments, current: &mut Option<Segment>, payloads: &[Bytes]) -> Result<Position, LogError> {
+    loop {
+        let segment = match current {
+            Some(segment) => segment,
+            None => current.insert(segments.newest_for_writing()?),
+        };
+        let before = segment.commit(payloads)?;
+        if !segment.is_full_at(before) {
+            return Ok(before.position);
+        }
+        segments.continue_after(before.position)?;
+        *current = None;
+    }
+}

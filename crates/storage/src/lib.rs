@@ -1,0 +1,83 @@
+//! Where Tidewater keeps what it must not lose: logs, in a folder or on Kafka, and objects, in a folder or on S3.
+//!
+//! Everything here takes a tokio [`Handle`] and does its waiting there or on threads of its own, so the futures may be
+//! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
+
+mod folder;
+mod store;
+mod tail;
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_host::{Log, LogError};
+use tokio::runtime::Handle;
+
+pub use folder::FolderLog;
+pub use store::{StoreSpec, open_cache, open_store};
+
+/// The largest record that a log takes.
+pub const RECORD_BYTES_MAX: usize = 2 << 20;
+
+/// How much one process may have waiting to be appended to one log. Beyond it, appends are refused for the moment.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+
+/// How long a call to a log may take. It outlasts Kafka's choice of a new leader, so that most appends ride it out.
+const CALL_LIMIT: Duration = Duration::from_secs(6);
+
+/// A log or store that was named wrongly or cannot be set up.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot use {what}: {why}")]
+pub struct OpenError {
+    what: String,
+    why: String,
+}
+
+impl OpenError {
+    fn new(what: impl ToString, why: impl ToString) -> Self {
+        Self { what: what.to_string(), why: why.to_string() }
+    }
+}
+
+/// Where a cluster's logs are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LogSpec {
+    /// In a folder that the processes of one machine share. It is one copy.
+    Folder(PathBuf),
+}
+
+impl FromStr for LogSpec {
+    type Err = OpenError;
+
+    fn from_str(text: &str) -> Result<Self, OpenError> {
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Folder(text.into())),
+            _ => Err(OpenError::new(format!("the log {text:?}"), "give a folder")),
+        }
+    }
+}
+
+/// Opens the log called `name`, which is `updates` or `control`.
+pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn Log>, OpenError> {
+    match spec {
+        LogSpec::Folder(folder) => Ok(Arc::new(FolderLog::open(&folder.join(name), runtime)?)),
+    }
+}
+
+/// Holds a call to [`CALL_LIMIT`], by `runtime`'s clock but on the caller's thread.
+async fn in_time<T>(runtime: &Handle, call: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
+    let limited = {
+        let _context = runtime.enter();
+        tokio::time::timeout(CALL_LIMIT, call)
+    };
+    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
+}
+
+fn check_size(payload: &[u8]) -> Result<(), LogError> {
+    match payload.len() {
+        ..=RECORD_BYTES_MAX => Ok(()),
+        bytes => Err(LogError::Untrustworthy(format!("it takes {RECORD_BYTES_MAX} bytes a record, not {bytes}"))),
+    }
+}

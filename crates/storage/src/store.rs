@@ -1,0 +1,206 @@
+//! Objects in a folder or on S3, through the `object_store` crate.
+//!
+//! A frozen S3 server accepts connections and never answers, so every call has a short limit of ours and moves on to
+//! the next endpoint. The one that last answered is asked first.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use tidewater_host::{Store, StoreError};
+use tokio::runtime::Handle;
+
+use crate::OpenError;
+
+/// How long an endpoint may stay silent.
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+/// A transfer is given this much time for its bytes on top of that.
+const BYTES_PER_SECOND_MIN: f64 = 2e6;
+
+/// Where a cluster's checkpoints are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreSpec {
+    /// In a folder, synced to disk.
+    Folder(PathBuf),
+    /// At `s3://BUCKET/PREFIX`. Region and credentials come from the usual `AWS_` environment variables.
+    S3 {
+        /// It must exist already.
+        bucket: String,
+        /// What every key starts with. It may be empty.
+        prefix: String,
+        /// Equivalent servers, from `?endpoints=URL,URL`. With none, `AWS_ENDPOINT_URL` names them, or else it is AWS.
+        endpoints: Vec<String>,
+    },
+}
+
+impl FromStr for StoreSpec {
+    type Err = OpenError;
+
+    fn from_str(text: &str) -> Result<Self, OpenError> {
+        let wrong =
+            || OpenError::new(format!("the store {text:?}"), "give a folder or s3://BUCKET/PREFIX[?endpoints=URL,URL]");
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Folder(text.into())),
+            Some(("s3", rest)) => {
+                let (path, endpoints) = rest.split_once("?endpoints=").unwrap_or((rest, ""));
+                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                if bucket.is_empty() || path.contains('?') {
+                    return Err(wrong());
+                }
+                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into(), endpoints: split_list(endpoints) })
+            }
+            _ => Err(wrong()),
+        }
+    }
+}
+
+/// Opens the store that a cluster shares.
+pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
+    let endpoints = match spec {
+        StoreSpec::Folder(folder) => vec![local(folder, true)?],
+        StoreSpec::S3 { bucket, prefix, endpoints } => s3(bucket, prefix, endpoints)?,
+    };
+    Ok(Objects::over(endpoints, runtime))
+}
+
+/// Opens a node's own cache. It is never synced, and goes on working if its folder is deleted.
+pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
+    Ok(Objects::over(vec![local(folder, false)?], runtime))
+}
+
+type Endpoint = Arc<dyn ObjectStore>;
+
+fn local(folder: &Path, synced: bool) -> Result<Endpoint, OpenError> {
+    let what = format!("the folder {}", folder.display());
+    std::fs::create_dir_all(folder).map_err(|error| OpenError::new(&what, error))?;
+    let store = LocalFileSystem::new_with_prefix(folder).map_err(|error| OpenError::new(&what, error))?;
+    Ok(Arc::new(store.with_fsync(synced).with_automatic_cleanup(true)))
+}
+
+fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>, OpenError> {
+    let what = format!("the bucket {bucket}");
+    let base = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_retry(RetryConfig { max_retries: 2, retry_timeout: SILENCE_LIMIT, ..RetryConfig::default() })
+        // The library's one limit cannot suit both small and large objects, so ours take its place.
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
+    let inherited = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let urls = match endpoints {
+        [] => split_list(&inherited.iter().find_map(|key| base.get_config_value(key)).unwrap_or_default()),
+        given => given.to_vec(),
+    };
+    if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
+        return Err(OpenError::new(what, format!("the endpoint {url} must start with http:// or https://")));
+    }
+    let at = |url| base.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url).with_allow_http(true);
+    let builders = if urls.is_empty() { vec![base.clone()] } else { urls.iter().map(at).collect() };
+    let build = |builder: AmazonS3Builder| match builder.build() {
+        Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix)) as Endpoint),
+        Err(error) => Err(OpenError::new(&what, error)),
+    };
+    builders.into_iter().map(build).collect()
+}
+
+fn split_list(list: &str) -> Vec<String> {
+    list.split(',').filter(|item| !item.is_empty()).map(String::from).collect()
+}
+
+struct Objects {
+    endpoints: Vec<Endpoint>,
+    favourite: AtomicUsize,
+    runtime: Handle,
+}
+
+impl Objects {
+    fn over(endpoints: Vec<Endpoint>, runtime: &Handle) -> Arc<dyn Store> {
+        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), runtime: runtime.clone() })
+    }
+
+    /// Tries the endpoints in turn. Some stores tell each other of new objects late, so a miss moves on as well.
+    async fn in_turn<T, F>(&self, key: &str, call: impl Fn(Endpoint, Key) -> F) -> Result<T, StoreError>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let favourite = self.favourite.load(Ordering::Relaxed);
+        let (mut missing, mut reasons) = (false, Vec::new());
+        for index in (favourite..self.endpoints.len()).chain(0..favourite) {
+            match self.runtime.spawn(call(self.endpoints[index].clone(), Key::from(key))).await {
+                Ok(Ok(answer)) => {
+                    self.favourite.store(index, Ordering::Relaxed);
+                    return Ok(answer);
+                }
+                Ok(Err(StoreError::Missing(_))) => missing = true,
+                Ok(Err(StoreError::Unavailable(reason))) => reasons.push(reason),
+                Err(cancelled) => reasons.push(cancelled.to_string()),
+            }
+        }
+        Err(if missing { StoreError::Missing(key.into()) } else { StoreError::Unavailable(reasons.join("; ")) })
+    }
+}
+
+#[async_trait]
+impl Store for Objects {
+    async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        let put = |store: Endpoint, key: Key| {
+            let object = object.clone();
+            async move { in_time(object.len() as u64, store.put(&key, object.into())).await.map(drop) }
+        };
+        self.in_turn(key, put).await.map_err(no_such_bucket)
+    }
+
+    async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+        let get = |store: Endpoint, key: Key| async move {
+            let found = in_time(0, store.get(&key)).await?;
+            in_time(found.meta.size, found.bytes()).await
+        };
+        self.in_turn(key, get).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let list = |store: Endpoint, folder: Key| async move {
+            let (mut objects, mut keys) = (store.list(Some(&folder)), Vec::new());
+            while let Some(object) = in_time(0, objects.try_next()).await? {
+                keys.push(object.location.into());
+            }
+            Ok(keys)
+        };
+        self.in_turn(folder, list).await.map_err(no_such_bucket)
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), StoreError> {
+        match self.in_turn(key, |store, key| async move { in_time(0, store.delete(&key)).await }).await {
+            Err(StoreError::Missing(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+/// Holds a call that moves `bytes` to its time limit.
+async fn in_time<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> Result<T, StoreError> {
+    let limit = SILENCE_LIMIT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+    match tokio::time::timeout(limit, call).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(object_store::Error::NotFound { path, .. })) => Err(StoreError::Missing(path)),
+        Ok(Err(error)) => Err(StoreError::Unavailable(error.to_string())),
+        Err(_) => Err(StoreError::Unavailable(format!("no answer in {limit:.0?}"))),
+    }
+}
+
+/// What "not found" means for a call that names no existing object.
+fn no_such_bucket(error: StoreError) -> StoreError {
+    match error {
+        StoreError::Missing(_) => StoreError::Unavailable("its bucket does not exist".into()),
+        other => other,
+    }
+}

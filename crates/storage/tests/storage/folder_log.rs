@@ -1,0 +1,177 @@
+//! The folder log under killed writers, power cuts and damage.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_host::{Entry, Log, LogError};
+use tidewater_storage::FolderLog;
+use tokio::runtime::Handle;
+
+use crate::any_log::{self, assert_holds, insist};
+
+const HEADER_BYTES: usize = 48;
+
+fn open(folder: &Path, segment_bytes: u64) -> Arc<dyn Log> {
+    Arc::new(FolderLog::with_segment_bytes(folder, segment_bytes, &Handle::current()).unwrap())
+}
+
+fn segments(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+async fn fill(log: &dyn Log, records: usize) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    for number in 0..records {
+        let payload = Bytes::from(format!("record {number}"));
+        entries.push(Entry { position: log.append(payload.clone()).await.unwrap(), payload });
+    }
+    entries
+}
+
+/// The error that stops a reader before it has `records` records.
+async fn complaint(log: &dyn Log, records: usize) -> String {
+    let mut reader = log.read_after(0);
+    for _ in 0..records {
+        if let Err(LogError::Untrustworthy(reason)) = reader.next().await {
+            return reason;
+        }
+    }
+    panic!("the damage went unnoticed")
+}
+
+#[tokio::test]
+async fn conforms() {
+    let folder = tempfile::tempdir().unwrap();
+    any_log::conforms(|| open(folder.path(), 2_000)).await;
+}
+
+#[tokio::test]
+async fn any_changed_byte_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    fill(&*open(folder.path(), 50), 5).await;
+    for path in segments(folder.path()) {
+        for index in 0..fs::read(&path).unwrap().len() {
+            edit(&path, |bytes| bytes[index] ^= 4);
+            let reason = complaint(&*open(folder.path(), 50), 5).await;
+            assert_eq!(reason.contains("format version"), (8..16).contains(&index), "{reason}");
+            edit(&path, |bytes| bytes[index] ^= 4);
+        }
+    }
+}
+
+#[tokio::test]
+async fn lost_records_are_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    fill(&*open(folder.path(), 50), 8).await;
+    let [_, middle, last] = &segments(folder.path())[..] else { panic!("expected three segments") };
+
+    edit(last, |bytes| bytes.truncate(bytes.len() - 1));
+    let log = open(folder.path(), 50);
+    assert!(complaint(&*log, 8).await.contains("cut short"));
+    assert!(matches!(log.append("over the gap".into()).await, Err(LogError::Untrustworthy(_))));
+
+    fs::remove_file(middle).unwrap();
+    assert!(complaint(&*log, 8).await.contains("after 3 are missing"));
+}
+
+/// The disk may hold a mark that is one sync old, and any part of a record that was being written.
+#[tokio::test]
+async fn a_power_cut_loses_nothing_acknowledged() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path(), 1 << 20);
+    let path = &segments(folder.path())[0];
+    let mut acknowledged = fill(&*log, 2).await;
+    let old_header = fs::read(path).unwrap()[..HEADER_BYTES].to_vec();
+    acknowledged.extend(fill(&*log, 1).await);
+    let synced_bytes = fs::read(path).unwrap().len();
+    fill(&*log, 1).await;
+    let whole = [&old_header, &fs::read(path).unwrap()[HEADER_BYTES..]].concat();
+
+    for length in synced_bytes..whole.len() {
+        fs::write(path, &whole[..length]).unwrap();
+        let log = open(folder.path(), 1 << 20);
+        assert_eq!(log.read_after(2).next().await.as_ref(), Ok(&acknowledged[2]));
+        assert_eq!(assert_holds(&*log, &acknowledged).await.len(), 4);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_does_not_see_a_record_before_its_sync() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path(), 1 << 20);
+    let path = &segments(folder.path())[0];
+    let mut reader = log.read_after(0);
+    fill(&*log, 1).await;
+    reader.next().await.unwrap();
+
+    // Work out on a copy what the file looks like with record 2 synced and record 3 merely written.
+    let copy = tempfile::tempdir().unwrap();
+    let twin = open(copy.path(), 1 << 20);
+    let twin_path = &segments(copy.path())[0];
+    fill(&*twin, 2).await;
+    let synced = fs::read(twin_path).unwrap();
+    fill(&*twin, 1).await;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    let write_at = |bytes: &[u8], offset| std::os::unix::fs::FileExt::write_all_at(&file, bytes, offset).unwrap();
+    write_at(&fs::read(twin_path).unwrap()[HEADER_BYTES..], HEADER_BYTES as u64);
+    write_at(&synced[..HEADER_BYTES], 0);
+    assert_eq!(reader.next().await.unwrap().position, 2);
+
+    // The power fails, and record 3 never was.
+    file.set_len(synced.len() as u64).unwrap();
+    assert_eq!(log.append("another".into()).await, Ok(3));
+    assert_eq!(reader.next().await.unwrap().payload, "another");
+}
+
+fn numbered(writer: u32, number: usize) -> Bytes {
+    format!("{writer}/{number} ").repeat(1 + number % 7 * 2_000).into()
+}
+
+/// The test starts copies of itself as the writers, which print each position that they are given.
+#[tokio::test]
+async fn writers_may_be_killed_at_any_moment() {
+    const FOLDER: &str = "TIDEWATER_TEST_WRITE_TO";
+    if let Some(folder) = std::env::var_os(FOLDER) {
+        let log = open(folder.as_ref(), 300_000);
+        for number in 0.. {
+            println!("\nacknowledged {}", insist(&*log, numbered(std::process::id(), number)).await);
+        }
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let write_until_killed = |records: usize| {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["writers_may_be_killed", "--nocapture"]).env(FOLDER, folder.path()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let mut entries = Vec::new();
+        for position in lines.filter_map(|line| line.strip_prefix("acknowledged ")?.parse().ok()) {
+            entries.push(Entry { position, payload: numbered(child.id(), entries.len()) });
+            if entries.len() == records {
+                child.kill().unwrap();
+            }
+        }
+        assert_eq!(child.wait().unwrap().code(), None, "a writer stopped by itself");
+        entries
+    };
+    let log = open(folder.path(), 300_000);
+    let mut follower = log.read_after(0);
+    let acknowledged: Vec<Entry> = std::thread::scope(|scope| {
+        let lanes = [(); 4].map(|()| scope.spawn(|| (1..=25).flat_map(write_until_killed).collect::<Vec<_>>()));
+        lanes.into_iter().flat_map(|lane| lane.join().unwrap()).collect()
+    });
+    for entry in assert_holds(&*log, &acknowledged).await {
+        assert!(follower.next().await == Ok(entry));
+    }
+}

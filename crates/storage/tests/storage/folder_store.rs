@@ -1,0 +1,30 @@
+//! The store and the cache in a folder.
+
+use tidewater_host::StoreError;
+use tidewater_storage::{StoreSpec, open_cache, open_store};
+use tokio::runtime::Handle;
+
+use crate::any_store;
+
+#[tokio::test]
+async fn conforms() {
+    let folder = tempfile::tempdir().unwrap();
+    any_store::conforms(open_store(&StoreSpec::Folder(folder.path().join("new")), &Handle::current()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_cache_outlives_its_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let cache = open_cache(&folder.path().join("disk/cache"), &Handle::current()).unwrap();
+    cache.put("old/object", "old".into()).await.unwrap();
+    std::fs::remove_dir_all(folder.path().join("disk")).unwrap();
+    assert_eq!(cache.get("old/object").await, Err(StoreError::Missing("old/object".into())));
+    any_store::conforms(cache).await;
+}
+
+#[test]
+fn a_misnamed_store_is_explained() {
+    for text in ["", "s3://", "gs://bucket", "s3://bucket?endpoint=x"] {
+        assert!(text.parse::<StoreSpec>().unwrap_err().to_string().contains("give a folder or s3://"), "{text}");
+    }
+}

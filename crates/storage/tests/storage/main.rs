@@ -1,0 +1,7 @@
+//! One suite of promises for logs and one for stores, each run on a folder and on the real service.
+#![cfg(test)]
+
+mod any_log;
+mod any_store;
+mod folder_log;
+mod folder_store;
