@@ -1,0 +1,200 @@
+//! The changes to the graph: visit each cell in turn, move it on by a day, and say what is different.
+//!
+//! One visit's changes all touch one person. Sent together they would dirty the same few vertices, which would flatter
+//! an incremental engine. So each is held back by a delay that depends only on its edge: that scatters a visit over a
+//! few hundred thousand changes, and keeps the changes to any one edge in order.
+
+use std::collections::VecDeque;
+use std::iter::StepBy;
+use std::ops::Range;
+
+use tidewater_model::{Change, Edge, VertexId};
+
+use crate::cell::Contents;
+use crate::dice::{Dice, Purpose};
+use crate::people::{Moment, Person};
+use crate::ties::Tie;
+use crate::{START_TIME, Share, World};
+
+const DELAYS_MAX: usize = 256;
+const VISITS_PER_DELAY_MAX: f64 = 512.0;
+
+/// One lane of changes. Every expiry is of a live edge, and every insert is of a new one unless it is a repeat call.
+/// It ends only if there are more lanes than people and this one has nobody.
+pub struct Changes {
+    world: World,
+    lane: Share,
+    /// The cells that have not had today's visit.
+    waiting: StepBy<Range<Person>>,
+    /// The state of those cells.
+    yesterday: Moment,
+    relocation: Option<Relocation>,
+    visits_per_delay: usize,
+    delayed: Delayed,
+    due: std::vec::IntoIter<Change>,
+    repeats: Dice,
+    ties: [Vec<Tie>; 2],
+    contents: [Contents; 2],
+}
+
+/// A round of visits that move no cell on, but show each where people have gone.
+struct Relocation {
+    share: f64,
+    cells: std::iter::Chain<StepBy<Range<Person>>, std::iter::Take<StepBy<Range<Person>>>>,
+}
+
+impl Changes {
+    pub(crate) fn new(world: World, lane: Share) -> Self {
+        let model = *world.model();
+        let waiting = lane.of(model.subscribers);
+        // Twice the longest delay must be less than a day, so that a repeat call comes before its edge's expiry.
+        let delays = (waiting.len() / 2).clamp(1, DELAYS_MAX);
+        let visits_max = (VISITS_PER_DELAY_MAX * (1.0 - model.repeats)) as usize;
+        Self {
+            visits_per_delay: (waiting.len() / (2 * delays)).clamp(1, visits_max),
+            delayed: Delayed {
+                queues: vec![Vec::new(); 2 * delays].into(),
+                dice: Dice::new(model.seed, Purpose::Delays),
+            },
+            due: Vec::new().into_iter(),
+            repeats: Dice::new(model.seed, Purpose::Repeats).of(lane.index().into()),
+            yesterday: Moment::BASE,
+            relocation: None,
+            ties: Default::default(),
+            contents: Default::default(),
+            world,
+            lane,
+            waiting,
+        }
+    }
+
+    /// Relocates people, with all their ties, until `share` of everyone has been. Ordinary churn waits meanwhile.
+    /// Call it on every lane.
+    pub fn relocate(&mut self, share: f64) {
+        assert!(self.relocation.is_none(), "one relocation at a time");
+        let all = self.lane.of(self.world.model().subscribers);
+        let visited = all.len() - self.waiting.len();
+        self.relocation = Some(Relocation { share, cells: self.waiting.clone().chain(all.take(visited)) });
+    }
+
+    /// Whether a relocation still has cells to visit. Its last changes trail off among the ordinary ones that follow.
+    pub fn is_relocating(&self) -> bool {
+        self.relocation.is_some()
+    }
+
+    fn visit_next(&mut self) -> Option<()> {
+        if let Some(relocation) = &mut self.relocation {
+            if let Some(person) = relocation.cells.next() {
+                let visited = self.waiting.clone().next().is_none_or(|first| person < first);
+                let before = Moment { day: self.yesterday.day + u32::from(visited), ..self.yesterday };
+                let after = Moment { relocated: relocation.share, ..before };
+                self.visit(person, before, after);
+                return Some(());
+            }
+            self.yesterday.relocated = relocation.share;
+            self.relocation = None;
+        }
+        if self.waiting.len() == 0 {
+            self.waiting = self.lane.of(self.world.model().subscribers);
+            self.yesterday.day += 1;
+        }
+        let person = self.waiting.next()?;
+        let changes = self.visit(person, self.yesterday, Moment { day: self.yesterday.day + 1, ..self.yesterday });
+        self.call_again(person, changes);
+        Some(())
+    }
+
+    /// Queues what differs in a cell between two moments, and says how many changes that was.
+    fn visit(&mut self, person: Person, before: Moment, after: Moment) -> usize {
+        let World { ties, rings, .. } = &self.world;
+        let mut caller = ties.caller(person);
+        let ring = [before, after].map(|moment| rings.in_cell(person, moment.day));
+        let is_next_day = before.day != after.day;
+        if is_next_day && !caller.redraws(after.day) && ring[0] == ring[1] {
+            return 0;
+        }
+        let [old_ties, new_ties] = &mut self.ties;
+        ties.draw(&mut caller, before, &[], old_ties);
+        ties.draw(&mut caller, after, if is_next_day { old_ties } else { &[] }, new_ties);
+        for (side, contents) in self.contents.iter_mut().enumerate() {
+            contents.clear();
+            for tie in self.ties[side].iter().filter(|tie| !self.ties[1 - side].contains(tie)) {
+                contents.add_tie(ties, person, tie);
+            }
+            if let Some(ring) = ring[side].filter(|_| ring[0] != ring[1]) {
+                rings.fill(ring, ties, contents);
+            }
+        }
+
+        let [old, new] = &self.contents;
+        let lacks = |contents: &Contents, edge: &Edge| {
+            contents.edges.iter().all(|held| (held.src, held.dst) != (edge.src, edge.dst))
+        };
+        let expiries =
+            old.edges.iter().filter(|edge| lacks(new, edge)).map(|&Edge { src, dst, .. }| Change::Expire { src, dst });
+        let inserts = new
+            .edges
+            .iter()
+            .filter(|edge| lacks(old, edge))
+            .map(|&edge| Change::Insert(Edge { time: START_TIME, ..edge }));
+        let flags = old.flags.iter().copied().map(Change::Unflag).chain(new.flags.iter().copied().map(Change::Flag));
+        expiries.chain(inserts).chain(flags).map(|change| self.delayed.push(change, 0)).count()
+    }
+
+    /// Queues repeat calls on the ties that the last visit left, at any time before the next.
+    fn call_again(&mut self, person: Person, changes: usize) {
+        let share = self.world.model().repeats;
+        let [_, live] = &mut self.contents;
+        let calls = self.repeats.round(changes as f64 * share / (1.0 - share));
+        if calls == 0 || self.ties[1].is_empty() {
+            return;
+        }
+        live.clear();
+        self.ties[1].iter().for_each(|tie| live.add_tie(&self.world.ties, person, tie));
+        for _ in 0..calls {
+            let edge = live.edges[self.repeats.below(live.edges.len() as u32) as usize];
+            let wait = self.repeats.below(self.delayed.delays());
+            self.delayed.push(Change::Insert(Edge { weight: 1, time: START_TIME, ..edge }), wait);
+        }
+    }
+}
+
+impl Iterator for Changes {
+    type Item = Change;
+
+    fn next(&mut self) -> Option<Change> {
+        while self.due.len() == 0 {
+            for _ in 0..self.visits_per_delay {
+                self.visit_next()?;
+            }
+            self.due = self.delayed.advance().into_iter();
+        }
+        self.due.next()
+    }
+}
+
+/// Changes by how soon they are due.
+struct Delayed {
+    queues: VecDeque<Vec<Change>>,
+    dice: Dice,
+}
+
+impl Delayed {
+    fn delays(&self) -> u32 {
+        self.queues.len() as u32 / 2
+    }
+
+    fn push(&mut self, change: Change, extra_delay: u32) {
+        let (src, dst): (VertexId, VertexId) = match change {
+            Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } => (src, dst),
+            Change::Flag(id) | Change::Unflag(id) => (id, id),
+        };
+        let delay = self.dice.of(src).of(dst).below(self.delays()) + extra_delay;
+        self.queues[delay as usize].push(change);
+    }
+
+    fn advance(&mut self) -> Vec<Change> {
+        self.queues.push_back(Vec::new());
+        self.queues.pop_front().unwrap_or_default()
+    }
+}

@@ -1,0 +1,101 @@
+//! A workload as files: `base.csv`, `flags.csv`, `stream.csv` and the planted truth, `rings.csv`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use tidewater_model::{Change, Edge, VertexId};
+
+use crate::{Sent, Share, Stream, World};
+
+/// How much [`write_folder`] wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// Rows of `base.csv`.
+    pub edges: u64,
+    /// Rows of `flags.csv`.
+    pub flags: u64,
+    /// Rows of `stream.csv`, retries included.
+    pub updates: u64,
+}
+
+/// Writes the base graph and the first `duration` of some lanes, which should together be the whole stream.
+pub fn write_folder(folder: &Path, world: &World, lanes: Vec<Stream>, duration: Duration) -> io::Result<Written> {
+    fs::create_dir_all(folder)?;
+    let create = |name: &str, header: &str| {
+        let mut file = BufWriter::with_capacity(1 << 20, File::create(folder.join(name))?);
+        writeln!(file, "{header}").map(|()| file)
+    };
+    let (mut written, mut members) = (Written::default(), Members { world, spans: BTreeMap::new() });
+
+    let mut base = create("base.csv", "src,dst,weight,time")?;
+    for Edge { src, dst, weight, time } in world.base(Share::WHOLE) {
+        writeln!(base, "{src},{dst},{weight},{time}")?;
+        members.note(src, 0, false);
+        written.edges += 1;
+    }
+    base.flush()?;
+
+    let mut flags = create("flags.csv", "subscriber")?;
+    for subscriber in world.flags(Share::WHOLE) {
+        writeln!(flags, "{subscriber}")?;
+        written.flags += 1;
+    }
+    flags.flush()?;
+
+    let mut stream = create("stream.csv", "at_ms,source,seq,op,src,dst,weight,time")?;
+    for (lane, Sent { at, seq, change, time, is_retry }) in merge(lanes).take_while(|(_, sent)| sent.at < duration) {
+        let at_ms = at.as_millis() as u64;
+        write!(stream, "{at_ms},switch-{lane},{seq},")?;
+        match change {
+            Change::Insert(Edge { src, dst, weight, .. }) => writeln!(stream, "insert,{src},{dst},{weight},{time}"),
+            Change::Expire { src, dst } => writeln!(stream, "expire,{src},{dst},,{time}"),
+            Change::Flag(src) => writeln!(stream, "flag,{src},,,{time}"),
+            Change::Unflag(src) => writeln!(stream, "unflag,{src},,,{time}"),
+        }?;
+        if let (Change::Insert(Edge { src, .. }) | Change::Expire { src, .. }, false) = (change, is_retry) {
+            members.note(src, at_ms, matches!(change, Change::Expire { .. }));
+        }
+        written.updates += 1;
+    }
+    stream.flush()?;
+
+    let mut rings = create("rings.csv", "ring,subscriber,from_ms,until_ms")?;
+    for ((ring, subscriber), Span { from_ms, until_ms }) in members.spans {
+        writeln!(rings, "{ring},{subscriber},{from_ms},{}", until_ms.unwrap_or(duration.as_millis() as u64))?;
+    }
+    rings.flush()?;
+    Ok(written)
+}
+
+/// The lanes' updates in order of time, each with its lane's index.
+fn merge(lanes: Vec<Stream>) -> impl Iterator<Item = (usize, Sent)> {
+    let mut lanes: Vec<_> = lanes.into_iter().map(Iterator::peekable).collect();
+    std::iter::from_fn(move || {
+        let (_, first) =
+            lanes.iter_mut().enumerate().filter_map(|(index, lane)| Some((lane.peek()?.at, index))).min()?;
+        Some((first, lanes[first].next()?))
+    })
+}
+
+/// When each fraudster was active: from the first call placed until the first of those calls expired.
+struct Members<'a> {
+    world: &'a World,
+    spans: BTreeMap<(u64, VertexId), Span>,
+}
+
+struct Span {
+    from_ms: u64,
+    until_ms: Option<u64>,
+}
+
+impl Members<'_> {
+    fn note(&mut self, caller: VertexId, at_ms: u64, is_expiry: bool) {
+        if let Some(ring) = self.world.ring_of(caller) {
+            let span = self.spans.entry((ring, caller)).or_insert(Span { from_ms: at_ms, until_ms: None });
+            span.until_ms = span.until_ms.or(is_expiry.then_some(at_ms));
+        }
+    }
+}

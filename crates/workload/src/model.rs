@@ -1,0 +1,106 @@
+//! What a user chooses about the graph.
+
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use tidewater_model::Time;
+
+/// When every stream starts: the beginning of 2025. It is fixed so that a seed always gives the same bytes, and past
+/// so that no cluster takes it for a bad clock.
+pub const START_TIME: Time = 1_735_689_600;
+
+/// The graph and how it changes. A *week* is the churn that redraws every tie once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Model {
+    /// How many people there are. Hubs, robocallers and fraudsters add a quarter of a percent.
+    pub subscribers: u32,
+    /// Decides everything else.
+    pub seed: u64,
+    /// About 3 contacts a subscriber instead of 11, as in a short window of real calls.
+    pub sparse: bool,
+    /// The share of changes that are calls on live edges. The rest are half inserts and half expiries.
+    pub repeats: f64,
+    /// The share of people who move to another town in a week.
+    pub movers: f64,
+    /// The share of people who leave in a week, each replaced by a new number.
+    pub joiners: f64,
+    /// How many weeks a fraud ring lasts before another takes its place.
+    pub ring_weeks: f64,
+}
+
+impl Model {
+    /// The usual model at some size.
+    pub const fn new(subscribers: u32, seed: u64) -> Self {
+        Self { subscribers, seed, sparse: false, repeats: 0.0, movers: 0.035, joiners: 0.035, ring_weeks: 1.0 }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), InvalidWorkload> {
+        within("the number of subscribers", self.subscribers.into(), 100.0..=2e9)?;
+        within("the share of repeat calls", self.repeats, 0.0..=0.99)?;
+        within("the share of movers", self.movers, 0.0..=1.0)?;
+        within("the share of joiners", self.joiners, 0.0..=1.0)?;
+        within("a ring's lifetime in weeks", self.ring_weeks, 0.1..=1e6)
+    }
+}
+
+/// One of several parts that together make the whole: a slice of the base graph, or a lane of the stream.
+/// Every edge and every flag belongs to exactly one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    index: u32,
+    count: u32,
+}
+
+impl Share {
+    /// The only part of one.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Divides this part further.
+    pub fn split(self, parts: u32) -> impl Iterator<Item = Self> {
+        (0..parts).map(move |part| Self { index: self.index + part * self.count, count: self.count * parts })
+    }
+
+    /// Which part this is, from 0.
+    pub fn index(self) -> u32 {
+        self.index
+    }
+
+    /// How many parts there are.
+    pub fn count(self) -> u32 {
+        self.count
+    }
+
+    /// This part of `0..total`.
+    pub(crate) fn of(self, total: u32) -> std::iter::StepBy<std::ops::Range<u32>> {
+        (self.index..total).step_by(self.count as usize)
+    }
+}
+
+impl FromStr for Share {
+    type Err = InvalidWorkload;
+
+    /// Reads `3/16`, the fourth part of sixteen.
+    fn from_str(text: &str) -> Result<Self, InvalidWorkload> {
+        let (index, count) = text.split_once('/').ok_or(InvalidWorkload::Share)?;
+        match (index.parse::<u16>(), count.parse::<u16>()) {
+            (Ok(index), Ok(count)) if index < count => Ok(Self { index: index.into(), count: count.into() }),
+            _ => Err(InvalidWorkload::Share),
+        }
+    }
+}
+
+/// A choice that makes no workload.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum InvalidWorkload {
+    #[error("{what} must be from {} to {}, not {value}", allowed.start(), allowed.end())]
+    Range { what: &'static str, value: f64, allowed: RangeInclusive<f64> },
+    #[error("write a slice as INDEX/COUNT, from 0/16 to 15/16 for example")]
+    Share,
+    #[error("write an episode as SIZE@START+LENGTH, with times in seconds: 5@20+10 for example")]
+    Episode,
+}
+
+pub(crate) fn within(what: &'static str, value: f64, allowed: RangeInclusive<f64>) -> Result<(), InvalidWorkload> {
+    if allowed.contains(&value) { Ok(()) } else { Err(InvalidWorkload::Range { what, value, allowed }) }
+}

@@ -1,0 +1,129 @@
+//! Who sits where, and under which phone number, on any day.
+//!
+//! A person moves by swapping seats with a stranger, and leaves by handing the seat to a new number, so towns and
+//! circles keep their sizes for ever. Both can be looked up from either end without remembering anything.
+
+use tidewater_model::VertexId;
+
+use crate::Model;
+use crate::dice::{Dice, Purpose};
+use crate::geography::Seat;
+use crate::shuffle::Shuffle;
+
+/// A person's index. It says nothing about the seat, so neither does the order of the base graph's rows.
+pub(crate) type Person = u32;
+/// A seventh of the churn that redraws every tie.
+pub(crate) type Day = u32;
+
+pub(crate) const WEEK: Day = 7;
+/// The base graph's day, which has a whole week behind it.
+pub(crate) const FIRST_DAY: Day = WEEK;
+
+/// A state of the world.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Moment {
+    pub day: Day,
+    /// The share of people who have been relocated all at once, with their ties.
+    pub relocated: f64,
+}
+
+impl Moment {
+    pub const BASE: Self = Self { day: FIRST_DAY, relocated: 0.0 };
+}
+
+/// The holder of a phone number that is not an ordinary person's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Special {
+    Hub = 0,
+    Robocaller = 1,
+    Fraudster = 2,
+    Sensation = 3,
+}
+
+/// Numbers have twelve digits. Before shuffling, the lower half are people's and each kind of special has an eighth.
+const NUMBER_FIRST: u64 = 440_000_000_000;
+const NUMBERS: u64 = 1 << 36;
+const SPECIALS_OF_A_KIND: u64 = NUMBERS / 8;
+
+pub(crate) struct People {
+    count: u32,
+    seats: Shuffle,
+    numbers: Shuffle,
+    numbers_reused_after: u64,
+    moves: Recurring,
+    joins: Recurring,
+    relocation: Dice,
+}
+
+impl People {
+    pub fn new(model: &Model) -> Self {
+        let dice = |purpose| Dice::new(model.seed, purpose);
+        Self {
+            count: model.subscribers,
+            seats: Shuffle::new(model.subscribers.into(), dice(Purpose::Seats)),
+            numbers: Shuffle::new(NUMBERS, dice(Purpose::Numbers)),
+            numbers_reused_after: NUMBERS / 2 / u64::from(model.subscribers) * u64::from(model.subscribers),
+            moves: Recurring::new(model.movers, dice(Purpose::Moves)),
+            joins: Recurring::new(model.joiners, dice(Purpose::Joins)),
+            relocation: dice(Purpose::Relocation),
+        }
+    }
+
+    pub fn seat(&self, person: Person, moment: Moment) -> Seat {
+        self.seats.forward(self.relocate(self.swap(person, moment.day), moment.relocated).into()) as Seat
+    }
+
+    pub fn occupant(&self, seat: Seat, moment: Moment) -> Person {
+        self.swap(self.relocate(self.seats.back(seat.into()) as Person, moment.relocated), moment.day)
+    }
+
+    pub fn number(&self, person: Person, day: Day) -> VertexId {
+        let index = u64::from(self.joins.count(person, day)) * u64::from(self.count) + u64::from(person);
+        NUMBER_FIRST
+            + self.numbers.forward(if index < self.numbers_reused_after {
+                index
+            } else {
+                index % self.numbers_reused_after
+            })
+    }
+
+    pub fn special_number(&self, kind: Special, index: u64) -> VertexId {
+        NUMBER_FIRST + self.numbers.forward(NUMBERS / 2 + kind as u64 * SPECIALS_OF_A_KIND + index % SPECIALS_OF_A_KIND)
+    }
+
+    /// The inverse of [`People::special_number`].
+    pub fn special_index(&self, kind: Special, number: VertexId) -> Option<u64> {
+        let shuffled = number.checked_sub(NUMBER_FIRST).filter(|&shuffled| shuffled < NUMBERS)?;
+        let index = self.numbers.back(shuffled).checked_sub(NUMBERS / 2)?;
+        (index / SPECIALS_OF_A_KIND == kind as u64).then_some(index % SPECIALS_OF_A_KIND)
+    }
+
+    fn swap(&self, person: Person, day: Day) -> Person {
+        let partner = person ^ 1;
+        if partner < self.count && self.moves.count(person | 1, day) % 2 == 1 { partner } else { person }
+    }
+
+    fn relocate(&self, person: Person, share: f64) -> Person {
+        let partner = person ^ 2;
+        let swapped = share > 0.0 && partner < self.count && self.relocation.unit_of((person | 2).into()) < share;
+        if swapped { partner } else { person }
+    }
+}
+
+/// Something that happens to each of many things at a steady rate, but to each at a different time.
+pub(crate) struct Recurring {
+    daily: f64,
+    phases: Dice,
+}
+
+impl Recurring {
+    pub fn new(weekly: f64, phases: Dice) -> Self {
+        Self { daily: weekly / f64::from(WEEK), phases }
+    }
+
+    /// How often it has happened to one thing.
+    #[inline]
+    pub fn count(&self, thing: u32, day: Day) -> u32 {
+        (f64::from(day) * self.daily + self.phases.unit_of(thing.into())) as u32
+    }
+}

@@ -1,0 +1,250 @@
+//! Whom one person calls.
+//!
+//! A person has a fixed number of *slots*, each redrawn on its own day of the week. A tie is settled by where everyone
+//! sat on the day it was drawn, so a mover's old ties fade over a week, as they would from a sliding window.
+//!
+//! For each pair of people a coin says which of the two may draw the other. That is what keeps an edge from appearing
+//! twice, although nobody looks at anyone else's ties.
+
+use crate::Model;
+use crate::dice::{Dice, Purpose};
+use crate::geography::{Address, Geography};
+use crate::people::{Day, Moment, People, Person, WEEK};
+
+/// With the calls that others return, this spread of slots gives out-degrees a sigma of 0.9.
+const SLOTS_SIGMA: f64 = 0.95;
+const SLOTS_QUANTILES: usize = 1 << 14;
+/// After so many draws that fail, a circle counts as full, and the tie goes to the next wider kind.
+const DRAWS_MAX: usize = 4;
+const HUB_SHARE: f64 = 0.05;
+const SUBSCRIBERS_PER_HUB: u32 = 10_000;
+const LARGEST_HUB_REACH: f64 = 0.015;
+const SUBSCRIBERS_PER_ROBOCALLER: u32 = 200_000;
+const ROBOCALLS_EACH: f64 = 3_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Home,
+    Work,
+    Town,
+    OutOfTown,
+    Anyone,
+}
+
+const KINDS: [Kind; 5] = [Kind::Home, Kind::Work, Kind::Town, Kind::OutOfTown, Kind::Anyone];
+
+struct Density {
+    slots_mean: f64,
+    /// Running totals of the slots that first try each of [`KINDS`]. Full circles spill outwards, which leaves 40%
+    /// of ties at home, 22% at work, 18% in town, 10% out of town and 5% with anyone.
+    attempts: [f64; 5],
+}
+
+const USUAL: Density = Density { slots_mean: 5.52, attempts: [0.685, 0.686, 0.807, 0.903, 0.95] };
+const SPARSE: Density = Density { slots_mean: 1.39, attempts: [0.515, 0.65, 0.807, 0.903, 0.95] };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Party {
+    Person(Person),
+    Hub(u32),
+    Robocaller(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tie {
+    pub with: Party,
+    /// Set for ties with people.
+    pub kind: Option<Kind>,
+    slot: u32,
+    pub drawn: Day,
+    is_contested: bool,
+    /// Decides the calls on it.
+    pub dice: Dice,
+}
+
+pub(crate) struct Ties {
+    pub geography: Geography,
+    pub people: People,
+    density: Density,
+    /// Numbers of slots, in order.
+    slots: Vec<f32>,
+    activity: Dice,
+    /// The running total of the hubs' popularity, up to 1.
+    hubs: Vec<f64>,
+    robocallers: u32,
+    robocall_chance: f64,
+    dice: Dice,
+    ownership: Dice,
+}
+
+/// What stays the same about a person from day to day.
+pub(crate) struct Caller {
+    pub person: Person,
+    /// There is one more, in which a robocaller may call.
+    slots: u32,
+    first_weekday: Day,
+    dice: Dice,
+    /// The last address looked up, which is nearly always the next one wanted.
+    address: Option<Address>,
+}
+
+impl Caller {
+    /// Whether any slot is redrawn on this day.
+    pub fn redraws(&self, day: Day) -> bool {
+        (0..=self.slots).any(|slot| self.age(slot, day) == 0)
+    }
+
+    fn age(&self, slot: u32, day: Day) -> Day {
+        (day + self.first_weekday + slot) % WEEK
+    }
+}
+
+impl Ties {
+    pub fn new(model: &Model) -> Self {
+        let density = if model.sparse { SPARSE } else { USUAL };
+        let largest_hub_share = LARGEST_HUB_REACH / (HUB_SHARE * USUAL.slots_mean);
+        let robocallers = model.subscribers.div_ceil(SUBSCRIBERS_PER_ROBOCALLER);
+        Self {
+            geography: Geography::new(model.subscribers, model.seed),
+            people: People::new(model),
+            slots: lognormal_quantiles(density.slots_mean),
+            activity: Dice::new(model.seed, Purpose::Activity),
+            density,
+            hubs: zipf_totals(model.subscribers.div_ceil(SUBSCRIBERS_PER_HUB), largest_hub_share),
+            robocallers,
+            robocall_chance: (ROBOCALLS_EACH * f64::from(robocallers) / f64::from(model.subscribers)).min(0.06),
+            dice: Dice::new(model.seed, Purpose::Ties),
+            ownership: Dice::new(model.seed, Purpose::Ownership),
+        }
+    }
+
+    /// A person's rank by number of slots, from 0 up to 1.
+    pub fn activity(&self, person: Person) -> f64 {
+        self.activity.unit_of(person.into())
+    }
+
+    pub fn caller(&self, person: Person) -> Caller {
+        let mut dice = self.dice.of(person.into());
+        let slots = dice.round(self.slots[(self.activity(person) * self.slots.len() as f64) as usize].into());
+        Caller { person, slots, first_weekday: dice.below(WEEK), dice, address: None }
+    }
+
+    /// Replaces `ties` with the caller's, each with a different party. Yesterday's, if they are at hand, save work.
+    pub fn draw(&self, caller: &mut Caller, moment: Moment, yesterday: &[Tie], ties: &mut Vec<Tie>) {
+        ties.clear();
+        let mut yesterday = yesterday.iter().peekable();
+        for slot in 0..=caller.slots {
+            let then = Moment { day: moment.day - caller.age(slot, moment.day), ..moment };
+            let standing = yesterday.next_if(|tie| tie.slot == slot).filter(|tie| tie.drawn == then.day);
+            // Only a draw that was turned down as a duplicate could go another way today.
+            match standing.filter(|tie| !tie.is_contested && is_new(tie.with, ties)) {
+                Some(&tie) => ties.push(tie),
+                None => ties.extend(self.fill(caller, slot, then, ties)),
+            }
+        }
+    }
+
+    fn fill(&self, caller: &mut Caller, slot: u32, then: Moment, earlier: &[Tie]) -> Option<Tie> {
+        let mut dice = caller.dice.of(u64::from(slot) << 32 | u64::from(then.day));
+        let calls = dice.of(0);
+        let tie = |with, kind, is_contested| Tie { with, kind, slot, drawn: then.day, is_contested, dice: calls };
+        if slot == caller.slots {
+            let is_called = dice.chance(self.robocall_chance);
+            return is_called.then(|| tie(Party::Robocaller(dice.below(self.robocallers)), None, false));
+        }
+        let choice = dice.unit();
+        let Some(first) = self.density.attempts.iter().position(|&total| choice < total) else {
+            let popularity = dice.unit();
+            let hub = Party::Hub(self.hubs.partition_point(|&total| total < popularity) as u32);
+            return is_new(hub, earlier).then(|| tie(hub, None, false));
+        };
+
+        let (person, seat) = (caller.person, self.people.seat(caller.person, then));
+        caller.address.take_if(|address| address.seat != seat);
+        let address = caller.address.get_or_insert_with(|| self.geography.address(seat));
+        let mut is_contested = false;
+        for &kind in &KINDS[first..] {
+            // By then, earlier slots have nearly always taken the half of the circle that may be drawn.
+            if address.circle_sizes().get(kind as usize).is_some_and(|&size| slot as usize >= 2 * size) {
+                continue;
+            }
+            for _ in 0..DRAWS_MAX {
+                let other = self.acquaintance(address, kind, then, &mut dice);
+                if self.may_draw(person, other) {
+                    if is_new(Party::Person(other), earlier) {
+                        return Some(tie(Party::Person(other), Some(kind), is_contested));
+                    }
+                    is_contested = true;
+                }
+            }
+        }
+        None
+    }
+
+    #[inline]
+    pub fn acquaintance(&self, address: &Address, kind: Kind, then: Moment, dice: &mut Dice) -> Person {
+        let seat = match kind {
+            Kind::Home => address.at_home(dice),
+            Kind::Work => address.at_work(dice),
+            Kind::Town => address.in_town(dice),
+            Kind::OutOfTown => address.out_of_town(dice),
+            Kind::Anyone => address.anywhere(dice),
+        };
+        self.people.occupant(seat, then)
+    }
+
+    fn may_draw(&self, person: Person, other: Person) -> bool {
+        let pair = u64::from(person.min(other)) << 32 | u64::from(person.max(other));
+        person != other && (self.ownership.unit_of(pair) < 0.5) == (person < other)
+    }
+}
+
+fn is_new(party: Party, ties: &[Tie]) -> bool {
+    ties.iter().all(|tie| tie.with != party)
+}
+
+fn lognormal_quantiles(mean: f64) -> Vec<f32> {
+    let mut dice = Dice::new(0, Purpose::Activity);
+    let mut values: Vec<_> = (0..SLOTS_QUANTILES).map(|_| dice.lognormal(mean, SLOTS_SIGMA) as f32).collect();
+    values.sort_unstable_by(f32::total_cmp);
+    values
+}
+
+/// Running totals of the Zipf law that gives the first of `count` the share `first`, or as little more as can be.
+fn zipf_totals(count: u32, first: f64) -> Vec<f64> {
+    let weights = |exponent: f64| (1..=count).map(move |rank| libm::pow(rank.into(), -exponent));
+    let (mut low, mut high) = (0.0, 2.0);
+    for _ in 0..12 {
+        let middle = (low + high) / 2.0;
+        if first * weights(middle).sum::<f64>() > 1.0 { low = middle } else { high = middle }
+    }
+    let (sum, mut total) = (weights(low).sum::<f64>(), 0.0);
+    let accumulate = |weight| {
+        total += weight;
+        total / sum
+    };
+    weights(low).map(accumulate).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ties_go_where_the_model_says() {
+        for sparse in [false, true] {
+            let world = Ties::new(&Model { sparse, ..Model::new(200_000, 5) });
+            let (mut counts, mut ties) = ([0.0; 6], Vec::new());
+            for person in 0..200_000 {
+                world.draw(&mut world.caller(person), Moment::BASE, &[], &mut ties);
+                for tie in ties.iter().filter(|tie| !matches!(tie.with, Party::Robocaller(_))) {
+                    counts[tie.kind.map_or(5, |kind| kind as usize)] += 1.0;
+                }
+            }
+            let shares = counts.map(|count| count / counts.iter().sum::<f64>());
+            for (share, stated) in shares.iter().zip([0.40, 0.22, 0.18, 0.10, 0.05, 0.05]) {
+                assert!((share - stated).abs() < 0.015, "{shares:?}");
+            }
+        }
+    }
+}
