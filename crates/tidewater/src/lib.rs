@@ -2,6 +2,7 @@
 
 mod commands;
 mod logging;
+mod workload;
 
 use std::process::ExitCode;
 

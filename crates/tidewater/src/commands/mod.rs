@@ -1,12 +1,15 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
 mod completions;
+mod simulate;
 
 use anyhow::{Context, Result};
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Write a synthetic call graph and its stream to a folder
+    Simulate(Box<simulate::Arguments>),
     /// Print a completion script for a shell
     Completions(completions::Arguments),
 }
@@ -15,6 +18,7 @@ impl Command {
     /// Carries the command out.
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Completions(arguments) => block_on(async { completions::run(arguments) }),
         }
     }

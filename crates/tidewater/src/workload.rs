@@ -1,0 +1,67 @@
+//! The options that describe a synthetic workload, for every command that makes one.
+
+use anyhow::Result;
+use tidewater_workload::{Episode, Model, Traffic, World};
+
+const MODEL: Model = Model::new(100_000, 1);
+const TRAFFIC: Traffic = Traffic::new(2_000.0);
+
+#[derive(Debug, clap::Args)]
+#[group(id = "workload")]
+#[command(next_help_heading = "Workload")]
+pub struct Options {
+    /// How many people there are; each has about 7.5 edges
+    #[arg(long, default_value_t = MODEL.subscribers)]
+    subscribers: u32,
+    /// The same seed always gives the same graph and stream
+    #[arg(long, default_value_t = MODEL.seed)]
+    seed: u64,
+    /// Updates a second, on average
+    #[arg(long, default_value_t = TRAFFIC.rate)]
+    rate: f64,
+    /// About 3 contacts a subscriber instead of 11
+    #[arg(long)]
+    sparse: bool,
+    /// The share of updates that are calls on live edges; 0.9 is the repeat-heavy mix
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.repeats)]
+    repeats: f64,
+    /// The share of people who move town while the graph is replaced once
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.movers)]
+    movers: f64,
+    /// The share of people who are replaced by newcomers while the graph is replaced once
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.joiners)]
+    joiners: f64,
+    /// How many replacements of the graph a fraud ring lasts
+    #[arg(long, value_name = "TIMES", default_value_t = MODEL.ring_weeks)]
+    ring_life: f64,
+    /// The share of the time spent in short bursts at twice the rate
+    #[arg(long, value_name = "SHARE", default_value_t = TRAFFIC.bursts)]
+    bursts: f64,
+    /// The share of updates that are sent twice
+    #[arg(long, value_name = "SHARE", default_value_t = TRAFFIC.retries)]
+    retries: f64,
+    /// The share of records that arrive late and out of order
+    #[arg(long, value_name = "SHARE", default_value_t = TRAFFIC.late)]
+    late: f64,
+    /// Multiply the rate for a while: 5@20+10 is five-fold, from second 20, for 10 seconds
+    #[arg(long, value_name = "FACTOR@START+LENGTH")]
+    surge: Option<Episode>,
+    /// A share of everyone calls one number, as in 0.05@20+10
+    #[arg(long, value_name = "SHARE@START+LENGTH")]
+    flash_crowd: Option<Episode>,
+    /// A share of everyone relocates with all their ties, as in 0.1@20+10
+    #[arg(long, value_name = "SHARE@START+LENGTH")]
+    relocation: Option<Episode>,
+}
+
+impl Options {
+    pub fn world(&self) -> Result<World> {
+        let Self { subscribers, seed, sparse, repeats, movers, joiners, ring_life, .. } = *self;
+        Ok(World::new(Model { subscribers, seed, sparse, repeats, movers, joiners, ring_weeks: ring_life })?)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let Self { rate, bursts, retries, late, surge, flash_crowd, relocation, .. } = *self;
+        Traffic { rate, bursts, retries, late, surge, flash_crowd, relocation }
+    }
+}
