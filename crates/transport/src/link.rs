@@ -32,7 +32,7 @@ impl Link {
     }
 
     pub fn send(&self, message: Bytes) {
-        self.outbox.push(Frame::message(message));
+        self.outbox.write(Frame::message(message));
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, String> {
@@ -40,7 +40,7 @@ impl Link {
         let (caller, answer) = oneshot::channel();
         self.callers.lock().as_mut().map_err(|reason| reason.clone())?.insert(call, caller);
         let _waiting = Waiting { link: self, call };
-        self.outbox.push(Frame { call, payload: request });
+        self.outbox.queue(Frame { call, payload: request });
         answer.await.expect("a caller that still waits is always answered")
     }
 

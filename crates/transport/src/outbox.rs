@@ -1,7 +1,8 @@
 //! The sending end of a connection.
 //!
-//! Nearly always the socket has room and nothing is waiting, so [`Outbox::push`] writes on its caller's thread and wakes
-//! nobody. Whatever does not go out at once is left to [`Outbox::pump`], on the I/O thread.
+//! A computing thread sends one message to each peer, and nearly always the socket has room, so [`Outbox::write`] makes
+//! the system call itself and wakes nobody. Calls come many to a connection, and are better off sharing a system call, so
+//! [`Outbox::queue`] leaves them to [`Outbox::pump`] on the I/O thread. That also takes whatever a full socket refused.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -51,22 +52,19 @@ impl Outbox {
         Self { limit_bytes, state: Mutex::default() }
     }
 
-    /// Sends a frame after all earlier ones, unless the connection fails. It never waits for the peer.
-    pub fn push(&self, frame: Frame) {
+    /// Sends a frame after all earlier ones, unless the connection fails.
+    pub fn queue(&self, frame: Frame) {
         let mut state = self.state.lock();
-        let length = frame.payload.len();
-        if state.closed {
-            return;
-        } else if length > FRAME_BYTES {
-            return state.close(Failure::Oversized { length, limit: FRAME_BYTES });
-        } else if state.backlog_bytes > self.limit_bytes {
-            return state.close(Failure::Backlog);
-        }
-        state.backlog_bytes += HEADER_BYTES + length;
-        state.backlog.push_back(io::Cursor::new(frame.header()).chain(frame.payload));
-        if state.idle && cfg!(feature = "writer-task") {
+        state.admit(frame, self.limit_bytes);
+        if state.idle {
             state.wake_pump();
         }
+    }
+
+    /// The same, but on this thread if that takes no waiting.
+    pub fn write(&self, frame: Frame) {
+        let mut state = self.state.lock();
+        state.admit(frame, self.limit_bytes);
         if state.idle {
             match state.write(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(Ok(Progress::Finished)) => {}
@@ -76,12 +74,12 @@ impl Outbox {
         }
     }
 
-    /// Drops what is waiting, and all that is pushed later.
+    /// Drops what is waiting, and all that is sent later.
     pub fn close(&self) {
         self.state.lock().close(Failure::Closed);
     }
 
-    /// Writes what [`Outbox::push`] could not, until the outbox is closed.
+    /// Writes whatever is waiting, until the outbox is closed.
     pub async fn pump(&self, writer: Writer) -> Failure {
         self.state.lock().writer = Some(writer);
         loop {
@@ -94,6 +92,18 @@ impl Outbox {
 }
 
 impl State {
+    fn admit(&mut self, frame: Frame, limit_bytes: usize) {
+        let length = frame.payload.len();
+        if length > FRAME_BYTES {
+            self.close(Failure::Oversized { length, limit: FRAME_BYTES });
+        } else if self.backlog_bytes > limit_bytes {
+            self.close(Failure::Backlog);
+        } else if !self.closed {
+            self.backlog_bytes += HEADER_BYTES + length;
+            self.backlog.push_back(io::Cursor::new(frame.header()).chain(frame.payload));
+        }
+    }
+
     /// Ready when the pump has had its turn, and there is more to write.
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Failure>> {
         if self.closed {
@@ -175,15 +185,15 @@ mod tests {
     proptest! {
         #[test]
         fn frames_survive_any_pattern_of_short_writes(
-            pushes in vec((vec(any::<u8>(), 0..100), any::<bool>()), 0..100),
+            pushes in vec((vec(any::<u8>(), 0..100), any::<[bool; 2]>()), 0..100),
             socket_bytes in 1..200_usize,
         ) {
             let frames: Vec<_> = pushes.iter().map(|(payload, _)| Frame::message(payload.clone().into())).collect();
             let (near, mut far) = tokio::io::duplex(socket_bytes);
             let outbox = Outbox::new(usize::MAX);
             let push = async {
-                for (frame, (_, pause)) in frames.iter().zip(&pushes) {
-                    outbox.push(frame.clone());
+                for (frame, (_, [at_once, pause])) in frames.iter().zip(&pushes) {
+                    if *at_once { outbox.write(frame.clone()) } else { outbox.queue(frame.clone()) }
                     if *pause {
                         tokio::task::yield_now().await;
                     }
@@ -203,7 +213,7 @@ mod tests {
     async fn a_peer_that_stops_reading_is_given_up() {
         let (near, _far) = tokio::io::duplex(64);
         let outbox = Outbox::new(1000);
-        let flood = async { (0..20).for_each(|_| outbox.push(Frame::message(vec![0; 100].into()))) };
+        let flood = async { (0..20).for_each(|_| outbox.write(Frame::message(vec![0; 100].into()))) };
         let (failure, ()) = tokio::join!(outbox.pump(Box::new(near)), flood);
         assert!(matches!(failure, Failure::Backlog));
         assert!(outbox.state.lock().backlog.is_empty());

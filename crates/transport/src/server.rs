@@ -123,7 +123,7 @@ impl Shared {
                 tokio::spawn(async move {
                     let payload = service.answer(payload).await;
                     if let Some(outbox) = outbox.upgrade() {
-                        outbox.push(Frame { call, payload });
+                        outbox.queue(Frame { call, payload });
                     }
                     drop(place);
                 });
