@@ -1,12 +1,19 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
 
 mod commands;
+mod fatal;
 mod logging;
+#[expect(dead_code, reason = "the roles come next")]
+mod node;
+#[expect(dead_code, reason = "the roles come next")]
+mod settings;
+mod supervisor;
 mod workload;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,11 +32,20 @@ struct CommandLine {
 pub fn main() -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install();
+    allow_more_files();
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            logging::last_words(&error);
+            if error.is::<fatal::Fatal>() { fatal::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
+    }
+}
+
+/// The usual soft limit of 1,024 open files is too few for a node with a thousand peers.
+fn allow_more_files() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!("cannot raise the limit on open files: {error}");
     }
 }

@@ -1,9 +1,12 @@
 //! Diagnostics go to standard error, for people or for a collector. `RUST_LOG` chooses how much.
 
 use std::io::{IsTerminal, stderr};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+
+static JSON: AtomicBool = AtomicBool::new(false);
 
 /// How diagnostics are written.
 #[derive(Debug, clap::Args)]
@@ -17,6 +20,7 @@ pub struct Options {
 impl Options {
     /// Sets up this process's diagnostics.
     pub fn install(&self) {
+        JSON.store(self.json_logs, Ordering::Relaxed);
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
         if self.json_logs {
@@ -24,5 +28,19 @@ impl Options {
         } else {
             logger.with_ansi(stderr().is_terminal()).with_target(false).init();
         }
+    }
+}
+
+/// Whether this process writes JSON.
+pub fn is_json() -> bool {
+    JSON.load(Ordering::Relaxed)
+}
+
+/// Says, in one line, why this process is ending.
+pub fn last_words(error: &anyhow::Error) {
+    if is_json() {
+        tracing::error!("{error:#}");
+    } else {
+        eprintln!("error: {error:#}");
     }
 }

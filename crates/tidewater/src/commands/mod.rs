@@ -1,7 +1,9 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
+mod certificates;
 mod completions;
 mod simulate;
+mod up;
 
 use anyhow::{Context, Result};
 
@@ -10,6 +12,10 @@ use anyhow::{Context, Result};
 pub enum Command {
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
+    /// Run a whole cluster on this machine
+    Up(Box<up::Arguments>),
+    /// Make the certificates for TLS between nodes and on the gateways
+    Certificates(certificates::Arguments),
     /// Print a completion script for a shell
     Completions(completions::Arguments),
 }
@@ -19,12 +25,24 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Simulate(arguments) => simulate::run(*arguments),
-            Self::Completions(arguments) => block_on(async { completions::run(arguments) }),
+            Self::Up(arguments) => block_on_this_thread(up::run(*arguments)),
+            Self::Certificates(arguments) => certificates::run(arguments),
+            Self::Completions(arguments) => completions::run(arguments),
         }
     }
 }
 
-/// Runs an asynchronous command on all cores. Nodes lay out their own threads instead.
+/// Runs an asynchronous command on all cores.
+#[allow(dead_code)]
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
+}
+
+/// Runs an asynchronous command on this thread alone, for processes of which a machine may hold a thousand.
+fn block_on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().context("cannot start I/O")?;
+    let outcome = runtime.block_on(command);
+    // Dropping it would wait for background work, and pull timers from under a worker's computing thread.
+    std::mem::forget(runtime);
+    outcome
 }

@@ -1,0 +1,56 @@
+//! `tidewater certificates`: everything that a cluster needs for TLS, from a new authority of its own.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tidewater_transport::Authority;
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The folder to write them to
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The names and addresses by which clients know the gateways
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = "localhost,127.0.0.1,::1")]
+    hosts: Vec<String>,
+    /// How long they are valid
+    #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u64).range(1..=36_500))]
+    days: u64,
+}
+
+pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
+    let authority = Authority::new(Duration::from_hours(24 * days))?;
+    let (node, gateway) = (authority.node()?, authority.gateway(hosts).context("cannot use those --hosts")?);
+    let files = [
+        ("authority.pem", authority.certificate(), PUBLIC),
+        ("node.pem", &node.certificate, PUBLIC),
+        ("node.key", &node.key, SECRET),
+        ("gateway.pem", &gateway.certificate, PUBLIC),
+        ("gateway.key", &gateway.key, SECRET),
+    ];
+
+    fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
+    let out = out.canonicalize()?;
+    if let Some((name, ..)) = files.iter().find(|(name, ..)| out.join(name).exists()) {
+        bail!("{} exists already; choose another --out", out.join(name).display());
+    }
+    for (name, content, mode) in files {
+        let file = File::options().write(true).create_new(true).mode(mode).open(out.join(name));
+        file.and_then(|mut file| file.write_all(content.as_bytes())).with_context(|| format!("cannot write {name}"))?;
+    }
+
+    let path = |name| toml::Value::from(out.join(name).to_string_lossy().as_ref());
+    println!("# Valid for {days} days. Add this to every node's settings, and give clients authority.pem.");
+    println!("[security]");
+    println!("authority = {}", path("authority.pem"));
+    println!("node_certificate = {}", path("node.pem"));
+    println!("node_key = {}", path("node.key"));
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! The log that a local cluster runs on.
+
+use std::str::FromStr;
+
+use anyhow::{Error, Result};
+use tidewater_storage::LogSpec;
+
+use super::folder::Folder;
+use crate::settings::Written;
+
+/// What `--log` may say.
+#[derive(Clone, Debug)]
+pub enum LogChoice {
+    /// A folder inside the cluster's.
+    Local,
+    /// One that somebody else runs.
+    External(Written<LogSpec>),
+}
+
+impl FromStr for LogChoice {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "local" => Ok(Self::Local),
+            _ if text.starts_with("kafka://") => text.parse().map(Self::External),
+            _ => Err("give local, kafka or kafka://HOST:PORT,...".into()),
+        }
+    }
+}
+
+impl LogChoice {
+    /// Makes the log ready for use, and says where nodes find it.
+    pub fn provide(self, folder: &Folder) -> Result<Written<LogSpec>> {
+        match self {
+            Self::Local => {
+                folder.insist_on_log("local")?;
+                tracing::warn!(
+                    "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
+                     --log kafka keeps three or more copies"
+                );
+                folder.join("data/log").to_string_lossy().parse().map_err(Error::msg)
+            }
+            Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log),
+        }
+    }
+}

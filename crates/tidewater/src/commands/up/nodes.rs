@@ -1,0 +1,84 @@
+//! Which nodes a local cluster has, and how each is started.
+
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow};
+use clap::CommandFactory;
+use futures::FutureExt;
+
+use super::SETTINGS_FILE;
+use super::folder::Folder;
+use crate::CommandLine;
+use crate::supervisor::{Node, Ourselves};
+
+/// The addresses that must be known in advance. Workers listen wherever the system lets them.
+pub struct Addresses {
+    pub gateways: [SocketAddr; 2],
+    pub coordinators: [SocketAddr; 2],
+}
+
+impl Addresses {
+    /// The four ports from `port` up, if all are free.
+    pub fn from_port(port: u16) -> Result<Self> {
+        let at = |offset| {
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port + offset));
+            match TcpListener::bind(address) {
+                Ok(_) => Ok(address),
+                Err(error) => Err(anyhow!("cannot listen on port {}: {error}; choose another --port", address.port())),
+            }
+        };
+        Ok(Self { gateways: [at(0)?, at(1)?], coordinators: [at(2)?, at(3)?] })
+    }
+}
+
+/// Coordinators first, so that they are there for the workers' first heartbeats.
+pub fn plan(folder: &Folder, addresses: &Addresses, workers: u32, spares: u32) -> Result<Vec<Node>> {
+    let planner = Planner { folder, ourselves: Ourselves::find()?, shadowing: variables_of_roles() };
+    let listening = |role, addresses: [SocketAddr; 2]| {
+        [0, 1].map(|n| planner.node(role, format!("{role}-{n}"), vec![format!("--listen={}", addresses[n])]))
+    };
+    let mut nodes = Vec::from(listening("coordinator", addresses.coordinators));
+    nodes.extend((0..workers).map(|number| planner.worker(format!("worker-{number}"), None)));
+    nodes.extend((0..spares).map(|number| planner.worker(format!("spare-{number}"), Some("--spare"))));
+    nodes.extend(listening("gateway", addresses.gateways));
+    Ok(nodes)
+}
+
+struct Planner<'a> {
+    folder: &'a Folder,
+    ourselves: Ourselves,
+    /// Environment variables that would override the settings file if a node inherited them.
+    shadowing: Arc<[OsString]>,
+}
+
+impl Planner<'_> {
+    fn worker(&self, name: String, flag: Option<&str>) -> Node {
+        // Each process stands for a machine of its own: it is what can fail alone here.
+        let dir = self.folder.join("nodes").join(&name);
+        let flags = [format!("--dir={}", dir.display()), format!("--machine={name}")];
+        self.node("worker", name, flags.into_iter().chain(flag.map(String::from)).collect())
+    }
+
+    fn node(&self, role: &'static str, name: String, flags: Vec<String>) -> Node {
+        let (ourselves, shadowing) = (self.ourselves.clone(), self.shadowing.clone());
+        let settings = self.folder.join(SETTINGS_FILE);
+        let launch = move || {
+            let mut command = ourselves.command();
+            command.arg(role).arg("--config").arg(&settings).args(&flags);
+            for variable in shadowing.iter() {
+                command.env_remove(variable);
+            }
+            std::future::ready(Ok(command)).boxed()
+        };
+        let (dir, output) = (self.folder.join("nodes").join(&name), self.folder.join(format!("logs/{name}.log")));
+        Node { name, role, dir, output: Some(output), launch: Box::new(launch) }
+    }
+}
+
+fn variables_of_roles() -> Arc<[OsString]> {
+    let commands = CommandLine::command();
+    let roles = ["worker", "coordinator", "gateway"].into_iter().filter_map(|role| commands.find_subcommand(role));
+    roles.flat_map(clap::Command::get_arguments).filter_map(clap::Arg::get_env).map(Into::into).collect()
+}

@@ -1,0 +1,101 @@
+//! What every role does before it takes up its own work: open its logs, stores and sockets as the settings say.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_host::{Address, Host};
+use tidewater_storage::{open_cache, open_log, open_store};
+use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
+use tokio::runtime::Handle;
+
+use crate::fatal::fatal;
+use crate::settings::{Endpoint, Security, Settings, required};
+
+/// A node's world, on the current tokio runtime. Only workers have a `disk` of their own.
+pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
+    let io = Handle::current();
+    let log = required(&settings.cluster.log, "cluster", "log")?;
+    let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
+    Ok(Host {
+        runtime: Arc::new(TokioRuntime::new()?),
+        network: Arc::new(TcpNetwork::new(identity(settings)?)),
+        updates: open_log(log, "updates", &io)?,
+        control: open_log(log, "control", &io)?,
+        cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
+        store,
+    })
+}
+
+/// Opens a port for other nodes, and says where they will find it.
+pub fn listen(settings: &Settings, address: SocketAddr, advertise: Option<&str>) -> Result<(Server, Address)> {
+    let identity = identity(settings)?;
+    let remedy = "mutual TLS (see `tidewater certificates`)";
+    refuse_exposure(&settings.security, address, identity.tls.is_none().then_some(remedy))?;
+    let server = Server::bind(address, identity).with_context(|| format!("cannot listen on {address}"))?;
+    let advertised = advertised(server.address(), advertise).map_err(fatal)?;
+    Ok((server, advertised))
+}
+
+/// Keeps a port that is `lacking` some protection on loopback, unless the operator insists.
+pub fn refuse_exposure(security: &Security, address: SocketAddr, lacking: Option<&str>) -> Result<()> {
+    match lacking {
+        Some(lacking) if !address.ip().to_canonical().is_loopback() => {
+            if security.insecure != Some(true) {
+                let reason =
+                    format!("refusing to listen on {address} without {lacking}; set that up, or give --insecure");
+                return Err(fatal(anyhow::Error::msg(reason)));
+            }
+            tracing::warn!("listening on {address} without {lacking}: whoever can reach it is trusted");
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn advertised(bound: SocketAddr, advertise: Option<&str>) -> Result<Address> {
+    let Some(advertise) = advertise else {
+        ensure!(!bound.ip().is_unspecified(), "other nodes cannot dial {}; give --advertise", bound.ip());
+        return Ok(bound.to_string().into());
+    };
+    let endpoint = match advertise.parse() {
+        Ok(ip) => SocketAddr::new(ip, bound.port()).to_string(),
+        Err(_) if advertise.contains(':') => advertise.into(),
+        Err(_) => format!("{advertise}:{}", bound.port()),
+    };
+    Ok(endpoint.parse::<Endpoint>().map_err(anyhow::Error::msg).context("cannot use --advertise")?.0)
+}
+
+fn identity(settings: &Settings) -> Result<Identity> {
+    let cluster = settings.cluster.name.as_ref().map_or("tidewater".into(), ToString::to_string);
+    Ok(Identity { cluster, tls: tls(&settings.security).map_err(fatal)? })
+}
+
+fn tls(security: &Security) -> Result<Option<Tls>> {
+    let read = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    match (&security.authority, &security.node_certificate, &security.node_key) {
+        (None, None, None) => Ok(None),
+        (Some(authority), Some(certificate), Some(key)) => {
+            Ok(Some(Tls::new(&read(authority)?, &read(certificate)?, &read(key)?).context("cannot set up TLS")?))
+        }
+        _ => bail!("mutual TLS needs all three of --authority, --node-certificate and --node-key"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_advertised_host_takes_the_bound_port() {
+        let everywhere = "0.0.0.0:4100".parse().unwrap();
+        for (given, expected) in
+            [("ash", "ash:4100"), ("ash:9", "ash:9"), ("::1", "[::1]:4100"), ("[::1]:9", "[::1]:9")]
+        {
+            assert_eq!(&*advertised(everywhere, Some(given)).unwrap(), expected);
+        }
+        assert!(advertised(everywhere, Some("http://ash")).is_err());
+        assert!(advertised(everywhere, None).is_err());
+    }
+}

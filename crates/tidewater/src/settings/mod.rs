@@ -1,0 +1,113 @@
+//! One TOML file can describe every node of a cluster. Environment variables override it, and flags override those.
+//!
+//! Every setting is optional here, so that the layers can be laid over each other. Defaults apply where a value is used.
+
+mod sections;
+mod values;
+mod written;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker};
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+pub use values::Endpoint;
+pub use written::Written;
+
+/// A whole settings file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub cluster: Cluster,
+    pub engine: Engine,
+    pub security: Security,
+    pub worker: Worker,
+    pub coordinator: Coordinator,
+    pub gateway: Gateway,
+}
+
+/// The flags that every role takes.
+#[derive(Debug, clap::Args)]
+pub struct Shared {
+    /// A TOML file of settings. Environment variables override it, and flags override those
+    #[arg(long, env = "TIDEWATER_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(flatten)]
+    engine: Engine,
+    #[command(flatten)]
+    security: Security,
+}
+
+impl Shared {
+    /// The file, overridden by these flags and by a role's `own`.
+    pub fn resolve(self, own: Settings) -> Result<Settings> {
+        let Self { config, cluster, engine, security } = self;
+        Settings { cluster, engine, security, ..own }.over_file(config.as_deref())
+    }
+}
+
+impl Settings {
+    /// These settings, with the gaps filled from a file.
+    pub fn over_file(self, file: Option<&Path>) -> Result<Self> {
+        let Some(file) = file else { return Ok(self) };
+        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        self.over(&Self::parse(&text).with_context(|| file.display().to_string())?)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+        })
+    }
+
+    fn over(self, base: &Self) -> Result<Self> {
+        let mut merged = Table::try_from(base)?;
+        for (name, section) in Table::try_from(self)? {
+            if let (Some(Value::Table(base)), Value::Table(overrides)) = (merged.get_mut(&name), section) {
+                base.extend(overrides);
+            }
+        }
+        Ok(merged.try_into()?)
+    }
+}
+
+/// A setting that has no default.
+pub fn required<'a, T>(setting: &'a Option<T>, section: &str, key: &str) -> Result<&'a T> {
+    setting.as_ref().with_context(|| format!("give --{}, or `{key}` under [{section}]", key.replace('_', "-")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_override_replaces_one_key_and_leaves_its_neighbours() {
+        let file = Settings::parse("[engine]\nwindow = '7d'\nplacement = 'hash'\n[worker]\nspare = true").unwrap();
+        let flags = Settings::parse("[engine]\nwindow = '600s'").unwrap();
+        let Settings { engine, worker, .. } = flags.over(&file).unwrap();
+        assert_eq!(engine.window.unwrap().0, 600);
+        assert_eq!(engine.placement.unwrap().to_string(), "hash");
+        assert_eq!(worker.spare, Some(true));
+    }
+
+    #[test]
+    fn a_mistake_is_named_in_one_line() {
+        for (text, expected) in [
+            ("[engine]\nwindwo = '7d'", "line 2: unknown field `windwo`, expected one of `programs`, `window`"),
+            ("[engin]", "line 1: unknown field `engin`"),
+            ("\n[engine]\nwindow = '0s'", "line 3: \"0s\" is not a window"),
+            ("[engine]\nplacement = 'metis'", "line 2: there is no placement called \"metis\""),
+            ("[cluster]\ncoordinators = ['one:7402', 'two']", "line 2: \"two\" is not HOST:PORT"),
+            ("[cluster]\nname = 'a b'", "line 2: \"a b\" is not a name"),
+            ("[worker]\nspare = 'yes'", "line 2: invalid type"),
+            ("[worker", "line 1: "),
+        ] {
+            let error = Settings::parse(text).unwrap_err().to_string();
+            assert!(error.starts_with(expected) && !error.contains('\n'), "{error}");
+        }
+    }
+}

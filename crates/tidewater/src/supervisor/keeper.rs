@@ -1,0 +1,112 @@
+//! The life of one supervised node.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tokio::process::Child;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::{Node, Phase, Roster, Running, process};
+use crate::fatal::{self, Fatal, fatal};
+
+/// The pause before a restart doubles from the first of these to the second, while a node keeps dying young.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const YOUTH: Duration = Duration::from_secs(2);
+/// How much of the end of a node's output is searched for its last words.
+const TAIL_BYTES: u64 = 4096;
+
+pub struct Keeper {
+    pub node: Node,
+    pub number: usize,
+    pub roster: watch::Sender<Roster>,
+    pub phase: watch::Receiver<Phase>,
+    pub lock: Option<Arc<File>>,
+}
+
+impl Keeper {
+    /// Returns when told to stop, or with the reason why the node cannot be kept running.
+    pub async fn run(mut self) -> Result<()> {
+        let mut child = None;
+        let mut phase = self.phase.clone();
+        tokio::select! {
+            biased;
+            _ = phase.wait_for(|&phase| phase == Phase::Stopping) => {}
+            error = self.keep_running(&mut child) => return Err(error),
+        }
+        if let Some(child) = child {
+            process::stop(child).await;
+        }
+        Ok(())
+    }
+
+    async fn keep_running(&mut self, child: &mut Option<Child>) -> anyhow::Error {
+        let mut pause = SHORTEST_PAUSE;
+        loop {
+            let born = Instant::now();
+            let death = self.live(child).await;
+            let starting = *self.phase.borrow() == Phase::Starting;
+            match death {
+                Err(error) if starting || error.is::<Fatal>() => return error,
+                Err(error) => tracing::warn!("{error:#}; restarting it"),
+                Ok(status) => tracing::warn!("{} ended ({status}); restarting it", self.node.name),
+            }
+            pause = if born.elapsed() < YOUTH { LONGEST_PAUSE.min(pause * 2) } else { SHORTEST_PAUSE };
+            sleep(pause).await;
+        }
+    }
+
+    /// Runs the node once. Being killed from outside is no error of the node's.
+    async fn live(&mut self, child: &mut Option<Child>) -> Result<ExitStatus> {
+        let started = self.start().await.with_context(|| format!("cannot start {}", self.node.name))?;
+        let status = child.insert(started).wait().await?;
+        if status.success() || process::was_killed(status) {
+            return Ok(status);
+        }
+        let Node { name, output, .. } = &self.node;
+        let error = match output {
+            Some(output) => anyhow!("{name} failed: {} (see {})", last_words(output, status), output.display()),
+            None => anyhow!("{name} failed ({status})"),
+        };
+        Err(if status.code() == Some(fatal::EXIT_CODE.into()) { fatal(error) } else { error })
+    }
+
+    async fn start(&mut self) -> Result<Child> {
+        let Node { name, role, dir, output, launch } = &mut self.node;
+        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let mut command = launch().await?;
+        command.stdin(self.lock.as_ref().map_or(Ok(Stdio::null()), |lock| lock.try_clone().map(Stdio::from))?);
+        if let Some(output) = output {
+            output.parent().map(fs::create_dir_all).transpose()?;
+            let file = File::options().create(true).append(true).open(output)?;
+            command.stdout(file.try_clone()?).stderr(file);
+        }
+        let child = process::spawn(command)?;
+        let pid = child.id().context("it has no process id")?;
+        let running = Running { name: name.clone(), role, pid, dir: dir.clone() };
+        self.roster.send_modify(|roster| drop(roster.insert(self.number, running)));
+        Ok(child)
+    }
+}
+
+/// The last line of a node's output that says something.
+fn last_words(output: &Path, status: ExitStatus) -> String {
+    let read_tail = || {
+        let mut file = File::open(output)?;
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
+        let mut tail = Vec::new();
+        file.read_to_end(&mut tail).map(|_| tail)
+    };
+    let tail = read_tail().unwrap_or_default();
+    let tail = String::from_utf8_lossy(&tail);
+    // Stack traces are indented, and a panic ends with a note on how to get one.
+    let last =
+        tail.lines().rfind(|line| !line.is_empty() && !line.starts_with([' ', '\t']) && !line.starts_with("note:"));
+    last.map_or_else(|| status.to_string(), |line| line.trim_start_matches("error: ").into())
+}

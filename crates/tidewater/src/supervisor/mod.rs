@@ -1,0 +1,116 @@
+//! Keeps a set of processes running: restarts those that die, and takes them all along when it goes itself.
+
+mod keeper;
+mod process;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Error, Result};
+use futures::future::BoxFuture;
+pub use process::{Ourselves, stop_requested};
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use keeper::Keeper;
+
+/// A process to keep running.
+pub struct Node {
+    pub name: String,
+    pub role: &'static str,
+    /// Its own disk, made anew before each start if it has gone.
+    pub dir: PathBuf,
+    /// The file that its output is appended to. With none it shares the supervisor's.
+    pub output: Option<PathBuf>,
+    /// Called before each start, to prepare the disk if need be and say what to run.
+    pub launch: Box<dyn FnMut() -> BoxFuture<'static, Result<Command>> + Send>,
+}
+
+/// The latest process of a [`Node`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Running {
+    name: String,
+    role: &'static str,
+    pid: u32,
+    dir: PathBuf,
+}
+
+/// By the order in which nodes were given to the supervisor. A node appears once it has started.
+pub type Roster = BTreeMap<usize, Running>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Any node that reports an error ends the attempt.
+    Starting,
+    /// Only a fatal error does.
+    Running,
+    Stopping,
+}
+
+/// Use it on the main thread: on Linux a child dies with the *thread* that started it.
+pub struct Supervisor {
+    keepers: JoinSet<Result<()>>,
+    started: usize,
+    roster: watch::Sender<Roster>,
+    phase: watch::Sender<Phase>,
+    lock: Option<Arc<File>>,
+}
+
+impl Supervisor {
+    /// Every child inherits `lock`, so that it is held until the last of them has gone.
+    pub fn new(lock: Option<File>) -> Self {
+        Self {
+            keepers: JoinSet::new(),
+            started: 0,
+            roster: watch::Sender::default(),
+            phase: watch::Sender::new(Phase::Starting),
+            lock: lock.map(Into::into),
+        }
+    }
+
+    /// Starts a node in the background.
+    pub fn keep(&mut self, node: Node) {
+        let (roster, phase) = (self.roster.clone(), self.phase.subscribe());
+        self.keepers.spawn(Keeper { node, number: self.started, roster, phase, lock: self.lock.clone() }.run());
+        self.started += 1;
+    }
+
+    /// Waits until every node given so far has a process and `ready` has come to pass, unless a node fails first.
+    pub async fn await_start(&mut self, ready: impl Future<Output = Result<()>>) -> Result<()> {
+        let (mut roster, started) = (self.roster(), self.started);
+        let all_started = async { Ok(roster.wait_for(|roster| roster.len() == started).await.map(drop)?) };
+        tokio::select! {
+            error = self.failure() => Err(error),
+            outcome = async { tokio::try_join!(all_started, ready) } => outcome.map(drop),
+        }
+    }
+
+    /// Who is running, now and later.
+    pub fn roster(&self) -> watch::Receiver<Roster> {
+        self.roster.subscribe()
+    }
+
+    /// From now on restarts nodes whatever they die of, until one fails in a way that no restart will mend.
+    pub async fn run(&mut self) -> Error {
+        self.phase.send_replace(Phase::Running);
+        self.failure().await
+    }
+
+    /// Returns once every process has gone.
+    pub async fn stop(mut self) {
+        self.phase.send_replace(Phase::Stopping);
+        while self.keepers.join_next().await.is_some() {}
+    }
+
+    async fn failure(&mut self) -> Error {
+        match self.keepers.join_next().await {
+            Some(Ok(Err(error))) => error,
+            Some(Err(panic)) => panic.into(),
+            Some(Ok(Ok(()))) | None => std::future::pending().await,
+        }
+    }
+}
