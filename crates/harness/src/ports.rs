@@ -1,0 +1,31 @@
+//! Ports that no other test will take, even while the node that listens on one is dead.
+
+use std::net::{Ipv4Addr, TcpListener};
+
+const BLOCK_PORTS: u16 = 100;
+
+/// A block of 99 ports, claimed by listening on the one after them.
+pub struct Ports {
+    first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    /// Finds a free block, below the ports that the system hands out by itself.
+    pub fn reserve() -> Self {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let claim = |first: u16| {
+            let claim = bind(first + BLOCK_PORTS - 1)?;
+            (first..first + BLOCK_PORTS - 1).all(|port| bind(port).is_some()).then_some(Self { first, _claim: claim })
+        };
+        // The acceptance runs use the ports around each thousand.
+        let blocks = (10_000..32_000).step_by(BLOCK_PORTS.into()).filter(|first| (100..900).contains(&(first % 1000)));
+        blocks.into_iter().find_map(claim).expect("no block of ports is free")
+    }
+
+    /// One of the block's ports, counting from 0.
+    pub fn at(&self, offset: u16) -> u16 {
+        assert!(offset < BLOCK_PORTS - 1);
+        self.first + offset
+    }
+}

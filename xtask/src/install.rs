@@ -1,0 +1,43 @@
+//! The tests use real Kafka, a real S3 server, real network faults and a real browser. This gets what those need.
+
+use std::env;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use xshell::{Shell, cmd};
+
+/// A program, and the Debian package that has it.
+const TOOLS: &[(&str, &str)] = &[
+    ("make", "make"),
+    ("c++", "g++"),
+    ("java", "default-jre-headless"),
+    ("mvn", "maven"),
+    ("go", "golang-go"),
+    ("python3", "python3-venv"),
+    ("ip", "iproute2"),
+    ("nft", "nftables"),
+    ("chromium", "chromium"),
+];
+
+pub fn missing_tools(shell: &Shell) -> Result<()> {
+    for (command, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
+        if cmd!(shell, "cargo {command} --version").ignore_stderr().read().is_err() {
+            cmd!(shell, "rustup component add {component}").run()?;
+        }
+    }
+
+    let packages: Vec<_> = TOOLS.iter().filter(|(program, _)| !is_installed(program)).map(|tool| tool.1).collect();
+    if packages.is_empty() {
+        return Ok(());
+    }
+    ensure!(is_installed("apt-get"), "please install this system's equivalents of: {}", packages.join(", "));
+    let sudo = (cmd!(shell, "id -u").read()? != "0").then_some("sudo");
+    cmd!(shell, "env {sudo...} apt-get update -qq").run()?;
+    let install = ["apt-get", "install", "-qq", "--no-install-recommends"];
+    Ok(cmd!(shell, "env {sudo...} env DEBIAN_FRONTEND=noninteractive {install...} {packages...}").run()?)
+}
+
+fn is_installed(program: &str) -> bool {
+    let path = env::var_os("PATH").unwrap_or_default();
+    env::split_paths(&path).chain([PathBuf::from("/usr/sbin")]).any(|folder| folder.join(program).is_file())
+}

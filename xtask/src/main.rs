@@ -1,0 +1,57 @@
+//! The project's own chores. `cargo xtask test` is all that CI runs, so passing here predicts passing there.
+
+mod acceptance;
+mod install;
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use xshell::{Shell, cmd};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install what is missing, then lint, run every test, and run the acceptance checks if they are there
+    Test,
+    /// Install the tools that the tests need, if they are missing
+    Install,
+    /// Check formatting, lints and documentation
+    Lint,
+    /// Run the acceptance checks in ../shared/acceptance against a release build
+    Accept,
+}
+
+fn main() -> Result<()> {
+    let shell = Shell::new()?;
+    shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    match Task::parse() {
+        Task::Install => install::missing_tools(&shell),
+        Task::Lint => lint(&shell),
+        Task::Accept => acceptance::run(&shell),
+        Task::Test => {
+            stage("install", || install::missing_tools(&shell))?;
+            stage("lint", || lint(&shell))?;
+            stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
+            if acceptance::is_available(&shell) {
+                stage("acceptance", || acceptance::run(&shell))?;
+            }
+            Ok(())
+        }
+    }
+}
+
+fn lint(shell: &Shell) -> Result<()> {
+    cmd!(shell, "cargo fmt --all --check").run()?;
+    cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()?;
+    Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
+}
+
+fn stage(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let started = Instant::now();
+    eprintln!("==> {name}");
+    work().with_context(|| format!("the {name} stage failed"))?;
+    eprintln!("==> {name}: done in {:.0?}", started.elapsed());
+    Ok(())
+}
