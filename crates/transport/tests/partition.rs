@@ -1,5 +1,6 @@
 //! A partition closes no socket. This cuts a real connection, in a network namespace of the test's own.
-#![cfg(all(test, target_os = "linux"))]
+#![cfg(test)]
+#![cfg(target_os = "linux")]
 
 use std::process::Command;
 use std::sync::Arc;
