@@ -7,7 +7,7 @@ mod writes;
 
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
-pub use status::Status;
+pub use status::{ProgramInfo, Status};
 pub use writes::{Acknowledgement, StoredChunk};
 
 /// The header that names the superstep of an answer.
@@ -21,3 +21,6 @@ pub const BINARY: &str = "application/vnd.tidewater";
 
 /// The most inserts that one chunk of a bulk import may hold.
 pub const CHUNK_ROWS_MAX: usize = 1 << 20;
+
+/// How far ahead of a gateway's clock a time may be, in a windowed cluster.
+pub const CLOCK_LEAD_MAX_SECONDS: u32 = 3600;

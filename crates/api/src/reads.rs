@@ -110,23 +110,34 @@ pub struct Pinned {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Export {
-    /// `id`, a program's results, and the `worker` that the vertex's home has on record.
+    /// `id`, a program's results, and the `worker` that holds the vertex.
     Subscribers,
     /// `src,dst,weight,time`.
     Edges,
     /// `id,worker`, by each worker's own account of what it holds.
     Owners,
+    /// `id,worker`, by the record that each vertex's home keeps.
+    Directory,
     /// The whole ring list.
     Rings,
 }
 
 impl Export {
+    /// Every table.
+    pub const ALL: [Self; 5] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners, Self::Directory];
+
+    /// The inverse of [`Export::name`].
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|table| table.name() == name)
+    }
+
     /// Its name in a path.
     pub fn name(self) -> &'static str {
         match self {
             Self::Subscribers => "subscribers",
             Self::Edges => "edges",
             Self::Owners => "owners",
+            Self::Directory => "directory",
             Self::Rings => "rings",
         }
     }

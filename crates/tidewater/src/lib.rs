@@ -1,10 +1,12 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
 
 mod commands;
+mod connection;
 mod fatal;
 mod logging;
 #[expect(dead_code, reason = "the roles come next")]
 mod node;
+mod output;
 #[expect(dead_code, reason = "the roles come next")]
 mod settings;
 mod supervisor;

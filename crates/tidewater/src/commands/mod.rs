@@ -2,14 +2,35 @@
 
 mod certificates;
 mod completions;
+mod export;
+mod flag;
+mod get;
+mod import;
+mod rings;
 mod simulate;
 mod up;
+mod verify;
 
 use anyhow::{Context, Result};
+use tidewater_model::Change;
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Load calls from CSV or Parquet files, each row once
+    Import(import::Arguments),
+    /// Show a subscriber's community and score
+    Get(get::Arguments),
+    /// Show the most suspicious communities
+    Rings(rings::Arguments),
+    /// Mark subscribers as known fraud
+    Flag(flag::Arguments),
+    /// Take that mark away
+    Unflag(flag::Arguments),
+    /// Write a whole table of one superstep, as CSV or Parquet
+    Export(export::Arguments),
+    /// Recompute a superstep from the log on this machine, and compare every value and owner
+    Verify(verify::Arguments),
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
     /// Run a whole cluster on this machine
@@ -24,6 +45,13 @@ impl Command {
     /// Carries the command out.
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Import(arguments) => block_on(import::run(arguments)),
+            Self::Get(arguments) => block_on(get::run(arguments)),
+            Self::Rings(arguments) => block_on(rings::run(arguments)),
+            Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
+            Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
+            Self::Export(arguments) => block_on(export::run(arguments)),
+            Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments)),
             Self::Certificates(arguments) => certificates::run(arguments),
@@ -33,7 +61,6 @@ impl Command {
 }
 
 /// Runs an asynchronous command on all cores.
-#[allow(dead_code)]
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
 }

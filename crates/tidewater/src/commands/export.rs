@@ -1,0 +1,61 @@
+//! `tidewater export`: a whole table of one superstep.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tempfile::NamedTempFile;
+use tidewater_client::{Download, Export, ExportFormat, ExportOptions, Wanted};
+
+use crate::connection::Connection;
+use crate::output::Output;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// What to export
+    #[arg(value_parser = PossibleValuesParser::new(Export::ALL.map(Export::name)).try_map(table_named))]
+    table: Export,
+    /// The file to write: Parquet if its name ends in .parquet, and otherwise CSV. By default, CSV on standard output
+    #[arg(long, value_name = "FILE", required_if_eq("json", "true"))]
+    out: Option<PathBuf>,
+    /// Whose results to export. By default the cluster's first program's
+    #[arg(long)]
+    program: Option<String>,
+    /// Give every column that the program publishes, as the integer that it computed
+    #[arg(long)]
+    raw: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+fn table_named(name: String) -> Result<Export> {
+    Export::named(&name).context("there is no such table")
+}
+
+pub async fn run(Arguments { table, out, program, raw, output, connection }: Arguments) -> Result<()> {
+    let is_parquet = out.as_deref().and_then(Path::extension).is_some_and(|extension| extension == "parquet");
+    let format = if is_parquet { ExportFormat::Parquet } else { ExportFormat::Csv };
+    let options = ExportOptions { program, format, raw, pin: None };
+    let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;
+    let stamp = download.stamp()?;
+    let Some(out) = out else { return copy(download, &mut stdout()).await };
+
+    // The file gets its name only once it is whole.
+    let cannot_write = || format!("cannot write {}", out.display());
+    let folder = out.parent().with_context(cannot_write)?;
+    let mut file = NamedTempFile::new_in(folder).with_context(cannot_write)?;
+    copy(download, &mut file).await?;
+    file.persist(&out).with_context(cannot_write)?;
+    output
+        .print(&stamp, |_| format!("Wrote the {} of superstep {} to {}.", table.name(), stamp.superstep, out.display()))
+}
+
+async fn copy(mut download: Download, to: &mut impl Write) -> Result<()> {
+    while let Some(bytes) = download.next_bytes().await.context("the export was cut short; run it again")? {
+        to.write_all(&bytes).context("cannot write the export")?;
+    }
+    Ok(to.flush()?)
+}

@@ -1,0 +1,32 @@
+//! `tidewater get`: one subscriber's results.
+
+use anyhow::{Result, ensure};
+use serde_json::{Map, Value};
+use tidewater_client::Wanted;
+use tidewater_model::VertexId;
+
+use crate::connection::Connection;
+use crate::output::{Output, listing};
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The subscriber's number
+    id: VertexId,
+    /// Whose results to show. By default the cluster's first program's
+    #[arg(long)]
+    program: Option<String>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Arguments { id, program, output, connection }: Arguments) -> Result<()> {
+    let answer = connection.client()?.results::<Map<String, Value>>(id, program.as_deref(), Wanted::LATEST).await?;
+    ensure!(answer.value.is_some(), "the graph has no subscriber {id} in superstep {}", answer.superstep);
+    output.print(&answer, |answer| {
+        let results = answer.value.iter().flatten().filter(|(name, _)| *name != "id");
+        let results = results.map(|(name, value)| (name.as_str(), value.to_string()));
+        format!("Subscriber {id} in superstep {}\n{}", answer.superstep, listing(results))
+    })
+}

@@ -1,0 +1,156 @@
+//! Holds what the cluster says against what the log says.
+
+use std::fmt::{self, Debug};
+
+use indicatif::HumanCount;
+use itertools::{EitherOrBoth, Itertools};
+use rayon::prelude::*;
+use serde::Serialize;
+use tidewater_reference::Snapshot;
+
+use super::observed::{Observed, padded};
+
+/// The outcome of checking one superstep.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    pub superstep: u64,
+    pub cutoff: u64,
+    pub vertices: u64,
+    pub edges: u64,
+    /// The programs whose every value was compared.
+    pub checked: Vec<String>,
+    /// Those that have no reference to compare with.
+    pub unchecked: Vec<String>,
+    /// One line for each table that is wrong.
+    pub differences: Vec<String>,
+}
+
+impl Verdict {
+    /// Whether everything that was compared is equal.
+    pub fn is_exact(&self) -> bool {
+        self.differences.is_empty()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { superstep, cutoff, vertices, edges, .. } = *self;
+        let (word, vertices, edges) =
+            (if self.is_exact() { "exact" } else { "WRONG" }, HumanCount(vertices), HumanCount(edges));
+        write!(formatter, "Superstep {superstep} (cutoff {cutoff}) is {word}. ")?;
+        write!(formatter, "Compared {vertices} vertices and their owners, {edges} edges")?;
+        self.checked.iter().try_for_each(|name| write!(formatter, ", all of {name}"))?;
+        write!(formatter, ".")?;
+        self.unchecked
+            .iter()
+            .try_for_each(|name| write!(formatter, "\n  not checked, for want of a reference: {name}"))?;
+        self.differences.iter().try_for_each(|difference| write!(formatter, "\n  {difference}"))
+    }
+}
+
+pub fn compare(graph: &Snapshot, mut observed: Observed) -> Verdict {
+    let edges = graph.edges().iter().map(|edge| ((edge.src, edge.dst), (edge.weight, edge.time)));
+    let held = observed.owners.iter().map(|&(id, _)| (id, ())).collect();
+    observed.owners.par_sort_unstable();
+    let mut differences = vec![
+        difference("edges (weight, time)", edges, observed.edges),
+        difference("vertices that workers hold", graph.vertices().iter().map(|&id| (id, ())), held),
+        difference("owners that homes have on record", observed.owners.into_iter(), observed.directory),
+    ];
+    let checked = observed.programs.iter().map(|program| program.name.clone()).collect();
+    for program in observed.programs {
+        let results = program.reference.run(graph);
+        let what = format!("results of {} ({})", program.name, program.reference.columns().join(", "));
+        differences.push(difference(&what, results.rows().map(|(id, row)| (id, padded(row))), program.rows));
+        let places = (1..).zip(program.ranking).collect();
+        differences.push(difference("places in the ring list", (1_u64..).zip(results.ranking()), places));
+    }
+    Verdict {
+        superstep: observed.stamp.superstep,
+        cutoff: observed.stamp.cutoff,
+        vertices: graph.vertices().len() as u64,
+        edges: graph.edges().len() as u64,
+        checked,
+        unchecked: observed.unchecked,
+        differences: differences.into_iter().flatten().collect(),
+    }
+}
+
+/// How two tables differ, if they do. `expected` comes in order of key.
+fn difference<K: Ord + Debug + Send, V: Ord + Debug + Send>(
+    what: &str,
+    expected: impl Iterator<Item = (K, V)>,
+    mut found: Vec<(K, V)>,
+) -> Option<String> {
+    found.par_sort_unstable();
+    let pairs = expected.merge_join_by(found, |expected, found| expected.0.cmp(&found.0));
+    let mut wrong = pairs.filter(|pair| pair.as_ref().both().is_none_or(|(expected, found)| expected != found));
+    let first = match wrong.next()? {
+        EitherOrBoth::Both((key, expected), (_, found)) => format!("{key:?} is {found:?}, and should be {expected:?}"),
+        EitherOrBoth::Left((key, _)) => format!("{key:?} is missing"),
+        EitherOrBoth::Right((key, _)) => format!("{key:?} is there once too often"),
+    };
+    Some(format!("{what}: {} wrong; {first}", HumanCount(1 + wrong.count() as u64)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_client::Stamp;
+    use tidewater_model::{Change, Edge};
+    use tidewater_reference::{Graph, Program};
+
+    use super::super::observed::Published;
+    use super::*;
+
+    /// Two rings, and all that a faultless cluster would say of them.
+    fn honest() -> (Snapshot, Observed) {
+        let mut graph = Graph::new(None);
+        for (src, dst) in [(1, 2), (2, 3), (3, 1), (5, 6)] {
+            graph.change(Change::Insert(Edge { src, dst, weight: 4, time: 9 }));
+        }
+        [1, 5].into_iter().for_each(|id| graph.change(Change::Flag(id)));
+        let graph = graph.snapshot();
+        let publish = |name: &str| {
+            let reference: Program = name.parse().unwrap();
+            let results = reference.run(&graph);
+            let rows = results.rows().map(|(id, row)| (id, padded(row))).collect();
+            Published { name: name.into(), reference, rows, ranking: results.ranking().collect() }
+        };
+        let owners: Vec<_> = graph.vertices().iter().rev().map(|&id| (id, id % 2)).collect();
+        let observed = Observed {
+            stamp: Stamp { superstep: 1, cutoff: 1 },
+            edges: graph.edges().iter().map(|edge| ((edge.src, edge.dst), (edge.weight, edge.time))).collect(),
+            directory: owners.clone(),
+            owners,
+            programs: ["fraud", "cdlp", "pagerank"].map(publish).into(),
+            unchecked: Vec::new(),
+        };
+        (graph, observed)
+    }
+
+    #[test]
+    fn every_kind_of_fault_is_found() {
+        type Fault = fn(&mut Observed);
+        let faults: [(Fault, &str); 11] = [
+            (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 9), and should be (4, 9)"),
+            (|it| it.edges.truncate(3), "(5, 6) is missing"),
+            (|it| it.edges.push(it.edges[0]), "(1, 2) is there once too often"),
+            (|it| [&mut it.owners, &mut it.directory].into_iter().for_each(|it| it.push((3, 0))), "hold: 1 wrong; 3"),
+            (|it| [&mut it.owners, &mut it.directory].into_iter().for_each(|it| it.truncate(4)), "hold: 1 wrong; 1"),
+            (|it| it.directory[0].1 = 7, "on record: 1 wrong; 6 is 7"),
+            (|it| it.programs[0].rows[1].1[2] += 1, "results of fraud"),
+            (|it| it.programs[1].rows.push((99, [0; 4])), "results of cdlp"),
+            (|it| it.programs[2].rows[4].1[0] -= 1, "results of pagerank"),
+            (|it| it.programs[0].ranking.swap(0, 1), "ring list: 2 wrong"),
+            (|it| it.programs[0].ranking.truncate(1), "ring list: 1 wrong; 2 is missing"),
+        ];
+        let (graph, observed) = honest();
+        assert!(compare(&graph, observed.clone()).is_exact());
+        for (fault, expected) in faults {
+            let mut observed = observed.clone();
+            fault(&mut observed);
+            let verdict = compare(&graph, observed);
+            assert!(!verdict.is_exact() && verdict.to_string().contains(expected), "{expected}: {verdict}");
+        }
+    }
+}

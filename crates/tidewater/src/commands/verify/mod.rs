@@ -1,0 +1,114 @@
+//! `tidewater verify`: one superstep, recomputed from the log on this machine and compared with what the cluster says.
+
+mod compare;
+mod observed;
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
+use tidewater_client::{Client, ProgramInfo, Status, Wanted};
+use tidewater_model::{Edge, Position, Record};
+use tidewater_reference::{Graph, Program, Snapshot};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+pub use self::compare::Verdict;
+use self::observed::Observed;
+use crate::connection::Connection;
+use crate::output::Output;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// Wait for a superstep that includes this position of the log
+    #[arg(long, default_value_t = 0, value_name = "POSITION", conflicts_with = "cutoff")]
+    min_cutoff: Position,
+    /// Compare nothing, but recompute the results of the past superstep that had this cutoff
+    #[arg(long, requires = "out", value_name = "POSITION")]
+    cutoff: Option<Position>,
+    /// Where to write those results, as CSV
+    #[arg(long, requires = "cutoff", value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Whose results to write. By default the cluster's first program's
+    #[arg(long, requires = "cutoff")]
+    program: Option<String>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let client = arguments.connection.client()?;
+    if let Some((cutoff, out)) = arguments.cutoff.zip(arguments.out) {
+        return recompute(&client, cutoff, arguments.program.as_deref(), &out).await;
+    }
+    let verdict = verify(&client, Wanted::including(arguments.min_cutoff)).await?;
+    arguments.output.print(&verdict, ToString::to_string)?;
+    ensure!(verdict.is_exact(), "superstep {} is not what the log says it should be", verdict.superstep);
+    Ok(())
+}
+
+/// Checks every result, edge, ring and owner of the latest superstep that satisfies `wanted`.
+///
+/// An error means that the check could not be made. Whether it passed is in the verdict.
+pub async fn verify(client: &Client, wanted: Wanted) -> Result<Verdict> {
+    let status = client.status(wanted).await?.value;
+    let client = client.with_patience(Duration::from_secs(120));
+    // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
+    let pin = client.pin(wanted).await?;
+    let observed = Observed::download(&pin, &status.programs).await;
+    pin.release().await;
+    let observed = observed?;
+    let graph = replay(&client, &status, observed.stamp.cutoff).await?;
+    Ok(spawn_blocking(move || compare::compare(&graph, observed)).await?)
+}
+
+/// The graph as of `cutoff`, from the log alone.
+async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Snapshot> {
+    let (sender, mut receiver) = mpsc::channel::<(Record, Vec<Edge>)>(8);
+    let mut graph = Graph::new(status.window_s);
+    let snapshot = spawn_blocking(move || {
+        while let Some((record, chunk_edges)) = receiver.blocking_recv() {
+            graph.apply(&record, &chunk_edges);
+        }
+        graph.snapshot()
+    });
+    let (mut log, mut records) = (client.log(cutoff).await.context("cannot read the log")?, 0);
+    while let Some(record) = log.next_record().await.context("cannot read the log")? {
+        sender.send(record).await?;
+        records += 1;
+    }
+    ensure!(records == cutoff, "the log ended after {records} records, before the cutoff {cutoff}");
+    drop(sender);
+    Ok(snapshot.await?)
+}
+
+fn reference_for(program: &ProgramInfo) -> Option<Program> {
+    [format!("{}:{}", program.name, program.rounds), program.name.clone()].iter().find_map(|name| name.parse().ok())
+}
+
+async fn recompute(client: &Client, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
+    let status = client.status(Wanted::LATEST).await?.value;
+    let found = status.programs.iter().find(|program| name.is_none_or(|name| name == program.name));
+    let program =
+        found.and_then(reference_for).context("name a program that this cluster runs and that has a reference")?;
+    let graph = replay(client, &status, cutoff).await?;
+    let results = spawn_blocking(move || program.run(&graph)).await?;
+    let write = || {
+        let mut file = BufWriter::new(File::create(out)?);
+        writeln!(file, "id,{}", program.columns().join(","))?;
+        for (id, row) in results.rows() {
+            write!(file, "{id}")?;
+            row.iter().try_for_each(|value| write!(file, ",{value}"))?;
+            writeln!(file)?;
+        }
+        file.flush()
+    };
+    write().with_context(|| format!("cannot write {}", out.display()))?;
+    println!("Wrote {} rows as of cutoff {cutoff} to {}.", HumanCount(results.rows().len() as u64), out.display());
+    Ok(())
+}

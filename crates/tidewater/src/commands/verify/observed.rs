@@ -1,0 +1,91 @@
+//! Everything that the cluster says of one superstep.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_client::{Export, ExportOptions, Pin, ProgramInfo, Stamp};
+use tidewater_model::{Time, VertexId};
+use tidewater_reference::Program;
+
+/// A row of results, padded with zeros.
+pub type Values = [u64; 4];
+
+/// The tables of one superstep, in the order in which they came.
+#[derive(Clone)]
+pub struct Observed {
+    pub stamp: Stamp,
+    pub edges: Vec<((VertexId, VertexId), (u32, Time))>,
+    /// Each vertex and its worker, by the account of the workers that hold them.
+    pub owners: Vec<(VertexId, u64)>,
+    /// The same, by the record of their homes.
+    pub directory: Vec<(VertexId, u64)>,
+    pub programs: Vec<Published>,
+    /// Programs that have no reference.
+    pub unchecked: Vec<String>,
+}
+
+/// What one program published.
+#[derive(Clone)]
+pub struct Published {
+    pub name: String,
+    pub reference: Program,
+    pub rows: Vec<(VertexId, Values)>,
+    pub ranking: Vec<[u64; 6]>,
+}
+
+pub fn padded<const N: usize>(values: &[u64]) -> [u64; N] {
+    std::array::from_fn(|column| values.get(column).copied().unwrap_or(0))
+}
+
+impl Observed {
+    pub async fn download(pin: &Pin, programs: &[ProgramInfo]) -> Result<Self> {
+        let edge = |row: &[u64]| Some(((row[0], row[1]), (row[2].try_into().ok()?, row[3].try_into().ok()?)));
+        let owner = |row: &[u64]| Some((row[0], row[1]));
+        let (edges, owners, directory) = tokio::try_join!(
+            table(pin, Export::Edges, None, 4, edge),
+            table(pin, Export::Owners, None, 2, owner),
+            table(pin, Export::Directory, None, 2, owner),
+        )?;
+        let mut observed =
+            Self { stamp: pin.stamp, edges, owners, directory, programs: Vec::new(), unchecked: Vec::new() };
+        for program in programs {
+            match super::reference_for(program) {
+                Some(reference) => observed.programs.push(Published::download(pin, &program.name, reference).await?),
+                None => observed.unchecked.push(program.name.clone()),
+            }
+        }
+        Ok(observed)
+    }
+}
+
+impl Published {
+    async fn download(pin: &Pin, name: &str, reference: Program) -> Result<Self> {
+        let columns = reference.columns().len();
+        let result = |row: &[u64]| Some((row[0], padded(&row[1..=columns])));
+        let rows = table(pin, Export::Subscribers, Some(name), columns + 2, result).await?;
+        let ranking = match reference {
+            Program::Fraud => table(pin, Export::Rings, Some(name), 6, |row| Some(padded(row))).await?,
+            Program::Cdlp { .. } | Program::PageRank { .. } => Vec::new(),
+        };
+        Ok(Self { name: name.into(), reference, rows, ranking })
+    }
+}
+
+async fn table<T>(
+    pin: &Pin,
+    table: Export,
+    program: Option<&str>,
+    width: usize,
+    convert: impl Fn(&[u64]) -> Option<T>,
+) -> Result<Vec<T>> {
+    let options = ExportOptions { program: program.map(Into::into), raw: true, ..ExportOptions::default() };
+    let failed = || format!("cannot download the {} of superstep {}", table.name(), pin.stamp.superstep);
+    let download = pin.export(table, &options).await.with_context(failed)?;
+    ensure!(download.stamp()? == pin.stamp, "a pinned export came from another superstep");
+    let (mut rows, mut malformed) = (Vec::new(), 0);
+    let visit = |row: &[u64]| match Some(row).filter(|row| row.len() == width).and_then(&convert) {
+        Some(row) => rows.push(row),
+        None => malformed += 1,
+    };
+    download.for_each_row(visit).await.with_context(failed)?;
+    ensure!(malformed == 0, "{malformed} rows of the {} are malformed", table.name());
+    Ok(rows)
+}
