@@ -1,5 +1,6 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
 
+mod allocator;
 mod commands;
 mod connection;
 mod fatal;
@@ -16,9 +17,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]

@@ -1,0 +1,30 @@
+//! jemalloc, set to give freed memory back even while the process is idle.
+//!
+//! A worker near its memory limit makes the cluster refuse inserts, and is then nearly idle. If what expiry frees stayed
+//! resident, the refusals would never end. `journal/allocator.md` compares the alternatives.
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Two seconds is long enough for one superstep's buffers to serve the next. `_RJEM_MALLOC_CONF` overrides these.
+// SAFETY: jemalloc reads this symbol as a pointer to a C string, which a reference to its first byte is.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000".to_bytes_with_nul()[0];
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use tidewater_host::Runtime;
+    use tidewater_transport::TokioRuntime;
+
+    #[tokio::test]
+    async fn an_idle_process_gives_freed_memory_back() {
+        let runtime = TokioRuntime::new().unwrap();
+        let blocks = std::hint::black_box(vec![vec![1_u8; 10_000]; 30_000]);
+        let peak = runtime.resident_bytes();
+        drop(blocks);
+        tidewater_harness::wait_for("memory to go back", || (runtime.resident_bytes() < peak / 3).then_some(()));
+    }
+}
