@@ -15,6 +15,20 @@ pub fn mix(value: u64) -> u64 {
     z ^ (z >> 31)
 }
 
+/// The inverse of [`mix`].
+///
+/// ```
+/// use tidewater_model::hash::{mix, unmix};
+/// assert_eq!(unmix(mix(447_700_900_123)), 447_700_900_123);
+/// ```
+#[inline]
+pub fn unmix(hash: u64) -> u64 {
+    let mut z = hash ^ (hash >> 31) ^ (hash >> 62);
+    z = z.wrapping_mul(0x3196_42B2_D24D_8EC3);
+    z = (z ^ (z >> 27) ^ (z >> 54)).wrapping_mul(0x96DE_1B17_3F11_9089);
+    (z ^ (z >> 30) ^ (z >> 60)).wrapping_sub(0x9E37_79B9_7F4A_7C15)
+}
+
 /// One hash of several words, in order. Wrapping sums of these make checksums that ignore the order of their items.
 #[inline]
 pub fn mix_all(words: impl IntoIterator<Item = u64>) -> u64 {

@@ -6,7 +6,7 @@ mod record;
 mod update;
 
 pub use record::{BulkChunk, Record};
-pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Update};
+pub use update::{BATCH_UPDATES_MAX, Batch, Calls, Change, Edge, InvalidSource, Source, Update};
 
 /// A subscriber's number. Every value is allowed.
 pub type VertexId = u64;

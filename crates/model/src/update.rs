@@ -108,3 +108,32 @@ impl fmt::Display for Source {
         formatter.write_str(&self.0)
     }
 }
+
+/// The weights of the two edges between a vertex and one neighbour. Zero means that there is no such edge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calls {
+    /// From the vertex to the neighbour.
+    pub made: u32,
+    /// From the neighbour to the vertex.
+    pub received: u32,
+}
+
+impl Calls {
+    /// The same calls, as the neighbour sees them.
+    #[inline]
+    pub fn reversed(self) -> Self {
+        Self { made: self.received, received: self.made }
+    }
+
+    /// The calls both ways.
+    #[inline]
+    pub fn total(self) -> u64 {
+        u64::from(self.made) + u64::from(self.received)
+    }
+
+    /// The number of directed edges: 0, 1 or 2.
+    #[inline]
+    pub fn edges(self) -> u32 {
+        u32::from(self.made > 0) + u32::from(self.received > 0)
+    }
+}

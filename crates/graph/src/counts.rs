@@ -1,0 +1,77 @@
+//! Running totals of a partition, kept up to date so that no superstep has to count.
+
+use tidewater_model::hash::mix_all;
+use tidewater_model::{Edge, Rank, VertexId};
+
+use crate::Link;
+
+/// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// The owned vertices.
+    pub vertices: u64,
+    /// The edges that start at them.
+    pub edges_out: u64,
+    /// The edges that end at them.
+    pub edges_in: u64,
+    /// The edges that start at them and end on another worker.
+    pub edges_cut: u64,
+    /// The sum of [`edge_checksum`] over the edges that start here.
+    pub checksum_out: u64,
+    /// The same over the edges that end here. Over all workers the two are equal, unless an edge is lost or doubled.
+    pub checksum_in: u64,
+    /// The sum of [`owner_checksum`] over the owned vertices.
+    pub checksum_owners: u64,
+}
+
+/// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
+#[derive(Clone, Copy)]
+pub(crate) struct Sign(u64);
+
+impl Sign {
+    pub(crate) const ADD: Self = Self(1);
+    pub(crate) const REMOVE: Self = Self(u64::MAX);
+
+    #[inline]
+    pub(crate) fn apply(self, total: &mut u64, amount: u64) {
+        *total = total.wrapping_add(amount.wrapping_mul(self.0));
+    }
+}
+
+impl Counts {
+    /// The sum of the owned vertices' loads.
+    pub fn load(&self) -> u64 {
+        self.vertices + self.edges_out + self.edges_in
+    }
+
+    pub(crate) fn count_vertex(&mut self, sign: Sign, id: VertexId, rank: Rank) {
+        sign.apply(&mut self.vertices, 1);
+        sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
+    }
+
+    #[inline]
+    pub(crate) fn count_link(&mut self, sign: Sign, id: VertexId, other: VertexId, link: Link, is_cut: bool) {
+        if link.calls.made > 0 {
+            let edge = Edge { src: id, dst: other, weight: link.calls.made, time: link.made_at };
+            sign.apply(&mut self.edges_out, 1);
+            sign.apply(&mut self.edges_cut, is_cut.into());
+            sign.apply(&mut self.checksum_out, edge_checksum(edge));
+        }
+        if link.calls.received > 0 {
+            let edge = Edge { src: other, dst: id, weight: link.calls.received, time: link.received_at };
+            sign.apply(&mut self.edges_in, 1);
+            sign.apply(&mut self.checksum_in, edge_checksum(edge));
+        }
+    }
+}
+
+/// An edge's share of the graph's checksum, which is the wrapping sum of these.
+#[inline]
+pub fn edge_checksum(edge: Edge) -> u64 {
+    mix_all([edge.src, edge.dst, u64::from(edge.weight) << 32 | u64::from(edge.time)])
+}
+
+/// A vertex's share of the checksum of who owns what.
+pub fn owner_checksum(id: VertexId, owner: Rank) -> u64 {
+    mix_all([id, owner as u64])
+}

@@ -1,0 +1,215 @@
+//! The data of one partition, and nothing that can be worked out from it.
+
+use fixedbitset::FixedBitSet;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Edge, Rank, VertexId};
+
+use crate::lists::Lists;
+use crate::{End, IdIndex, Link, Place, Slot, Tie};
+
+/// One worker's vertices, ties and mirrors. A clone is a pinned view: it shares whatever has not changed since.
+#[derive(Clone, Debug, Default)]
+pub struct Graph {
+    pub(crate) rank: Rank,
+    pub(crate) index: IdIndex,
+    pub(crate) places: Vec<Place>,
+    /// The vertices whose ties are here. It agrees with `places` except while vertices are being handed over.
+    pub(crate) owned: FixedBitSet,
+    pub(crate) flagged: FixedBitSet,
+    pub(crate) ties: Lists<Tie>,
+}
+
+/// A vertex on its way to another worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The vertex, and its new place.
+    pub vertex: End,
+    /// Whether it is known fraud.
+    pub is_flagged: bool,
+    /// Its neighbours, where they will be once everything has moved.
+    pub ties: Vec<(End, Link)>,
+}
+
+impl Graph {
+    /// An empty graph for the worker `rank`.
+    pub fn new(rank: Rank) -> Self {
+        Self { rank, ..Self::default() }
+    }
+
+    /// The worker that this belongs to.
+    #[inline]
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    /// The ids of owned and mirrored vertices.
+    #[inline]
+    pub fn index(&self) -> &IdIndex {
+        &self.index
+    }
+
+    /// The vertex in a slot.
+    #[inline]
+    pub fn id(&self, slot: Slot) -> VertexId {
+        self.index.id(slot)
+    }
+
+    /// Who owns the vertex in a slot.
+    #[inline]
+    pub fn place(&self, slot: Slot) -> Place {
+        self.places[slot as usize]
+    }
+
+    /// The vertex in a slot, as other workers know it.
+    pub fn end(&self, slot: Slot) -> End {
+        End { id: self.id(slot), place: self.place(slot) }
+    }
+
+    /// Whether the vertex in a slot is owned here.
+    #[inline]
+    pub fn owns(&self, slot: Slot) -> bool {
+        self.owned.contains(slot as usize)
+    }
+
+    /// The owned vertices, in the order of their slots.
+    pub fn owned(&self) -> impl Iterator<Item = Slot> {
+        self.owned.ones().map(|slot| slot as Slot)
+    }
+
+    /// Whether an owned vertex is known fraud.
+    #[inline]
+    pub fn is_flagged(&self, slot: Slot) -> bool {
+        self.flagged.contains(slot as usize)
+    }
+
+    /// Whether an owned slot has what makes a vertex: a tie or a flag.
+    #[inline]
+    pub fn exists(&self, slot: Slot) -> bool {
+        self.degree(slot) > 0 || self.is_flagged(slot)
+    }
+
+    /// An owned vertex's ties, in no particular order.
+    #[inline]
+    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = &Tie> {
+        self.ties.iter(slot)
+    }
+
+    /// The edges between an owned vertex and any other.
+    pub fn link(&self, slot: Slot, other: Slot) -> Link {
+        self.ties.get(slot, other).map(|tie| tie.link).unwrap_or_default()
+    }
+
+    /// The number of an owned vertex's neighbours.
+    #[inline]
+    pub fn degree(&self, slot: Slot) -> usize {
+        self.ties.length(slot)
+    }
+
+    /// The number of edges that start at an owned vertex.
+    #[inline]
+    pub fn out_degree(&self, slot: Slot) -> u32 {
+        self.ties.counts(slot)[0]
+    }
+
+    /// 1 plus the edges at an owned vertex, in and out.
+    pub fn load(&self, slot: Slot) -> u64 {
+        let [made, received] = self.ties.counts(slot);
+        1 + u64::from(made) + u64::from(received)
+    }
+
+    /// The edge from an owned vertex along one of its ties, if there is one in that direction.
+    pub fn edge(&self, slot: Slot, tie: &Tie) -> Option<Edge> {
+        let (weight, time) = (tie.link.calls.made, tie.link.made_at);
+        (weight > 0).then(|| Edge { src: self.id(slot), dst: self.id(tie.other), weight, time })
+    }
+
+    /// An owned vertex, packed for another worker.
+    pub fn parcel(&self, slot: Slot) -> Parcel {
+        let ties = self.ties(slot).map(|tie| (self.end(tie.other), tie.link)).collect();
+        Parcel { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
+    }
+
+    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. What does not belong to `rank`
+    /// any more is handed to `evict`. Nothing is a hub afterwards.
+    pub fn reassign(&mut self, rank: Rank, new_owner: impl Fn(VertexId, Rank) -> Rank, mut evict: impl FnMut(Parcel)) {
+        self.rank = rank;
+        for slot in self.index.slots_from(0) {
+            let place = &mut self.places[slot as usize];
+            *place = Place::new(new_owner(self.index.id(slot), place.owner()), false);
+        }
+        for slot in self.owned().filter(|&slot| self.place(slot).owner() != rank).collect::<Vec<_>>() {
+            evict(self.parcel(slot));
+            self.disown(slot);
+        }
+    }
+
+    /// The slot of a vertex, made if need be, with its place brought up to date.
+    pub(crate) fn admit(&mut self, vertex: End) -> Slot {
+        let (slot, _) = self.index.insert(vertex.id);
+        if slot as usize == self.places.len() {
+            self.places.push(vertex.place);
+            self.owned.grow(self.places.len());
+            self.flagged.grow(self.places.len());
+            self.ties.grow(slot + 1);
+        }
+        self.places[slot as usize] = vertex.place;
+        slot
+    }
+
+    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, link: Link) {
+        self.ties.set(slot, other, (!link.is_empty()).then_some(Tie { other, link }));
+    }
+
+    pub(crate) fn disown(&mut self, slot: Slot) {
+        self.owned.remove(slot as usize);
+        self.flagged.remove(slot as usize);
+        self.ties.replace(slot, &[]);
+    }
+
+    /// The same graph in dense slots, owned vertices first, without the mirrors that nothing refers to.
+    /// Also, for each new slot, the old one.
+    pub(crate) fn compacted(&self) -> (Self, Vec<Slot>) {
+        const UNSEEN: Slot = Slot::MAX;
+        let mut old_slots: Vec<Slot> = self.owned().collect();
+        let owned_count = old_slots.len();
+        let mut new_slots = vec![UNSEEN; self.places.len()];
+        old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);
+        // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
+        let ties = Lists::build(owned_count as Slot, |slot, ties| {
+            self.ties(old_slots[slot as usize]).for_each(|tie| {
+                let other = &mut new_slots[tie.other as usize];
+                if *other == UNSEEN {
+                    *other = old_slots.len() as Slot;
+                    old_slots.push(tie.other);
+                }
+                ties.push(Tie { other: *other, link: tie.link });
+            });
+        });
+        let ends: Vec<End> = old_slots.iter().map(|&old| self.end(old)).collect();
+        let flagged = self.flagged.ones().map(|old| new_slots[old]);
+        (Self::assemble(self.rank, &ends, 0..owned_count as Slot, flagged, ties), old_slots)
+    }
+
+    pub(crate) fn assemble(
+        rank: Rank,
+        vertices: &[End],
+        owned: impl Iterator<Item = Slot>,
+        flagged: impl Iterator<Item = Slot>,
+        mut ties: Lists<Tie>,
+    ) -> Self {
+        let bits = |slots: &mut dyn Iterator<Item = Slot>| {
+            let mut bits = FixedBitSet::with_capacity(vertices.len());
+            bits.extend(slots.map(|slot| slot as usize));
+            bits
+        };
+        ties.grow(vertices.len() as Slot);
+        Self {
+            rank,
+            index: IdIndex::from_ids(&vertices.iter().map(|vertex| vertex.id).collect::<Vec<_>>()),
+            places: vertices.iter().map(|vertex| vertex.place).collect(),
+            owned: bits(&mut { owned }),
+            flagged: bits(&mut { flagged }),
+            ties,
+        }
+    }
+}

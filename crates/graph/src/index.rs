@@ -1,0 +1,209 @@
+//! Dense slots for sparse ids.
+//!
+//! A library's hash map would store each id a second time, and could not be cloned cheaply for a pinned view. This is
+//! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash.
+
+use fixedbitset::FixedBitSet;
+use tidewater_model::VertexId;
+use tidewater_model::hash::mix;
+
+use crate::Slot;
+use crate::column::Column;
+
+const SLOT_BITS: u32 = 27;
+const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
+const EMPTY: u32 = 0;
+const BUCKETS_MIN: usize = 16;
+
+/// A two-way map between ids and slots, copied on write.
+#[derive(Clone, Debug)]
+pub struct IdIndex {
+    ids: Column<VertexId>,
+    buckets: Column<u32>,
+    bucket_mask: usize,
+    used: FixedBitSet,
+    length: usize,
+    /// No slot below this one is free.
+    search_from: usize,
+}
+
+impl Default for IdIndex {
+    fn default() -> Self {
+        Self::from_ids(&[])
+    }
+}
+
+impl IdIndex {
+    /// Gives distinct ids the slots 0, 1, 2 and so on.
+    pub fn from_ids(ids: &[VertexId]) -> Self {
+        let mut used = FixedBitSet::with_capacity(ids.len());
+        used.insert_range(..);
+        let (length, ids) = (ids.len(), Column::from_slice(ids));
+        let mut index = Self { ids, buckets: Column::default(), bucket_mask: 0, used, length, search_from: length };
+        index.rehash();
+        index
+    }
+
+    /// The number of slots in use.
+    pub fn used_count(&self) -> usize {
+        self.length
+    }
+
+    /// Every slot is below this.
+    #[inline]
+    pub fn slot_count(&self) -> Slot {
+        self.used.len() as Slot
+    }
+
+    /// The slots in use, from `first` upwards.
+    pub fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        (first..self.slot_count()).filter(|&slot| self.is_used(slot))
+    }
+
+    /// Whether a slot holds an id.
+    #[inline]
+    pub fn is_used(&self, slot: Slot) -> bool {
+        self.used.contains(slot as usize)
+    }
+
+    /// The id in a slot.
+    #[inline]
+    pub fn id(&self, slot: Slot) -> VertexId {
+        self.ids[slot as usize]
+    }
+
+    /// The slot of an id.
+    #[inline]
+    pub fn slot(&self, id: VertexId) -> Option<Slot> {
+        self.probe(id).1
+    }
+
+    /// The slot of an id, and whether it has only now been given one. The lowest free slot is used first.
+    pub fn insert(&mut self, id: VertexId) -> (Slot, bool) {
+        let (bucket, found) = self.probe(id);
+        if let Some(slot) = found {
+            return (slot, false);
+        }
+        let slot = self.take_free_slot();
+        self.ids.set(slot as usize, id);
+        self.buckets.set(bucket, entry(id, slot));
+        if self.length * 4 > self.bucket_mask * 3 {
+            self.rehash();
+        }
+        (slot, true)
+    }
+
+    /// Frees a slot that is in use.
+    pub fn remove(&mut self, slot: Slot) {
+        let (mut hole, found) = self.probe(self.id(slot));
+        assert_eq!(found, Some(slot), "a slot is freed only once");
+        // Later entries of the run move up, so that no tombstones pile up under churn.
+        let mut next = (hole + 1) & self.bucket_mask;
+        while self.buckets[next] != EMPTY {
+            let ideal = mix(self.id(slot_of(self.buckets[next]))) as usize;
+            if next.wrapping_sub(ideal) & self.bucket_mask >= next.wrapping_sub(hole) & self.bucket_mask {
+                self.buckets.set(hole, self.buckets[next]);
+                hole = next;
+            }
+            next = (next + 1) & self.bucket_mask;
+        }
+        self.buckets.set(hole, EMPTY);
+        self.used.remove(slot as usize);
+        self.length -= 1;
+        self.search_from = self.search_from.min(slot as usize);
+    }
+
+    /// The bucket where `id` is or would go.
+    #[inline]
+    fn probe(&self, id: VertexId) -> (usize, Option<Slot>) {
+        let (mut bucket, tag) = (mix(id) as usize & self.bucket_mask, tag(id));
+        loop {
+            match self.buckets[bucket] {
+                EMPTY => return (bucket, None),
+                entry if entry & !SLOT_MASK == tag && self.id(slot_of(entry)) == id => {
+                    return (bucket, Some(slot_of(entry)));
+                }
+                _ => bucket = (bucket + 1) & self.bucket_mask,
+            }
+        }
+    }
+
+    fn take_free_slot(&mut self) -> Slot {
+        const BLOCK_BITS: usize = usize::BITS as usize;
+        let slot = if self.length == self.used.len() {
+            assert!(self.length < SLOT_MASK as usize, "one worker cannot hold over 134 million vertices");
+            self.used.grow(self.length + 1);
+            self.ids.grow(self.length + 1);
+            self.length
+        } else {
+            let mut blocks = self.used.as_slice().iter().enumerate().skip(self.search_from / BLOCK_BITS);
+            let (number, block) = blocks.find(|(_, block)| **block != usize::MAX).expect("some slot is free");
+            number * BLOCK_BITS + block.trailing_ones() as usize
+        };
+        self.used.insert(slot);
+        self.length += 1;
+        self.search_from = slot;
+        slot as Slot
+    }
+
+    fn rehash(&mut self) {
+        let mut buckets = vec![EMPTY; (self.length * 3 / 2).next_power_of_two().max(BUCKETS_MIN)];
+        self.bucket_mask = buckets.len() - 1;
+        for slot in self.used.ones() {
+            let id = self.ids[slot];
+            let mut bucket = mix(id) as usize & self.bucket_mask;
+            while buckets[bucket] != EMPTY {
+                bucket = (bucket + 1) & self.bucket_mask;
+            }
+            buckets[bucket] = entry(id, slot as Slot);
+        }
+        self.buckets = Column::from_slice(&buckets);
+    }
+}
+
+/// Bits from the middle of the hash: the low ones choose the bucket, and the high ones chose the worker.
+#[inline]
+fn tag(id: VertexId) -> u32 {
+    (mix(id) >> 8) as u32 & !SLOT_MASK
+}
+
+fn entry(id: VertexId, slot: Slot) -> u32 {
+    tag(id) | (slot + 1)
+}
+
+#[inline]
+fn slot_of(entry: u32) -> Slot {
+    (entry & SLOT_MASK) - 1
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn behaves_like_a_map_and_leaves_clones_alone(toggles in prop::collection::vec(0..300_u64, 0..2000)) {
+            let (mut index, mut model) = (IdIndex::default(), BTreeMap::new());
+            let mut pinned = (index.clone(), model.clone());
+            for (step, id) in toggles.into_iter().enumerate() {
+                match model.remove(&id) {
+                    Some(slot) => index.remove(slot),
+                    None => drop(model.insert(id, index.insert(id).0)),
+                }
+                if step % 500 == 0 {
+                    pinned = (index.clone(), model.clone());
+                }
+            }
+            for (index, model) in [(index, model), pinned] {
+                prop_assert!(index.slot_count() <= 300, "freed slots are used again");
+                for id in 0..300 {
+                    prop_assert_eq!(index.slot(id), model.get(&id).copied());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What has happened to a graph since the last checkpoint: the delta of the next one.
+//!
+//! Entries state outcomes, not causes, so replaying them needs no window, no sequencer and no other worker.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::format::{FormatError, append, take};
+
+use crate::{End, Graph, Link};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// An owned vertex's link with a neighbour is now this.
+    Link(End, End, Link),
+    /// An owned vertex is now flagged, or not.
+    Flag(End, bool),
+    /// A vertex is now here. If that is another worker, its ties have gone with it.
+    Place(End),
+}
+
+/// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
+#[derive(Debug, Default)]
+pub struct Journal {
+    /// `None` while nothing is being recorded.
+    bytes: Option<Vec<u8>>,
+    bytes_max: usize,
+}
+
+impl Journal {
+    /// Starts afresh. Returns the record since the last call, if it is complete.
+    pub fn restart(&mut self, bytes_max: usize) -> Option<Vec<u8>> {
+        self.bytes_max = bytes_max;
+        self.bytes.replace(Vec::new())
+    }
+
+    #[inline]
+    pub(crate) fn record(&mut self, entry: impl FnOnce() -> Entry) {
+        if let Some(bytes) = &mut self.bytes {
+            append(bytes, &entry());
+            if bytes.len() > self.bytes_max {
+                self.bytes = None;
+            }
+        }
+    }
+}
+
+impl Graph {
+    /// Does again what a [`Journal`] recorded.
+    pub fn replay(&mut self, mut journal: &[u8]) -> Result<(), FormatError> {
+        while !journal.is_empty() {
+            let slot = match take(&mut journal)? {
+                Entry::Link(vertex, other, link) => {
+                    let (slot, other) = (self.admit(vertex), self.admit(other));
+                    self.set_link(slot, other, link);
+                    slot
+                }
+                Entry::Flag(vertex, is_flagged) => {
+                    let slot = self.admit(vertex);
+                    self.flagged.set(slot as usize, is_flagged);
+                    slot
+                }
+                Entry::Place(vertex) => {
+                    let slot = self.admit(vertex);
+                    if vertex.place.owner() != self.rank {
+                        self.disown(slot);
+                    }
+                    continue;
+                }
+            };
+            let exists = self.exists(slot);
+            self.owned.set(slot as usize, exists);
+        }
+        Ok(())
+    }
+}

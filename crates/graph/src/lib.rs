@@ -1,0 +1,30 @@
+//! One worker's partition of the graph: the vertices that it owns, their ties, and mirrors of their remote neighbours.
+//!
+//! Owned vertices and mirrors share one space of dense *slots*, so a vertex that moves keeps its slot on the workers
+//! that knew it, and nobody's ties are rewritten.
+//!
+//! - [`Graph`] is the data. It is copied on write, so a clone is a cheap pinned view.
+//! - [`Partition`] changes a graph, and keeps what follows from it up to date: who watches each mirror, the counts and
+//!   checksums, what changed in this superstep, and the journal for the next checkpoint.
+
+mod column;
+mod counts;
+mod graph;
+mod index;
+mod journal;
+mod lists;
+mod partition;
+mod slot_set;
+mod snapshot;
+mod tie;
+
+pub use counts::{Counts, edge_checksum, owner_checksum};
+pub use graph::{Graph, Parcel};
+pub use index::IdIndex;
+pub use journal::Journal;
+pub use partition::{Changes, End, Partition, TieChange};
+pub use slot_set::SlotSet;
+pub use tie::{Link, Place, Tie};
+
+/// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
+pub type Slot = u32;

@@ -1,0 +1,297 @@
+//! A list of items for every slot, with no allocation for each.
+//!
+//! The lists of 32 neighbouring slots lie end to end in one page, with no gaps. An insert shifts the rest of its page,
+//! a few kilobytes; in return there is never garbage to collect, and memory stays flat under churn. A list too long for
+//! that is kept apart, in buckets. Pages and buckets are copied on write.
+//!
+//! Each page also knows a time before which none of its items is due. That is the whole index for window expiry.
+
+mod long;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_model::Time;
+use tidewater_model::hash::Map;
+
+use self::long::LongList;
+use crate::Slot;
+
+const PAGE_SLOTS: usize = 32;
+const SHORT_ITEMS_MAX: usize = 128;
+const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
+
+/// Something kept in a list. No list has two items with the same key.
+pub(crate) trait Item: Copy {
+    fn key(&self) -> Slot;
+
+    /// When it falls due.
+    fn time(&self) -> Time {
+        Time::MAX
+    }
+
+    /// Two numbers whose sums over a list can be had without scanning a long one.
+    fn counts(&self) -> [u32; 2] {
+        [0; 2]
+    }
+}
+
+impl Item for Slot {
+    fn key(&self) -> Slot {
+        *self
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Lists<T> {
+    pages: Vec<Arc<Page<T>>>,
+    /// For each page, at most the earliest time of its items.
+    earliest: Vec<Time>,
+    long: Map<Slot, Arc<LongList<T>>>,
+}
+
+#[derive(Clone, Debug)]
+struct Page<T> {
+    items: Vec<T>,
+    /// A bit for each slot whose list is kept apart.
+    long: u32,
+    starts: [u16; PAGE_SLOTS + 1],
+}
+
+impl<T> Default for Lists<T> {
+    fn default() -> Self {
+        Self { pages: Vec::new(), earliest: Vec::new(), long: Map::default() }
+    }
+}
+
+impl<T: Item> Lists<T> {
+    /// Makes room for `slot_count` lists.
+    pub(crate) fn grow(&mut self, slot_count: Slot) {
+        while self.pages.len() * PAGE_SLOTS < slot_count as usize {
+            self.pages.push(Arc::new(Page { items: Vec::new(), long: 0, starts: [0; PAGE_SLOTS + 1] }));
+            self.earliest.push(Time::MAX);
+        }
+    }
+
+    /// Builds all lists at once, with no slack. `fill` appends a slot's items.
+    pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<T>)) -> Self {
+        let (mut lists, mut items) = (Self::default(), Vec::new());
+        for first in (0..slot_count).step_by(PAGE_SLOTS) {
+            let (mut starts, mut long) = ([0; PAGE_SLOTS + 1], 0);
+            for (offset, slot) in (first..first + PAGE_SLOTS as Slot).enumerate() {
+                let start = items.len();
+                if slot < slot_count {
+                    fill(slot, &mut items);
+                }
+                if items.len() - start > SHORT_ITEMS_MAX {
+                    lists.long.insert(slot, Arc::new(LongList::new(&items[start..])));
+                    items.truncate(start);
+                    long |= 1 << offset;
+                }
+                starts[offset + 1] = items.len() as u16;
+            }
+            lists.earliest.push(earliest(&items));
+            lists.pages.push(Arc::new(Page { items: items.clone(), long, starts }));
+            items.clear();
+        }
+        lists
+    }
+
+    /// A slot's items. Prefer `for_each` and its kin to a `for` loop: they compile to a plain loop over a slice.
+    #[inline]
+    pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = &T> {
+        let (short, long) = self.parts(slot);
+        short.iter().chain(long.map_or(&[][..], LongList::buckets).iter().flat_map(|bucket| bucket.iter()))
+    }
+
+    #[inline]
+    pub(crate) fn length(&self, slot: Slot) -> usize {
+        let (short, long) = self.parts(slot);
+        long.map_or(short.len(), LongList::length)
+    }
+
+    #[inline]
+    pub(crate) fn counts(&self, slot: Slot) -> [u32; 2] {
+        let (short, long) = self.parts(slot);
+        long.map_or_else(|| counts(short), LongList::counts)
+    }
+
+    pub(crate) fn get(&self, slot: Slot, key: Slot) -> Option<T> {
+        let (short, long) = self.parts(slot);
+        long.map_or(short, |long| long.bucket(key)).iter().find(|item| item.key() == key).copied()
+    }
+
+    /// Adds, replaces or (given `None`) removes the item with this key.
+    pub(crate) fn set(&mut self, slot: Slot, key: Slot, item: Option<T>) {
+        let (number, offset) = locate(slot);
+        if self.pages[number].is_long(offset) {
+            let long = Arc::make_mut(self.long.get_mut(&slot).expect("a page knows its long lists"));
+            long.set(key, item);
+            if long.length() >= SHORT_ITEMS_MAX / 2 {
+                return;
+            }
+        } else {
+            let page = Arc::make_mut(&mut self.pages[number]);
+            let list = page.range(offset);
+            let found = page.items[list.clone()].iter().position(|item| item.key() == key);
+            let place = found.map_or(list.end..list.end, |index| list.start + index..list.start + index + 1);
+            page.splice(offset, place, item.as_slice());
+            self.earliest[number] = self.earliest[number].min(earliest(item.as_slice()));
+            if page.range(offset).len() <= SHORT_ITEMS_MAX {
+                return;
+            }
+        }
+        let items: Vec<T> = self.iter(slot).copied().collect();
+        self.replace(slot, &items);
+    }
+
+    /// Replaces a slot's whole list.
+    pub(crate) fn replace(&mut self, slot: Slot, items: &[T]) {
+        let (number, offset) = locate(slot);
+        let page = Arc::make_mut(&mut self.pages[number]);
+        if page.is_long(offset) {
+            self.long.remove(&slot);
+            page.long &= !(1 << offset);
+        }
+        if items.len() > SHORT_ITEMS_MAX {
+            self.long.insert(slot, Arc::new(LongList::new(items)));
+            page.long |= 1 << offset;
+            page.splice(offset, page.range(offset), &[]);
+        } else {
+            page.splice(offset, page.range(offset), items);
+            self.earliest[number] = self.earliest[number].min(earliest(items));
+        }
+    }
+
+    /// The items whose time is at most `horizon`. The caller must then replace or remove each of them.
+    pub(crate) fn take_due(&mut self, horizon: Time) -> Vec<(Slot, T)> {
+        let mut due = Vec::new();
+        for (number, earliest) in self.earliest.iter_mut().enumerate().filter(|(_, time)| **time <= horizon) {
+            let page = &self.pages[number];
+            *earliest = Time::MAX;
+            for offset in 0..PAGE_SLOTS {
+                let slot = (number * PAGE_SLOTS + offset) as Slot;
+                *earliest =
+                    sift(&page.items[page.range(offset)], horizon, |item| due.push((slot, item))).min(*earliest);
+            }
+        }
+        for (&slot, long) in self.long.iter_mut().filter(|(_, long)| long.earliest() <= horizon) {
+            Arc::make_mut(long).take_due(horizon, |item| due.push((slot, item)));
+        }
+        due
+    }
+
+    #[inline]
+    fn parts(&self, slot: Slot) -> (&[T], Option<&LongList<T>>) {
+        let (number, offset) = locate(slot);
+        let page = &self.pages[number];
+        (&page.items[page.range(offset)], page.is_long(offset).then(|| &*self.long[&slot]))
+    }
+}
+
+impl<T: Item> Page<T> {
+    #[inline]
+    fn range(&self, offset: usize) -> Range<usize> {
+        usize::from(self.starts[offset])..usize::from(self.starts[offset + 1])
+    }
+
+    #[inline]
+    fn is_long(&self, offset: usize) -> bool {
+        self.long >> offset & 1 == 1
+    }
+
+    /// Replaces `place`, which lies within the list at `offset`.
+    fn splice(&mut self, offset: usize, place: Range<usize>, items: &[T]) {
+        let length = self.items.len() + items.len() - place.len();
+        let slack = length / 16 + 2;
+        if length > self.items.capacity() {
+            self.items.reserve_exact(length + slack - self.items.len());
+        }
+        let growth = (items.len() as u16).wrapping_sub(place.len() as u16);
+        self.items.splice(place, items.iter().copied());
+        self.starts[offset + 1..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
+        if self.items.capacity() > length + 3 * slack {
+            // A fresh vector, since allocators tend to ignore a request to shrink by so little.
+            let mut smaller = Vec::with_capacity(length + slack);
+            smaller.extend_from_slice(&self.items);
+            self.items = smaller;
+        }
+    }
+}
+
+#[inline]
+fn locate(slot: Slot) -> (usize, usize) {
+    (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
+}
+
+fn earliest<T: Item>(items: &[T]) -> Time {
+    items.iter().map(Item::time).min().unwrap_or(Time::MAX)
+}
+
+#[inline]
+fn counts<T: Item>(items: &[T]) -> [u32; 2] {
+    items.iter().map(Item::counts).fold([0; 2], |sum, counts| [sum[0] + counts[0], sum[1] + counts[1]])
+}
+
+/// Hands over the items that are due, and returns the earliest time among the others.
+fn sift<T: Item>(items: &[T], horizon: Time, mut due: impl FnMut(T)) -> Time {
+    items.iter().fold(Time::MAX, |earliest, item| {
+        if item.time() > horizon {
+            return earliest.min(item.time());
+        }
+        due(*item);
+        earliest
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    impl Item for (Slot, Time) {
+        fn key(&self) -> Slot {
+            self.0
+        }
+
+        fn time(&self) -> Time {
+            self.1
+        }
+
+        fn counts(&self) -> [u32; 2] {
+            [1, self.1]
+        }
+    }
+
+    fn contents(lists: &Lists<(Slot, Time)>) -> BTreeMap<(Slot, Slot), Time> {
+        (0..40).flat_map(|slot| lists.iter(slot).map(move |&(key, time)| ((slot, key), time))).collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(40))]
+        #[test]
+        fn lists_grow_long_and_expire_back_without_disturbing_a_clone(
+            steps in prop::collection::vec((prop_oneof![Just(31), 0..40_u32], 0..900_u32, prop::option::weighted(0.9, 0..100_u32)), 0..4000),
+        ) {
+            let (mut lists, mut model) = (Lists::default(), BTreeMap::new());
+            lists.grow(40);
+            for (slot, key, time) in steps {
+                prop_assert_eq!(lists.get(slot, key).map(|item: (Slot, Time)| item.1), model.remove(&(slot, key)));
+                lists.set(slot, key, time.map(|time| (key, time)));
+                model.extend(time.map(|time| ((slot, key), time)));
+            }
+            let pinned = (lists.clone(), model.clone());
+            for horizon in [10, 50, 95, 99] {
+                lists.take_due(horizon).into_iter().for_each(|(slot, item)| lists.set(slot, item.0, None));
+                model.retain(|_, time| *time > horizon);
+                prop_assert_eq!(&contents(&lists), &model);
+                let times = || model.range((31, 0)..(32, 0)).map(|(_, time)| time);
+                prop_assert_eq!(lists.counts(31), [times().count() as u32, times().sum()]);
+            }
+            prop_assert_eq!(contents(&pinned.0), pinned.1);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A hub's list, spread over buckets by key, so that changing or expiring one item never scans the rest.
+
+use std::sync::Arc;
+
+use tidewater_model::Time;
+use tidewater_model::hash::{below, mix};
+
+use super::{Item, counts, earliest, sift};
+use crate::Slot;
+
+const BUCKET_ITEMS: usize = 48;
+
+#[derive(Clone, Debug)]
+pub(super) struct LongList<T> {
+    buckets: Vec<Arc<Vec<T>>>,
+    /// For each bucket, at most the earliest time of its items.
+    bucket_earliest: Vec<Time>,
+    earliest: Time,
+    length: usize,
+    counts: [u32; 2],
+}
+
+impl<T: Item> LongList<T> {
+    pub(super) fn new(items: &[T]) -> Self {
+        let count = items.len() / BUCKET_ITEMS + 1;
+        let mut buckets = vec![Vec::new(); count];
+        for item in items {
+            push(&mut buckets[number(item.key(), count)], *item);
+        }
+        Self {
+            bucket_earliest: buckets.iter().map(|bucket| earliest(bucket)).collect(),
+            buckets: buckets.into_iter().map(Arc::new).collect(),
+            earliest: earliest(items),
+            length: items.len(),
+            counts: counts(items),
+        }
+    }
+
+    pub(super) fn length(&self) -> usize {
+        self.length
+    }
+
+    pub(super) fn counts(&self) -> [u32; 2] {
+        self.counts
+    }
+
+    pub(super) fn earliest(&self) -> Time {
+        self.earliest
+    }
+
+    pub(super) fn buckets(&self) -> &[Arc<Vec<T>>] {
+        &self.buckets
+    }
+
+    /// The only items that can have this key.
+    pub(super) fn bucket(&self, key: Slot) -> &[T] {
+        &self.buckets[number(key, self.buckets.len())]
+    }
+
+    pub(super) fn set(&mut self, key: Slot, item: Option<T>) {
+        let number = number(key, self.buckets.len());
+        let bucket = Arc::make_mut(&mut self.buckets[number]);
+        if let Some(index) = bucket.iter().position(|item| item.key() == key) {
+            let removed = bucket.swap_remove(index).counts();
+            self.counts = [self.counts[0] - removed[0], self.counts[1] - removed[1]];
+            self.length -= 1;
+        }
+        if let Some(item) = item {
+            push(bucket, item);
+            self.counts = [self.counts[0] + item.counts()[0], self.counts[1] + item.counts()[1]];
+            self.length += 1;
+            self.bucket_earliest[number] = self.bucket_earliest[number].min(item.time());
+            self.earliest = self.earliest.min(item.time());
+        }
+        let fitting = self.buckets.len() * BUCKET_ITEMS;
+        if self.length > fitting * 3 || self.length < fitting / 3 {
+            *self = Self::new(&self.buckets.iter().flat_map(|bucket| bucket.iter().copied()).collect::<Vec<_>>());
+        }
+    }
+
+    pub(super) fn take_due(&mut self, horizon: Time, mut due: impl FnMut(T)) {
+        for (bucket, earliest) in self.buckets.iter().zip(&mut self.bucket_earliest) {
+            if *earliest <= horizon {
+                *earliest = sift(bucket, horizon, &mut due);
+            }
+        }
+        self.earliest = self.bucket_earliest.iter().copied().min().unwrap_or(Time::MAX);
+    }
+}
+
+fn number(key: Slot, bucket_count: usize) -> usize {
+    below(mix(key.into()), bucket_count)
+}
+
+/// Grows a little at a time: doubling would leave a quarter of a hub's memory unused.
+fn push<T>(bucket: &mut Vec<T>, item: T) {
+    if bucket.len() == bucket.capacity() {
+        bucket.reserve_exact(BUCKET_ITEMS / 4);
+    }
+    bucket.push(item);
+}

@@ -1,0 +1,314 @@
+//! A graph that changes, and everything that must change with it.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Calls, Time, VertexId};
+
+use crate::counts::Sign;
+use crate::journal::Entry;
+use crate::lists::Lists;
+use crate::{Counts, Graph, Journal, Link, Parcel, Place, Slot, SlotSet, Tie};
+
+/// Renumbering stops the worker for a moment, so it waits until this share of the slots, in percent, is free.
+const FREE_SLOTS_PERCENT_MAX: usize = 20;
+const FREE_SLOTS_TOLERATED: usize = 64;
+
+/// A vertex as workers name it to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct End {
+    pub id: VertexId,
+    pub place: Place,
+}
+
+/// One change to the calls between an owned vertex and a neighbour.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct TieChange {
+    pub slot: Slot,
+    pub other: Slot,
+    pub before: Calls,
+    pub after: Calls,
+}
+
+/// What has happened to the owned vertices in this superstep.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](Graph::exists).
+    pub touched: SlotSet,
+    /// Those that were created.
+    pub created: SlotSet,
+    /// Those whose flag changed.
+    pub reflagged: Vec<Slot>,
+    /// Every change of calls, in order, unless everything counts as created.
+    pub ties: Vec<TieChange>,
+    is_everything: bool,
+}
+
+/// One worker's share of the graph. It reads as a [`Graph`].
+#[derive(Debug)]
+pub struct Partition {
+    graph: Graph,
+    /// For each mirror, the owned vertices that are tied to it.
+    watchers: Lists<Slot>,
+    counts: Counts,
+    changes: Changes,
+    /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::tidy`].
+    neglected: SlotSet,
+    journal: Journal,
+}
+
+impl Deref for Partition {
+    type Target = Graph;
+
+    #[inline]
+    fn deref(&self) -> &Graph {
+        &self.graph
+    }
+}
+
+impl Partition {
+    /// Takes charge of a graph.
+    pub fn new(graph: Graph) -> Self {
+        let mut counts = Counts::default();
+        for slot in graph.owned() {
+            let id = graph.id(slot);
+            counts.count_vertex(Sign::ADD, id, graph.rank);
+            graph.ties(slot).for_each(|tie| {
+                counts.count_link(Sign::ADD, id, graph.id(tie.other), tie.link, !graph.owns(tie.other));
+            });
+        }
+        let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
+        neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
+        let (changes, journal) = Default::default();
+        Self { graph, watchers, counts, changes, neglected, journal }
+    }
+
+    /// The running totals.
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    /// What has happened since the last [`Partition::tidy`].
+    pub fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    /// The record for the next checkpoint.
+    pub fn journal(&mut self) -> &mut Journal {
+        &mut self.journal
+    }
+
+    /// The owned vertices that are tied to a mirror.
+    #[inline]
+    pub fn watchers(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
+        self.watchers.iter(mirror).copied()
+    }
+
+    /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
+    pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
+        self.watchers(slot).for_each(&mut visit);
+        self.ties(slot).map(|tie| tie.other).filter(|&other| self.owns(other)).for_each(visit);
+    }
+
+    /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
+    pub fn regard_all_as_created(&mut self) {
+        self.changes.touched.extend(self.graph.owned());
+        self.changes.created.extend(self.graph.owned());
+        self.changes.ties = Vec::new();
+        self.changes.is_everything = true;
+    }
+
+    /// Changes the edge from `src` to `dst`, at whichever of its ends are owned here. `edit` sees the link from `src`.
+    pub fn edit_edge(&mut self, src: End, dst: End, edit: impl Fn(Link) -> Link) {
+        let (src, dst) = (self.admit(src), self.admit(dst));
+        if self.owns(src) {
+            self.edit_link(src, dst, &edit);
+        }
+        if self.owns(dst) {
+            self.edit_link(dst, src, |link| edit(link.reversed()).reversed());
+        }
+    }
+
+    /// Flags or unflags an owned vertex.
+    pub fn set_flag(&mut self, vertex: End, is_flagged: bool) {
+        let slot = self.admit(vertex);
+        assert!(self.owns(slot), "a flag goes to its vertex's owner");
+        if self.is_flagged(slot) != is_flagged {
+            self.graph.flagged.set(slot as usize, is_flagged);
+            self.changes.touched.insert(slot);
+            self.changes.reflagged.push(slot);
+            self.journal.record(|| Entry::Flag(vertex, is_flagged));
+        }
+    }
+
+    /// Removes the edges whose time is at most `horizon`.
+    pub fn expire_until(&mut self, horizon: Time) {
+        for (slot, tie) in self.graph.ties.take_due(horizon) {
+            self.edit_link(slot, tie.other, |link| link.after(horizon));
+        }
+    }
+
+    /// Notes where a vertex now is. If it changes hands here, [`Partition::depart`] or [`Partition::arrive`] follows.
+    pub fn set_place(&mut self, slot: Slot, place: Place) {
+        self.graph.places[slot as usize] = place;
+        self.journal.record(|| Entry::Place(self.graph.end(slot)));
+    }
+
+    /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
+    pub fn depart(&mut self, slot: Slot) {
+        assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
+        let ties: Vec<Tie> = self.ties(slot).copied().collect();
+        self.count_moving_vertex(Sign::REMOVE, slot, &ties);
+        let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
+        self.watchers.replace(slot, &local);
+        for mirror in remote {
+            self.watchers.set(mirror, slot, None);
+            self.neglected.insert(mirror);
+        }
+        self.neglected.insert(slot);
+        self.graph.disown(slot);
+    }
+
+    /// Takes in a vertex from another worker. Returns its slot, or `None` if it is here already or is not meant for here.
+    pub fn arrive(&mut self, parcel: &Parcel) -> Option<Slot> {
+        let slot = self.admit_as_mirror(parcel.vertex);
+        if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
+            return None;
+        }
+        let mut ties = Vec::with_capacity(parcel.ties.len());
+        for &(neighbour, link) in &parcel.ties {
+            let other = self.admit_as_mirror(neighbour);
+            if !self.owns(other) {
+                self.watchers.set(other, slot, Some(slot));
+            }
+            self.journal.record(|| Entry::Link(parcel.vertex, neighbour, link));
+            ties.push(Tie { other, link });
+        }
+        if parcel.is_flagged {
+            self.graph.flagged.insert(slot as usize);
+            self.journal.record(|| Entry::Flag(parcel.vertex, true));
+        }
+        self.count_moving_vertex(Sign::ADD, slot, &ties);
+        self.watchers.replace(slot, &[]);
+        self.graph.ties.replace(slot, &ties);
+        self.graph.owned.insert(slot as usize);
+        Some(slot)
+    }
+
+    /// Frees the vertices that no longer exist and the mirrors that nothing watches, and forgets the changes.
+    /// Returns the touched vertices that remain.
+    pub fn tidy(&mut self) -> Vec<Slot> {
+        let mut touched = self.changes.touched.take_sorted();
+        for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
+            self.counts.count_vertex(Sign::REMOVE, self.graph.id(slot), self.graph.rank);
+            self.graph.owned.remove(slot as usize);
+            self.neglected.insert(slot);
+        }
+        for slot in self.neglected.take_sorted() {
+            if !self.owns(slot) && self.watchers.length(slot) == 0 {
+                self.graph.index.remove(slot);
+            }
+        }
+        self.changes.created.take_sorted();
+        self.changes.reflagged = Vec::new();
+        self.changes.ties = Vec::new();
+        self.changes.is_everything = false;
+        touched
+    }
+
+    /// Renumbers the slots of a tidy partition if many are free, as they are once a good placement has made most
+    /// mirrors needless. Returns, for each new slot, the old one.
+    pub fn compact_if_sparse(&mut self) -> Option<Vec<Slot>> {
+        let slots = self.index.slot_count() as usize;
+        if slots - self.index.used_count() <= FREE_SLOTS_TOLERATED + slots * FREE_SLOTS_PERCENT_MAX / 100 {
+            return None;
+        }
+        self.watchers = Lists::default();
+        let (graph, old_slots) = self.graph.compacted();
+        self.graph = graph;
+        self.watchers = find_watchers(&self.graph);
+        Some(old_slots)
+    }
+
+    /// The slot of one end of an update. An end that its home has placed here is created if need be.
+    fn admit(&mut self, vertex: End) -> Slot {
+        let slot = self.admit_as_mirror(vertex);
+        if vertex.place.owner() == self.rank && !self.graph.owned.put(slot as usize) {
+            self.counts.count_vertex(Sign::ADD, vertex.id, self.graph.rank);
+            self.changes.created.insert(slot);
+            self.changes.touched.insert(slot);
+        }
+        slot
+    }
+
+    fn admit_as_mirror(&mut self, vertex: End) -> Slot {
+        let known = self.index.used_count();
+        let slot = self.graph.admit(vertex);
+        if self.index.used_count() > known {
+            self.watchers.grow(slot + 1);
+            self.neglected.insert(slot);
+        }
+        slot
+    }
+
+    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(Link) -> Link) {
+        let before = self.link(slot, other);
+        let after = edit(before);
+        if after == before {
+            return;
+        }
+        let (vertex, neighbour, is_cut) = (self.end(slot), self.end(other), !self.owns(other));
+        self.graph.set_link(slot, other, after);
+        self.counts.count_link(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
+        self.counts.count_link(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
+        self.journal.record(|| Entry::Link(vertex, neighbour, after));
+        if is_cut && before.is_empty() {
+            self.watchers.set(other, slot, Some(slot));
+        } else if is_cut && after.is_empty() {
+            self.watchers.set(other, slot, None);
+            self.neglected.insert(other);
+        }
+        self.changes.touched.insert(slot);
+        if !self.changes.is_everything {
+            self.changes.ties.push(TieChange { slot, other, before: before.calls, after: after.calls });
+        }
+    }
+
+    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Tie]) {
+        let id = self.id(slot);
+        self.counts.count_vertex(sign, id, self.graph.rank);
+        for tie in ties {
+            let is_local = self.owns(tie.other);
+            self.counts.count_link(sign, id, self.graph.id(tie.other), tie.link, !is_local);
+            // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
+            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && tie.link.calls.received > 0).wrapping_neg());
+        }
+    }
+}
+
+/// Turns the cut ties round, by a counting sort.
+fn find_watchers(graph: &Graph) -> Lists<Slot> {
+    let slot_count = graph.index.slot_count();
+    let for_each_cut_tie = |visit: &mut dyn FnMut(Slot, usize)| {
+        for slot in graph.owned() {
+            graph.ties(slot).filter(|tie| !graph.owns(tie.other)).for_each(|tie| visit(slot, tie.other as usize));
+        }
+    };
+    let mut bounds = vec![0_u32; slot_count as usize + 1];
+    for_each_cut_tie(&mut |_, mirror| bounds[mirror] += 1);
+    let mut total = 0;
+    for bound in &mut bounds {
+        total += *bound;
+        *bound = total;
+    }
+    let mut watchers = vec![0; total as usize];
+    for_each_cut_tie(&mut |slot, mirror| {
+        bounds[mirror] -= 1;
+        watchers[bounds[mirror] as usize] = slot;
+    });
+    Lists::build(slot_count, |mirror, list| {
+        list.extend_from_slice(&watchers[bounds[mirror as usize] as usize..bounds[mirror as usize + 1] as usize]);
+    })
+}

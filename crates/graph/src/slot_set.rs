@@ -1,0 +1,56 @@
+//! A set of slots that costs what it holds.
+
+use fixedbitset::FixedBitSet;
+
+use crate::Slot;
+
+/// A set of slots. Emptying it costs what it holds, not what it could hold.
+#[derive(Debug, Default)]
+pub struct SlotSet {
+    bits: FixedBitSet,
+    members: Vec<Slot>,
+}
+
+impl SlotSet {
+    /// Adds a slot, if it is not there yet.
+    #[inline]
+    pub fn insert(&mut self, slot: Slot) {
+        if slot as usize >= self.bits.len() {
+            self.bits.grow((slot as usize + 1).next_power_of_two());
+        }
+        if !self.bits.put(slot as usize) {
+            self.members.push(slot);
+        }
+    }
+
+    /// Whether a slot is there.
+    #[inline]
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.bits.contains(slot as usize)
+    }
+
+    /// The slots, in the order in which they were added.
+    pub fn as_slice(&self) -> &[Slot] {
+        &self.members
+    }
+
+    /// Empties the set. The slots come out in order, which is the order of their data in memory.
+    pub fn take_sorted(&mut self) -> Vec<Slot> {
+        let mut members = std::mem::take(&mut self.members);
+        if members.len() > self.bits.len() / 512 {
+            members.clear();
+            members.extend(self.bits.ones().map(|slot| slot as Slot));
+            self.bits.clear();
+        } else {
+            members.sort_unstable();
+            members.iter().for_each(|&slot| self.bits.remove(slot as usize));
+        }
+        members
+    }
+}
+
+impl Extend<Slot> for SlotSet {
+    fn extend<Slots: IntoIterator<Item = Slot>>(&mut self, slots: Slots) {
+        slots.into_iter().for_each(|slot| self.insert(slot));
+    }
+}

@@ -1,0 +1,49 @@
+//! Community detection by label propagation, as LDBC Graphalytics defines it.
+
+use tidewater_model::{Calls, VertexId};
+
+use crate::{Column, Hubs, Meaning, Program, Row, Schema, Surroundings, Vertex, Vote, row};
+
+/// In each round a vertex takes the label that most of its edges lead to, the smallest on a draw.
+#[derive(Clone, Copy, Debug)]
+pub struct Cdlp {
+    /// Labels can swap for ever, so the number of rounds is part of the answer.
+    pub rounds: usize,
+}
+
+impl Program for Cdlp {
+    type Value = VertexId;
+    type Outcome = VertexId;
+
+    const HUBS: Hubs = Hubs::Tallied;
+
+    fn schema(&self) -> Schema {
+        let columns = vec![Column::new("label", Meaning::Id, 8)];
+        Schema { name: "cdlp".into(), rounds: self.rounds, columns, group_columns: Vec::new() }
+    }
+
+    fn start(&self, vertex: &impl Vertex) -> VertexId {
+        vertex.id()
+    }
+
+    #[inline]
+    fn vote(&self, calls: Calls, label: VertexId) -> Vote {
+        Vote { key: label, amount: calls.edges().into() }
+    }
+
+    fn step(&self, _round: usize, vertex: &impl Surroundings<VertexId>) -> VertexId {
+        vertex.winner().unwrap_or_else(|| vertex.value())
+    }
+
+    fn finish(&self, vertex: &impl Surroundings<VertexId>) -> VertexId {
+        self.step(self.rounds, vertex)
+    }
+
+    fn row(&self, label: VertexId, _summary: &Row) -> Row {
+        row([label])
+    }
+
+    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+        before.edges() != after.edges()
+    }
+}

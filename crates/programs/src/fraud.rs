@@ -1,0 +1,172 @@
+//! Communities and fraud-ring scores. `docs/scoring.md` is the definition.
+//!
+//! Five rounds of label propagation find small circles, while three rounds spread *risk* from flagged subscribers. A
+//! sixth measures how much of each subscriber's calling stays in the circle. A circle with flagged members that keeps to
+//! itself is a *ring*, and lends its score to its members.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_model::Calls;
+use tidewater_model::hash::{mix, unmix};
+
+use crate::{Column, HUB_DEGREE, Hubs, Meaning, Program, Row, Schema, Surroundings, Vertex, Vote, plurality, row};
+
+const BUSY_DEGREE: usize = 64;
+const BUSY_CALLS_MIN: u64 = 3;
+const RISK_ROUNDS: usize = 3;
+const FLAGGED_RISK: u8 = 250;
+/// Dividing by at least this keeps a subscriber with few ties from looking bad through a single one.
+const TOTAL_FLOOR: u64 = 32;
+/// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
+const ONE_WAY_ROUND: usize = 4;
+const SCORE_MAX: u64 = 1000;
+
+const ORDINARY: u8 = 0;
+const BUSY: u8 = 1;
+const HUB: u8 = 2;
+
+/// The fraud team's program.
+#[derive(Clone, Copy, Debug)]
+pub struct Fraud;
+
+/// What a subscriber shows to its contacts.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Value {
+    /// The hash of the label, since draws go to the smallest hash.
+    label: u64,
+    risk: u8,
+    class: u8,
+}
+
+/// What a subscriber tells its community.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Outcome {
+    community: u64,
+    inside: u16,
+    total: u16,
+    risk: u8,
+    flagged: u8,
+}
+
+/// The calls and the value of each neighbour over a live tie. A busy subscriber keeps only repeated contacts.
+#[inline]
+fn live_ties(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = (u64, Value)> {
+    let class = vertex.value().class;
+    let neighbours = (class != HUB).then(|| vertex.neighbours()).into_iter().flatten();
+    neighbours.map(|(calls, neighbour)| (calls.total(), neighbour)).filter(move |(calls, neighbour)| {
+        match class.max(neighbour.class) {
+            ORDINARY => true,
+            BUSY => *calls >= BUSY_CALLS_MIN,
+            _ => false,
+        }
+    })
+}
+
+fn strength(calls: u64) -> u64 {
+    calls.min(2)
+}
+
+/// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two.
+fn first_label(vertex: &impl Surroundings<Value>) -> u64 {
+    let closest = live_ties(vertex).map(|(calls, neighbour)| (calls.leading_zeros(), neighbour.label)).min();
+    closest.map_or(u64::MAX, |(_, label)| label).min(vertex.value().label)
+}
+
+fn elected_label(vertex: &impl Surroundings<Value>) -> u64 {
+    let own = Vote { key: vertex.value().label, amount: 1 };
+    let votes = live_ties(vertex).map(|(calls, neighbour)| Vote { key: neighbour.label, amount: strength(calls) });
+    plurality(votes.chain([own])).unwrap_or(own.key)
+}
+
+fn spread_risk(vertex: &impl Surroundings<Value>) -> u8 {
+    let (exposure, total) = live_ties(vertex).fold((0, 0), |(exposure, total), (calls, neighbour)| {
+        (exposure + strength(calls) * u64::from(neighbour.risk), total + strength(calls))
+    });
+    (exposure / total.max(TOTAL_FLOOR)) as u8
+}
+
+impl Program for Fraud {
+    type Value = Value;
+    type Outcome = Outcome;
+
+    const HUBS: Hubs = Hubs::Ignored;
+
+    fn schema(&self) -> Schema {
+        let number = |name, bytes| Column::new(name, Meaning::Number, bytes);
+        let (community, label) = (Column::new("community", Meaning::Id, 8), Column::new("label", Meaning::Id, 8));
+        let counts = ["score", "size", "flagged", "inside", "total"].map(|name| number(name, 8));
+        Schema {
+            name: "fraud".into(),
+            rounds: 6,
+            columns: vec![
+                community,
+                number("risk", 2),
+                number("score", 2),
+                Column::new("flagged", Meaning::Boolean, 1),
+            ],
+            group_columns: [label].into_iter().chain(counts).collect(),
+        }
+    }
+
+    fn start(&self, vertex: &impl Vertex) -> Value {
+        let class = match vertex.degree() {
+            degree if degree > HUB_DEGREE => HUB,
+            degree if degree > BUSY_DEGREE => BUSY,
+            _ => ORDINARY,
+        };
+        Value { label: mix(vertex.id()), risk: if vertex.is_flagged() { FLAGGED_RISK } else { 0 }, class }
+    }
+
+    fn step(&self, round: usize, vertex: &impl Surroundings<Value>) -> Value {
+        let own = vertex.value();
+        let label = match round {
+            1 => first_label(vertex),
+            ONE_WAY_ROUND => elected_label(vertex).min(own.label),
+            _ => elected_label(vertex),
+        };
+        let risk = if round > RISK_ROUNDS || vertex.is_flagged() { own.risk } else { spread_risk(vertex) };
+        Value { label, risk, class: own.class }
+    }
+
+    fn finish(&self, vertex: &impl Surroundings<Value>) -> Outcome {
+        let Value { label, risk, .. } = vertex.value();
+        let (inside, total) = live_ties(vertex).fold((0, 0), |(inside, total), (calls, neighbour)| {
+            let strength = strength(calls) as u16;
+            (inside + strength * u16::from(neighbour.label == label), total + strength)
+        });
+        Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
+    }
+
+    fn group(&self, outcome: Outcome) -> Option<u64> {
+        Some(outcome.community)
+    }
+
+    fn summarise(&self, label: u64, members: impl Iterator<Item = Outcome>) -> Row {
+        let (mut size, mut flagged, mut inside, mut total) = (0, 0, 0, 0);
+        for member in members {
+            size += 1;
+            flagged += u64::from(member.flagged);
+            inside += u64::from(member.inside);
+            total += u64::from(member.total);
+        }
+        let evidence = 16_000 * flagged / (16 * flagged + size + 32);
+        let cohesion = 1000 * inside / total.max(TOTAL_FLOOR);
+        [label, evidence * cohesion / 1000, size, flagged, inside, total]
+    }
+
+    fn rank(&self, &[_label, ring, ..]: &Row) -> u64 {
+        ring
+    }
+
+    fn row(&self, outcome: Outcome, summary: &Row) -> Row {
+        let risk = 4 * u64::from(outcome.risk);
+        let share_of_ring = self.rank(summary) * u64::from(outcome.inside) / u64::from(outcome.total.max(1));
+        row([outcome.community, risk, (risk + share_of_ring).min(SCORE_MAX), outcome.flagged.into()])
+    }
+
+    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+        let seen = |calls: Calls| (calls.total().leading_zeros(), calls.total().min(BUSY_CALLS_MIN));
+        seen(before) != seen(after)
+    }
+}

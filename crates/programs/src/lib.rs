@@ -1,0 +1,18 @@
+//! What a vertex program is, and the three that ship.
+//!
+//! A program says what one vertex computes in each round from its neighbours' previous values. It knows nothing of
+//! placement, of transport, or of what changed: the engine works that out, once, for all programs.
+
+mod cdlp;
+mod fraud;
+mod pagerank;
+mod program;
+mod schema;
+mod votes;
+
+pub use cdlp::Cdlp;
+pub use fraud::Fraud;
+pub use pagerank::PageRank;
+pub use program::{HUB_DEGREE, Hubs, Program, Surroundings, Totals, Vertex, Word};
+pub use schema::{Column, Meaning, ROW_COLUMNS_MAX, Row, Schema, row};
+pub use votes::{Vote, plurality};

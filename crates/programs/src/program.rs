@@ -1,0 +1,116 @@
+//! The vertex-program trait.
+
+use bytemuck::Pod;
+use tidewater_model::{Calls, VertexId};
+
+use crate::{Row, Schema, Vote};
+
+/// Only a vertex with more neighbours than this is ever treated as a hub.
+pub const HUB_DEGREE: usize = 1024;
+
+/// Plain data that can be compared, stored and sent as it is.
+pub trait Word: Pod + PartialEq + Send + Sync {}
+
+impl<T: Pod + PartialEq + Send + Sync> Word for T {}
+
+/// Two wrapping sums over all vertices.
+pub type Totals = [u64; 2];
+
+/// What a program needs from the neighbours of a hub, which may have millions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hubs {
+    /// Their values, like any other vertex. Always right, but the hub is scanned whenever one of them changes.
+    Scanned,
+    /// Only [`Surroundings::winner`] and [`Surroundings::vote_total`], which the engine keeps up to date for a hub from
+    /// changes that each worker has combined.
+    Tallied,
+    /// Nothing: a vertex with over [`HUB_DEGREE`] neighbours never looks at them.
+    Ignored,
+}
+
+/// What a vertex knows about itself.
+pub trait Vertex {
+    /// Its number.
+    fn id(&self) -> VertexId;
+    /// Whether it is known fraud.
+    fn is_flagged(&self) -> bool;
+    /// How many neighbours it has, in either direction.
+    fn degree(&self) -> usize;
+    /// How many edges start at it.
+    fn out_degree(&self) -> u32;
+}
+
+/// What a vertex knows about the previous round.
+pub trait Surroundings<Value>: Vertex {
+    /// Its own value.
+    fn value(&self) -> Value;
+    /// Its neighbours' values, with its calls to and from each. Their order must not matter.
+    fn neighbours(&self) -> impl Iterator<Item = (Calls, Value)>;
+    /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
+    fn winner(&self) -> Option<u64>;
+    /// The sum of all their votes.
+    fn vote_total(&self) -> u64;
+    /// The sum of [`Program::totals`] over all vertices.
+    fn totals(&self) -> Totals;
+}
+
+/// A computation in synchronous rounds, whose results are a pure function of the graph.
+///
+/// Every vertex [starts](Program::start) with a value. In each round but the last it [steps](Program::step) to a new
+/// one, and in the last it [finishes](Program::finish) with an outcome, which becomes the vertex's published
+/// [row](Program::row). On the way, outcomes can be gathered by a [key](Program::group) and
+/// [summarised](Program::summarise).
+pub trait Program: Send + Sync + 'static {
+    /// What a vertex shows to its neighbours. One is kept for every round, so smaller is better.
+    type Value: Word;
+    /// What a vertex ends with.
+    type Outcome: Word;
+
+    /// See [`Hubs`].
+    const HUBS: Hubs = Hubs::Scanned;
+
+    /// The program's name, its number of rounds, and the columns that it publishes.
+    fn schema(&self) -> Schema;
+
+    /// The value before the first round.
+    fn start(&self, vertex: &impl Vertex) -> Self::Value;
+
+    /// The value after a round.
+    fn step(&self, round: usize, vertex: &impl Surroundings<Self::Value>) -> Self::Value;
+
+    /// The outcome of the last round.
+    fn finish(&self, vertex: &impl Surroundings<Self::Value>) -> Self::Outcome;
+
+    /// What is published for a vertex, given its group's summary (all zero if it has no group).
+    fn row(&self, outcome: Self::Outcome, summary: &Row) -> Row;
+
+    /// The vote that a vertex gets from a neighbour with this value, given the vertex's calls to and from it.
+    fn vote(&self, _calls: Calls, _neighbour: Self::Value) -> Vote {
+        Vote::default()
+    }
+
+    /// What a vertex with this value adds to the totals that everyone sees in the next round.
+    fn totals(&self, _value: Self::Value) -> Totals {
+        [0; 2]
+    }
+
+    /// The key of the group that a vertex ends in.
+    fn group(&self, _outcome: Self::Outcome) -> Option<u64> {
+        None
+    }
+
+    /// A group's summary, in the columns of [`Schema::group_columns`].
+    fn summarise(&self, _key: u64, _members: impl Iterator<Item = Self::Outcome>) -> Row {
+        Row::default()
+    }
+
+    /// A group's standing in the published ranking: highest first, then by key. Groups at 0 are left out.
+    fn rank(&self, _summary: &Row) -> u64 {
+        0
+    }
+
+    /// Whether the program can tell apart two ties that both exist. Saying no saves work on repeated calls.
+    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+        before != after
+    }
+}

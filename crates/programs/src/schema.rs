@@ -1,0 +1,97 @@
+//! The shape of a program's results.
+
+use serde::{Deserialize, Serialize};
+
+/// The most columns that a row can have.
+pub const ROW_COLUMNS_MAX: usize = 6;
+
+/// The values of some columns, followed by zeros.
+pub type Row = [u64; ROW_COLUMNS_MAX];
+
+/// A row that starts with these values.
+pub fn row<const N: usize>(values: [u64; N]) -> Row {
+    const { assert!(N <= ROW_COLUMNS_MAX) };
+    std::array::from_fn(|column| values.get(column).copied().unwrap_or(0))
+}
+
+/// A program's name and columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// What readers call the program.
+    pub name: String,
+    /// How many times vertices look at their neighbours: from 1 to 255.
+    pub rounds: usize,
+    /// What it publishes for each vertex.
+    pub columns: Vec<Column>,
+    /// What it publishes for each ranked group.
+    pub group_columns: Vec<Column>,
+}
+
+/// One column of results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// What readers call it.
+    pub name: String,
+    /// How to show it.
+    pub meaning: Meaning,
+    /// How many bytes its values need, from 1 to 8.
+    pub bytes: usize,
+}
+
+/// How to show a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meaning {
+    /// A vertex's id.
+    Id,
+    /// A whole number.
+    Number,
+    /// 1 for yes, 0 for no.
+    Boolean,
+    /// A share of a whole, kept in fixed point as a multiple of an even share: the value over `one`, over the number of
+    /// vertices.
+    Share {
+        /// The value of an even share.
+        one: u64,
+    },
+}
+
+impl Column {
+    /// A column.
+    pub fn new(name: &str, meaning: Meaning, bytes: usize) -> Self {
+        assert!((1..=8).contains(&bytes), "a column has 1 to 8 bytes");
+        Self { name: name.to_owned(), meaning, bytes }
+    }
+}
+
+impl Schema {
+    /// The position of a vertex column.
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// The size of a packed row.
+    pub fn row_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.bytes).sum()
+    }
+
+    /// Appends a row in as few bytes as its columns allow.
+    #[inline]
+    pub fn pack(&self, row: &Row, bytes: &mut Vec<u8>) {
+        for (column, value) in self.columns.iter().zip(row) {
+            assert!(value.leading_zeros() as usize >= 64 - 8 * column.bytes, "a value must fit its column");
+            // Copying all eight bytes and cutting back is quicker than copying a number that is not known in advance.
+            bytes.extend_from_slice(&value.to_le_bytes());
+            bytes.truncate(bytes.len() - (8 - column.bytes));
+        }
+    }
+
+    /// The inverse of [`Schema::pack`].
+    pub fn unpack(&self, mut bytes: &[u8]) -> Row {
+        let mut row = Row::default();
+        for (column, value) in self.columns.iter().zip(&mut row) {
+            *value = bytes[..column.bytes].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
+            bytes = &bytes[column.bytes..];
+        }
+        row
+    }
+}
