@@ -129,15 +129,20 @@ impl Graph {
         Parcel { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
     }
 
-    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. What does not belong to `rank`
-    /// any more is handed to `evict`. Nothing is a hub afterwards.
-    pub fn reassign(&mut self, rank: Rank, new_owner: impl Fn(VertexId, Rank) -> Rank, mut evict: impl FnMut(Parcel)) {
-        self.rank = rank;
+    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go to
+    /// the graph's heir, if it has one, is handed to `evict`. Nothing is a hub afterwards.
+    pub fn reassign(
+        &mut self,
+        heir: Option<Rank>,
+        new_owner: impl Fn(VertexId, Rank) -> Rank,
+        mut evict: impl FnMut(Parcel),
+    ) {
+        self.rank = heir.unwrap_or(self.rank);
         for slot in self.index.slots_from(0) {
             let place = &mut self.places[slot as usize];
             *place = Place::new(new_owner(self.index.id(slot), place.owner()), false);
         }
-        for slot in self.owned().filter(|&slot| self.place(slot).owner() != rank).collect::<Vec<_>>() {
+        for slot in self.owned().filter(|&slot| Some(self.place(slot).owner()) != heir).collect::<Vec<_>>() {
             evict(self.parcel(slot));
             self.disown(slot);
         }

@@ -6,6 +6,7 @@
 
 mod classic;
 mod dice;
+mod partition;
 mod policy;
 mod quota;
 mod strategy;

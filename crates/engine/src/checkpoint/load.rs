@@ -1,0 +1,62 @@
+//! Reading a checkpoint back: from this worker's own disk if what is there checks out, and otherwise from the store.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tidewater_graph::Graph;
+use tidewater_host::{Host, StoreError};
+use tidewater_model::Rank;
+use tidewater_model::format::take;
+
+use super::{Kind, key, open};
+use crate::Checkpoint;
+use crate::error::EpochError;
+use crate::lead::Sequencer;
+use crate::tasks::RETRY_PAUSE;
+
+/// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+const FETCHES_AT_ONCE: usize = 16;
+
+pub(crate) struct Loader<'a> {
+    host: &'a Host,
+    patient_until: Duration,
+}
+
+impl<'a> Loader<'a> {
+    pub(crate) fn new(host: &'a Host) -> Self {
+        Self { host, patient_until: host.runtime.now() + STORE_PATIENCE }
+    }
+
+    /// The graph that the worker `rank` held.
+    pub(crate) async fn graph(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Graph, EpochError> {
+        let deltas = (checkpoint.base + 1..=checkpoint.head).map(|cut| key(&checkpoint.epoch, cut, Kind::Delta(rank)));
+        let keys: Vec<String> =
+            [key(&checkpoint.epoch, checkpoint.base, Kind::Base(rank))].into_iter().chain(deltas).collect();
+        let mut objects = stream::iter(keys).map(|key| self.fetch(key)).buffered(FETCHES_AT_ONCE);
+        let mut graph = Graph::read(&objects.next().await.expect("there is a base")?)?;
+        while let Some(delta) = objects.next().await {
+            graph.replay(&delta?)?;
+        }
+        Ok(graph)
+    }
+
+    pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {
+        Ok(take(&mut &*self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
+    }
+
+    async fn fetch(&self, key: String) -> Result<Bytes, EpochError> {
+        if let Some(contents) = self.host.cache.get(&key).await.ok().and_then(|object| open(&key, &object).ok()) {
+            return Ok(contents);
+        }
+        loop {
+            match self.host.store.get(&key).await {
+                Err(StoreError::Unavailable(_)) if self.host.runtime.now() < self.patient_until => {
+                    self.host.runtime.sleep(RETRY_PAUSE).await;
+                }
+                outcome => return Ok(open(&key, &outcome?)?),
+            }
+        }
+    }
+}

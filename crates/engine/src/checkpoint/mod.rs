@@ -1,0 +1,81 @@
+//! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
+//!
+//! Every few seconds the lead orders a *cut*. Each worker then seals its journal as a *delta*, and now and then pins its
+//! whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint, which
+//! counts only once the control log says so. Deltas go on being added to the old base while a new one is on its way.
+
+mod load;
+mod plan;
+mod save;
+
+use bytes::Bytes;
+use tidewater_model::Rank;
+use tidewater_model::format::{Format, FormatError, append, take};
+
+pub(crate) use self::load::Loader;
+pub(crate) use self::plan::{Cut, Planner};
+pub(crate) use self::save::Saver;
+use crate::{Checkpoint, Epoch};
+
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 1 };
+
+/// Where checkpoints are, in the store and in a worker's cache.
+pub(crate) const FOLDER: &str = "checkpoints";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Base(Rank),
+    Delta(Rank),
+    Sequencer,
+}
+
+/// An object's name. No name is ever written with two different contents.
+fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
+    let name = match kind {
+        Kind::Base(rank) => format!("base-{rank}"),
+        Kind::Delta(rank) => format!("delta-{rank}"),
+        Kind::Sequencer => "sequencer".into(),
+    };
+    format!("{FOLDER}/{}-{:016x}/{cut}.{name}", epoch.number, epoch.nonce)
+}
+
+/// An object holds its own name, so that a whole one in the wrong place is noticed too.
+fn seal(key: &str, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    OBJECT.seal(0, |bytes| {
+        append(bytes, &key);
+        write(bytes);
+    })
+}
+
+fn open(key: &str, object: &Bytes) -> Result<Bytes, FormatError> {
+    let mut contents = OBJECT.open(object)?;
+    if take::<&str>(&mut contents)? == key {
+        Ok(object.slice_ref(contents))
+    } else {
+        Err(FormatError::Malformed(OBJECT.name))
+    }
+}
+
+/// What an object's name says about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin {
+    pub epoch: u64,
+    pub nonce: u64,
+    pub cut: u64,
+}
+
+impl Origin {
+    pub(crate) fn of(key: &str) -> Option<Self> {
+        let (folder, name) = key.strip_prefix(FOLDER)?.strip_prefix('/')?.split_once('/')?;
+        let ((epoch, nonce), (cut, _)) = (folder.split_once('-')?, name.split_once('.')?);
+        Some(Self { epoch: epoch.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()?, cut: cut.parse().ok()? })
+    }
+
+    /// Whether the object is no use to these checkpoints, nor to any that `current_epoch` or a later one may yet commit.
+    /// Once true it stays true, so it is safe to act on an old view of the control log.
+    pub(crate) fn is_garbage(&self, kept: &[Checkpoint], current_epoch: u64) -> bool {
+        let own = || kept.iter().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
+        let is_past = self.epoch < current_epoch || own().any(|checkpoint| self.cut < checkpoint.base);
+        is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.cut))
+    }
+}

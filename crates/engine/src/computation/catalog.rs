@@ -1,0 +1,85 @@
+//! The programs that a binary knows, by name.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_programs::{Cdlp, Fraud, PageRank, Program, ROW_COLUMNS_MAX, Schema};
+
+use super::{Computation, Incremental};
+
+const DEFAULT_ROUNDS: usize = 10;
+const ROUNDS_MAX: usize = u8::MAX as usize;
+
+/// Given the number after the colon, the program's position and the number of workers.
+type Maker = dyn Fn(Option<usize>, u8, usize) -> Box<dyn Computation> + Send + Sync;
+
+/// The programs that can be named in the settings, as `name` or `name:rounds`. The default has the three that ship.
+#[derive(Clone)]
+pub struct Catalog(BTreeMap<String, Arc<Maker>>);
+
+/// Why a list of programs cannot be run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CatalogError {
+    #[error("there is no program \"{name}\"; this binary has {known}")]
+    Unknown { name: String, known: String },
+    #[error("\"{0}\" asks for a number of rounds that the program cannot run")]
+    Rounds(String),
+    #[error("the program \"{0}\" is named twice")]
+    Repeated(String),
+    #[error("name at least one program")]
+    Empty,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+            .with(|_| Fraud)
+            .with(|rounds| Cdlp { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
+            .with(|rounds| PageRank { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
+    }
+}
+
+impl Catalog {
+    /// Adds a program, under the name in its schema. `make` is given the number of rounds, if the settings name one.
+    pub fn with<P: Program>(mut self, make: impl Fn(Option<usize>) -> P + Send + Sync + 'static) -> Self {
+        let schema = make(None).schema();
+        assert!(schema.columns.len().max(schema.group_columns.len()) <= ROW_COLUMNS_MAX, "a row has too many columns");
+        let maker = move |rounds, number, worker_count| {
+            Box::new(Incremental::new(make(rounds), number, worker_count)) as Box<dyn Computation>
+        };
+        self.0.insert(schema.name, Arc::new(maker));
+        self
+    }
+
+    /// Checks a list of programs, and describes their results.
+    pub fn schemas(&self, programs: &[String]) -> Result<Vec<Schema>, CatalogError> {
+        Ok(self.instantiate(programs, 1)?.iter().map(|computation| computation.schema().clone()).collect())
+    }
+
+    pub(crate) fn instantiate(
+        &self,
+        programs: &[String],
+        worker_count: usize,
+    ) -> Result<Vec<Box<dyn Computation>>, CatalogError> {
+        let mut made: Vec<Box<dyn Computation>> = Vec::new();
+        for (program, number) in programs.iter().zip(0..=u8::MAX) {
+            let (name, rounds) = program.split_once(':').map_or((&**program, None), |(name, rest)| (name, Some(rest)));
+            let known = || self.0.keys().cloned().collect::<Vec<_>>().join(", ");
+            let make = self.0.get(name).ok_or_else(|| CatalogError::Unknown { name: name.into(), known: known() })?;
+            let bad_rounds = || CatalogError::Rounds(program.clone());
+            let parse = |text: &str| text.parse().ok().filter(|rounds| (1..=ROUNDS_MAX).contains(rounds));
+            let rounds = rounds.map(|text| parse(text).ok_or_else(bad_rounds)).transpose()?;
+            let computation = make(rounds, number, worker_count);
+            let schema = computation.schema();
+            if !(1..=ROUNDS_MAX).contains(&schema.rounds) || rounds.is_some_and(|rounds| rounds != schema.rounds) {
+                return Err(bad_rounds());
+            }
+            if made.iter().any(|earlier| earlier.schema().name == name) {
+                return Err(CatalogError::Repeated(name.into()));
+            }
+            made.push(computation);
+        }
+        if made.is_empty() { Err(CatalogError::Empty) } else { Ok(made) }
+    }
+}

@@ -1,0 +1,100 @@
+//! Sending a vertex's values for all rounds at once: to a worker that starts to mirror it, or to which it moves.
+
+use bytemuck::Pod;
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::format::FormatError;
+use tidewater_model::{Rank, VertexId};
+use tidewater_programs::{Program, Vote};
+
+use super::{Incremental, known_slot};
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Inbox, Lane, Outbox};
+
+const MALFORMED: FormatError = FormatError::Malformed("letter");
+
+/// What only a vertex's owner has.
+#[derive(Serialize, Deserialize)]
+struct Belongings {
+    id: VertexId,
+    outcome: Vec<u8>,
+    /// By round, each key and amount.
+    tallies: Vec<Vec<(u64, u64)>>,
+}
+
+impl<P: Program> Incremental<P> {
+    /// Writes each vertex's id and then runs of equal values, since most values settle within a round or two.
+    pub(super) fn write_all_rounds(&self, mut wanted: Vec<(Slot, Rank)>, partition: &Partition) -> Drafts {
+        wanted.sort_unstable();
+        wanted.dedup();
+        let (mut drafts, mut history) = (Drafts::default(), Vec::new());
+        for (slot, rank) in wanted {
+            history.clear();
+            history.extend(self.values.iter().map(|values| values[slot as usize]));
+            drafts.write_plain(rank, &partition.id(slot));
+            for run in history.chunk_by(PartialEq::eq) {
+                drafts.write_plain(rank, &(run.len() as u8));
+                drafts.write_plain(rank, &run[0]);
+            }
+        }
+        drafts
+    }
+
+    pub(super) fn read_all_rounds(
+        &mut self,
+        lane: Lane,
+        partition: &Partition,
+        inbox: &Inbox,
+    ) -> Result<(), EpochError> {
+        for (_, mut body) in inbox.letters(lane) {
+            while !body.is_empty() {
+                let slot = known_slot(partition, take_plain(&mut body)?)?;
+                let mut rounds = self.values.as_mut_slice();
+                while !rounds.is_empty() {
+                    let (length, value): (u8, P::Value) = (take_plain(&mut body)?, take_plain(&mut body)?);
+                    let run = rounds.split_off_mut(..usize::from(length)).ok_or(MALFORMED)?;
+                    run.iter_mut().for_each(|values| values[slot as usize] = value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn pack_luggage(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        let (mut wanted, mut belongings) = (Vec::new(), Drafts::default());
+        for &slot in departing {
+            let place = partition.place(slot);
+            wanted.push((slot, place.owner()));
+            if Self::listens(place) {
+                // Neighbours that are there already, or on their way there, have their own values.
+                let elsewhere = partition.ties(slot).filter(|tie| partition.place(tie.other).owner() != place.owner());
+                wanted.extend(elsewhere.map(|tie| (tie.other, place.owner())));
+            }
+            let outcome = bytemuck::bytes_of(&self.outcomes[slot as usize]).to_vec();
+            let tallies = self.tallies.remove(&slot).unwrap_or_default();
+            let tallies = tallies.iter().map(|tally| tally.votes().collect()).collect();
+            belongings.write(place.owner(), &Belongings { id: partition.id(slot), outcome, tallies });
+        }
+        outbox.post(Lane::Luggage(self.number), self.write_all_rounds(wanted, partition));
+        outbox.post(Lane::Belongings(self.number), belongings);
+    }
+
+    pub(super) fn unpack_luggage(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.make_room(partition);
+        self.read_all_rounds(Lane::Luggage(self.number), partition, inbox)?;
+        for item in inbox.items(Lane::Belongings(self.number)) {
+            let (_, Belongings { id, outcome, tallies }) = item?;
+            let slot = known_slot(partition, id)?;
+            *self.outcome_mut(slot) = take_plain(&mut outcome.as_slice())?;
+            if tallies.len() == self.schema.rounds {
+                let tally = |votes: Vec<_>| votes.into_iter().map(|(key, amount)| Vote { key, amount }).collect();
+                self.tallies.insert(slot, tallies.into_iter().map(tally).collect());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn take_plain<T: Pod>(bytes: &mut &[u8]) -> Result<T, FormatError> {
+    bytes.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned).ok_or(MALFORMED)
+}

@@ -1,0 +1,218 @@
+//! Running a vertex program incrementally.
+//!
+//! A vertex keeps its value for every round, and a mirror keeps its original's. A superstep recomputes only the vertices
+//! whose inputs changed, and sends only the values that changed. A full run is the same code with every vertex new.
+//!
+//! Between supersteps these hold, and [`Computation`] exists to keep them so:
+//!
+//! - Every owned vertex has the right values and outcome.
+//! - So has every mirror that is tied to an owned vertex which *listens*: any but a hub that is spared its neighbours.
+//! - A tallied hub's tallies are the sums of its neighbours' votes.
+
+mod catalog;
+mod groups;
+mod luggage;
+mod rounds;
+mod surroundings;
+mod tally;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::{Partition, Place, Slot, SlotSet};
+use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
+use tidewater_programs::{Hubs, Program, Schema, Totals};
+
+pub use self::catalog::{Catalog, CatalogError};
+use self::groups::Groups;
+pub(crate) use self::groups::{Publication, RankChange};
+use self::tally::Tally;
+use crate::error::EpochError;
+use crate::exchange::{Inbox, Lane, Outbox};
+
+/// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
+pub(crate) trait Computation: Send {
+    fn schema(&self) -> &Schema;
+
+    /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
+    fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox);
+
+    /// Takes in what the others computed in that round.
+    fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// The results that this superstep changed.
+    fn take_publication(&mut self) -> Publication;
+
+    /// Sends the values of their neighbours to remote vertices that have just stopped being hubs.
+    fn introduce_to(&self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox);
+
+    /// Takes in what [`Computation::introduce_to`] sent.
+    fn absorb_introductions(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// An owned vertex has stopped being a hub, or has become one while its neighbours' values are all up to date.
+    fn reclassify(&mut self, slot: Slot, partition: &Partition);
+
+    /// Sends what departing vertices will need at their new places.
+    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox);
+
+    /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
+    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// Follows a renumbering, given the old slot for each new one.
+    fn renumber(&mut self, old_slots: &[Slot]);
+}
+
+/// An id with some plain data, as it travels.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Keyed<T> {
+    id: VertexId,
+    data: T,
+}
+
+struct Incremental<P: Program> {
+    program: P,
+    schema: Schema,
+    /// The program's position in the settings.
+    number: u8,
+    worker_count: usize,
+    /// By round, then by slot. The last round gives outcomes instead.
+    values: Vec<Vec<P::Value>>,
+    /// By slot; meaningful only for owned vertices.
+    outcomes: Vec<P::Outcome>,
+    /// By round, over the whole graph.
+    totals: Vec<Totals>,
+    /// For each owned hub, by round.
+    tallies: Map<Slot, Vec<Tally>>,
+    groups: Groups<P>,
+    publication: Publication,
+    work: Work,
+}
+
+/// What is left to do in this superstep.
+#[derive(Default)]
+struct Work {
+    /// Vertices whose own ties or flag changed in a way that the program can see. They are due in every round.
+    agitated: Vec<Slot>,
+    /// Vertices that have ceased to exist, and still count in totals and groups.
+    vanished: Vec<Slot>,
+    /// Vertices with an input that changed in the last round.
+    due: SlotSet,
+    /// So much changed that every vertex is due. That is cheaper than marking them.
+    is_sweep: bool,
+}
+
+impl<P: Program> Incremental<P> {
+    fn new(program: P, number: u8, worker_count: usize) -> Self {
+        let schema = program.schema();
+        Self {
+            values: vec![Vec::new(); schema.rounds],
+            totals: vec![Totals::default(); schema.rounds],
+            outcomes: Vec::new(),
+            tallies: Map::default(),
+            groups: Groups::default(),
+            publication: Publication::default(),
+            work: Work::default(),
+            program,
+            schema,
+            number,
+            worker_count,
+        }
+    }
+
+    /// Whether a vertex needs its neighbours' values.
+    #[inline]
+    fn listens(place: Place) -> bool {
+        P::HUBS == Hubs::Scanned || !place.is_hub()
+    }
+
+    fn make_room(&mut self, partition: &Partition) {
+        let slot_count = partition.index().slot_count() as usize;
+        self.values.iter_mut().for_each(|values| values.resize(slot_count, Zeroable::zeroed()));
+    }
+
+    /// Outcomes reach only as far as the last owned slot, which after a renumbering leaves out the mirrors.
+    fn outcome_mut(&mut self, slot: Slot) -> &mut P::Outcome {
+        if slot as usize >= self.outcomes.len() {
+            self.outcomes.resize(slot as usize + 1, Zeroable::zeroed());
+        }
+        &mut self.outcomes[slot as usize]
+    }
+}
+
+impl<P: Program> Computation for Incremental<P> {
+    fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
+        if round == 0 {
+            self.begin(partition, outbox);
+        }
+        if round < self.schema.rounds {
+            self.compute_values(round, partition, outbox);
+        } else if round == self.schema.rounds {
+            self.compute_outcomes(partition, outbox);
+        }
+    }
+
+    fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        if round < self.schema.rounds {
+            self.absorb_introductions(partition, inbox)?;
+            self.absorb_values(round, partition, inbox)?;
+        } else if round == self.schema.rounds {
+            let Self { groups, program, schema, number, worker_count, publication, .. } = self;
+            groups.absorb(program, *number, inbox, &mut publication.writer(schema, *worker_count))?;
+        }
+        Ok(())
+    }
+
+    fn take_publication(&mut self) -> Publication {
+        std::mem::take(&mut self.publication)
+    }
+
+    fn introduce_to(&self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        if P::HUBS != Hubs::Scanned {
+            let watchers = |&hub: &Slot| partition.watchers(hub).map(move |slot| (slot, partition.place(hub).owner()));
+            let wanted: Vec<(Slot, Rank)> = former_hubs.iter().flat_map(watchers).collect();
+            outbox.post(Lane::Introductions(self.number), self.write_all_rounds(wanted, partition));
+        }
+    }
+
+    fn absorb_introductions(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.read_all_rounds(Lane::Introductions(self.number), partition, inbox)
+    }
+
+    fn reclassify(&mut self, slot: Slot, partition: &Partition) {
+        self.tallies.remove(&slot);
+        if P::HUBS == Hubs::Tallied && partition.place(slot).is_hub() {
+            let tally = |values: &Vec<P::Value>| {
+                partition.ties(slot).map(|tie| self.program.vote(tie.link.calls, values[tie.other as usize])).collect()
+            };
+            self.tallies.insert(slot, self.values.iter().map(tally).collect());
+        }
+    }
+
+    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        self.pack_luggage(departing, partition, outbox);
+    }
+
+    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.unpack_luggage(partition, inbox)
+    }
+
+    fn renumber(&mut self, old_slots: &[Slot]) {
+        for values in &mut self.values {
+            *values = old_slots.iter().map(|&old| values[old as usize]).collect();
+        }
+        let outcomes = old_slots.iter().map_while(|&old| self.outcomes.get(old as usize).copied());
+        self.outcomes = outcomes.collect();
+        let mut tallies = std::mem::take(&mut self.tallies);
+        if !tallies.is_empty() {
+            self.tallies.extend((0..).zip(old_slots).filter_map(|(new, old)| Some((new, tallies.remove(old)?))));
+        }
+    }
+}
+
+fn known_slot(partition: &Partition, id: VertexId) -> Result<Slot, EpochError> {
+    partition.index().slot(id).ok_or(EpochError::Inconsistent("a value came for a vertex that is not known here"))
+}

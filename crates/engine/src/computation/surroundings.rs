@@ -1,0 +1,93 @@
+//! What a program sees of one vertex. Everything is looked up only if the program asks for it.
+
+use tidewater_graph::{Graph, Slot};
+use tidewater_model::hash::Map;
+use tidewater_model::{Calls, VertexId};
+use tidewater_programs::{Hubs, Program, Surroundings, Totals, Vertex, Vote, plurality};
+
+use super::Incremental;
+use super::tally::Tally;
+
+pub(super) struct Around<'a, P: Program> {
+    pub program: &'a P,
+    pub graph: &'a Graph,
+    pub slot: Slot,
+    /// The round that the values come from.
+    pub round: usize,
+    pub values: &'a [P::Value],
+    pub totals: Totals,
+    pub tallies: &'a Map<Slot, Vec<Tally>>,
+}
+
+impl<P: Program> Around<'_, P> {
+    #[inline]
+    fn is_tallied(&self) -> bool {
+        P::HUBS == Hubs::Tallied && self.graph.place(self.slot).is_hub()
+    }
+
+    fn tally(&self) -> Option<&Tally> {
+        self.tallies.get(&self.slot).map(|tallies| &tallies[self.round])
+    }
+
+    #[inline]
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        self.neighbours().map(|(calls, value)| self.program.vote(calls, value))
+    }
+}
+
+impl<P: Program> Vertex for Around<'_, P> {
+    #[inline]
+    fn id(&self) -> VertexId {
+        self.graph.id(self.slot)
+    }
+
+    #[inline]
+    fn is_flagged(&self) -> bool {
+        self.graph.is_flagged(self.slot)
+    }
+
+    #[inline]
+    fn degree(&self) -> usize {
+        self.graph.degree(self.slot)
+    }
+
+    #[inline]
+    fn out_degree(&self) -> u32 {
+        self.graph.out_degree(self.slot)
+    }
+}
+
+impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
+    #[inline]
+    fn value(&self) -> P::Value {
+        self.values[self.slot as usize]
+    }
+
+    #[inline]
+    fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
+        assert!(
+            Incremental::<P>::listens(self.graph.place(self.slot)),
+            "a program that looks at a hub's neighbours must declare `Hubs::Scanned`"
+        );
+        self.graph.ties(self.slot).map(|tie| (tie.link.calls, self.values[tie.other as usize]))
+    }
+
+    #[inline]
+    fn winner(&self) -> Option<u64> {
+        if self.is_tallied() { self.tally().and_then(Tally::winner) } else { plurality(self.votes()) }
+    }
+
+    #[inline]
+    fn vote_total(&self) -> u64 {
+        if self.is_tallied() {
+            self.tally().map_or(0, Tally::total)
+        } else {
+            self.votes().map(|vote| vote.amount).sum()
+        }
+    }
+
+    #[inline]
+    fn totals(&self) -> Totals {
+        self.totals
+    }
+}

@@ -1,0 +1,145 @@
+//! Following the control log, and writing to it.
+
+mod state;
+
+use std::sync::Arc;
+
+use tidewater_host::{Host, Log, LogError};
+use tidewater_model::Position;
+use tidewater_model::format::FormatError;
+
+pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Steering};
+use crate::tasks::{RETRY_PAUSE, Task};
+use crate::watched::Watched;
+
+/// A new reader looks for a snapshot in stretches of this many records, from the end backwards.
+const SEARCH_RECORDS: u64 = 4096;
+
+/// Why the control log cannot be followed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ControlError {
+    #[error("control log: {0}")]
+    Log(#[from] LogError),
+    #[error("control log: {0}")]
+    Format(#[from] FormatError),
+}
+
+/// A live view of the control log. Clones share it.
+#[derive(Clone)]
+pub struct Control {
+    host: Host,
+    view: Arc<Watched<View>>,
+    /// The newest epoch's number, apart, so that a thousand waiting heartbeats are not woken by every superstep.
+    epoch_number: Arc<Watched<u64>>,
+    _follower: Arc<Task>,
+}
+
+struct View {
+    state: ControlState,
+    failure: Option<ControlError>,
+}
+
+impl Control {
+    /// Waits, through any outage, until it has read everything that was in the log when it was called.
+    pub async fn connect(host: &Host) -> Result<Self, ControlError> {
+        let marker = append(host, &ControlRecord::Marker).await?;
+        let control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
+        control.read_until(marker).await?;
+        Ok(control)
+    }
+
+    /// Goes on from a state that someone else has read.
+    pub(crate) fn resume(host: &Host, state: ControlState) -> Self {
+        let mut reader = host.control.read_after(state.position);
+        let epoch_number = Arc::new(Watched::new(state.epoch_number()));
+        let view = Arc::new(Watched::new(View { state, failure: None }));
+        let (shared, shared_number) = (Arc::clone(&view), Arc::clone(&epoch_number));
+        let follower = Task::spawn(&*host.runtime, async move {
+            let failure = loop {
+                match reader.next().await.map(|entry| (entry.position, ControlRecord::decode(&entry.payload))) {
+                    Ok((position, Ok(record))) => shared.update(|view| view.state.apply(position, record)),
+                    Ok((_, Err(error))) => break error.into(),
+                    Err(error) => break error.into(),
+                }
+                let newest = shared.with(|view| view.state.epoch_number());
+                shared_number.update_if(|number| std::mem::replace(number, newest) != newest);
+            };
+            shared.update(|view| view.failure = Some(failure));
+        });
+        Self { host: host.clone(), view, epoch_number, _follower: Arc::new(follower) }
+    }
+
+    /// Looks at the state, as far as it has been read.
+    pub fn read<R>(&self, look: impl FnOnce(&ControlState) -> R) -> R {
+        self.view.with(|view| look(&view.state))
+    }
+
+    /// Waits until `check` returns something.
+    pub async fn until<R>(&self, mut check: impl FnMut(&ControlState) -> Option<R>) -> Result<R, ControlError> {
+        self.view.until(|view| check(&view.state).map(Ok).or_else(|| view.failure.clone().map(Err))).await
+    }
+
+    /// Waits until an epoch after this one has been claimed.
+    pub(crate) async fn epoch_after(&self, number: u64) -> ControlState {
+        self.epoch_number.until(|newest| (*newest > number).then_some(())).await;
+        self.read(ControlState::clone)
+    }
+
+    /// Waits until the log can no longer be followed, which is normally never.
+    pub async fn failure(&self) -> ControlError {
+        self.view.until(|view| view.failure.clone()).await
+    }
+
+    /// Appends a record, through any outage, and reads up to it. Only the state tells whether it was accepted.
+    pub(crate) async fn propose(&self, record: &ControlRecord) -> Result<(), ControlError> {
+        match append(&self.host, record).await {
+            Ok(position) => self.read_until(position).await,
+            Err(error) => Err(self.view.update(|view| view.failure.insert(error.into()).clone())),
+        }
+    }
+
+    /// Changes the operators' orders, and returns them as they then are. Making `change` twice must do no harm.
+    pub async fn steer(&self, change: impl Fn(&mut Steering)) -> Result<Steering, ControlError> {
+        loop {
+            let mut steering = self.read(|state| state.steering.clone());
+            change(&mut steering);
+            steering.revision += 1;
+            self.propose(&ControlRecord::Steer(steering.clone())).await?;
+            if self.read(|state| state.steering == steering) {
+                return Ok(steering);
+            }
+        }
+    }
+
+    async fn read_until(&self, position: Position) -> Result<(), ControlError> {
+        self.until(|state| (state.position >= position).then_some(())).await
+    }
+}
+
+async fn append(host: &Host, record: &ControlRecord) -> Result<Position, LogError> {
+    let payload = record.encode();
+    loop {
+        match host.control.append(payload.clone()).await {
+            Err(LogError::Unavailable(reason)) => tracing::warn!("the control log is unavailable: {reason}"),
+            outcome => return outcome,
+        }
+        host.runtime.sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The newest snapshot at or before `end`, or the empty state if there is none.
+async fn find_snapshot(log: &dyn Log, mut end: Position) -> Result<ControlState, ControlError> {
+    let mut newest = None;
+    while newest.is_none() && end > 0 {
+        let start = end.saturating_sub(SEARCH_RECORDS);
+        let mut reader = log.read_after(start);
+        for _ in start..end {
+            if let ControlRecord::Snapshot(state) = ControlRecord::decode(&reader.next().await?.payload)? {
+                newest = Some(*state);
+            }
+        }
+        end = start;
+    }
+    Ok(newest.unwrap_or_default())
+}

@@ -1,0 +1,205 @@
+//! The rules of the control log, as a pure fold.
+//!
+//! Anyone may append anything, however stale: a thawed node believes that it is current, and an append can arrive late
+//! or twice. So a record counts only if these rules accept it where it lands, and nobody acts on their own record until
+//! they have read it back. No rule depends on a clock.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
+use tidewater_model::format::{Format, FormatError};
+use tidewater_model::{Position, Superstep};
+
+use crate::Epoch;
+
+const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 1 };
+
+/// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
+const CHECKPOINTS_KEPT: usize = 3;
+
+/// A record of the control log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ControlRecord {
+    /// Starts the next epoch. The first claim of a number wins.
+    Claim(Arc<Epoch>),
+    /// Fixes a superstep's cutoff. Nothing of that superstep may be shown until this has been accepted.
+    Declare { epoch: u64, declaration: Declaration },
+    /// Says that every part of a checkpoint is in the store.
+    Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
+    /// Stops the cluster until an operator has looked at it and restarted a worker.
+    Halt { epoch: u64, reason: String },
+    /// Makes a coordinator the active one. The first record of a term wins.
+    TakeOver { term: u64, coordinator: Address },
+    /// An operator's orders. The first record of a revision wins.
+    Steer(Steering),
+    /// The state as of some earlier position. That stays true whoever wrote it, so a new reader can start from it.
+    Snapshot(Box<ControlState>),
+    /// Nothing. Whoever has read up to their own marker has read everything that came before.
+    Marker,
+}
+
+/// A superstep and its cutoff.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// Its number.
+    pub superstep: Superstep,
+    /// The last record of the update log that it reflects.
+    pub cutoff: Position,
+    /// A running checksum of the update log up to there, by which a changed log is noticed.
+    pub log_checksum: u64,
+}
+
+/// A graph in the store: for each worker of an epoch, a base and the deltas after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The epoch that wrote it.
+    pub epoch: Arc<Epoch>,
+    /// The number of the cut at which the bases were taken.
+    pub base: u64,
+    /// The number of the last cut; there is a delta for each one after the base.
+    pub head: u64,
+    /// The cutoff of the last cut.
+    pub cutoff: Position,
+}
+
+/// What operators have asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steering {
+    /// Counts the changes.
+    pub revision: u64,
+    /// The names of workers that are to be left out.
+    pub retired: BTreeSet<String>,
+    /// About how many bytes a second each worker may spend on migration. 0 pauses it.
+    pub migration_bytes_per_second: Option<u64>,
+}
+
+/// Everything that the control log says, up to a position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The last record that was taken into account.
+    pub position: Position,
+    /// The position of the newest snapshot's state.
+    pub snapshot_position: Position,
+    /// The newest epoch.
+    pub epoch: Option<Arc<Epoch>>,
+    /// The newest superstep. It may never complete.
+    pub declared: Declaration,
+    /// Newest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Why the newest epoch has stopped for good, if it has.
+    pub halted: Option<String>,
+    /// Counts the changes of the active coordinator.
+    pub term: u64,
+    /// The active coordinator.
+    pub coordinator: Option<Address>,
+    /// The operators' orders.
+    pub steering: Steering,
+}
+
+impl ControlRecord {
+    /// The record as it is logged.
+    pub fn encode(&self) -> Bytes {
+        RECORD.encode(self)
+    }
+
+    /// Reads a logged record.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        RECORD.decode(bytes)
+    }
+}
+
+impl ControlState {
+    /// The number of the newest epoch, or 0.
+    pub fn epoch_number(&self) -> u64 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+    }
+
+    /// Takes the next record into account.
+    pub fn apply(&mut self, position: Position, record: ControlRecord) {
+        self.position = position;
+        let current = self.epoch_number();
+        match record {
+            ControlRecord::Claim(epoch) if epoch.number == current + 1 && !epoch.members.is_empty() => {
+                self.epoch = Some(epoch);
+                self.halted = None;
+            }
+            ControlRecord::Declare { epoch, declaration }
+                if epoch == current
+                    && declaration.superstep > self.declared.superstep
+                    && declaration.cutoff >= self.declared.cutoff =>
+            {
+                self.declared = declaration;
+            }
+            ControlRecord::Checkpoint { epoch, base, head, cutoff } if epoch == current => {
+                if let Some(epoch) = self.epoch.clone() {
+                    self.commit(Checkpoint { epoch, base, head, cutoff });
+                }
+            }
+            ControlRecord::Halt { epoch, reason } if epoch == current => self.halted = Some(reason),
+            ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
+                self.term = term;
+                self.coordinator = Some(coordinator);
+            }
+            ControlRecord::Steer(steering) if steering.revision == self.steering.revision + 1 => {
+                self.steering = steering;
+            }
+            ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
+            _ => {}
+        }
+    }
+
+    fn commit(&mut self, checkpoint: Checkpoint) {
+        let generation = |checkpoint: &Checkpoint| (checkpoint.epoch.number, checkpoint.base);
+        let age = |checkpoint: &Checkpoint| (generation(checkpoint), checkpoint.head);
+        if self.checkpoints.first().is_none_or(|newest| age(newest) < age(&checkpoint)) {
+            self.checkpoints.retain(|kept| generation(kept) != generation(&checkpoint));
+            self.checkpoints.insert(0, checkpoint);
+            self.checkpoints.truncate(CHECKPOINTS_KEPT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, Settings};
+
+    fn claim(number: u64, nonce: u64) -> ControlRecord {
+        let member = Member { name: "a".into(), machine: "m".into(), address: "a:1".into(), incarnation: 1 };
+        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members: vec![member], settings: Settings::default() }))
+    }
+
+    fn declare(epoch: u64, superstep: Superstep, cutoff: Position) -> ControlRecord {
+        ControlRecord::Declare { epoch, declaration: Declaration { superstep, cutoff, log_checksum: 0 } }
+    }
+
+    fn fold(records: impl IntoIterator<Item = ControlRecord>) -> ControlState {
+        let mut state = ControlState::default();
+        records.into_iter().zip(1..).for_each(|(record, position)| state.apply(position, record));
+        state
+    }
+
+    #[test]
+    fn the_first_claim_of_an_epoch_wins() {
+        assert_eq!(fold([claim(1, 7), claim(1, 8), claim(3, 9)]).epoch.unwrap().nonce, 7);
+    }
+
+    #[test]
+    fn a_deposed_lead_declares_nothing_and_a_late_duplicate_undoes_nothing() {
+        let state =
+            fold([claim(1, 0), declare(1, 1, 5), declare(1, 2, 6), declare(1, 1, 5), claim(2, 0), declare(1, 3, 9)]);
+        assert_eq!((state.declared.superstep, state.declared.cutoff), (2, 6));
+    }
+
+    #[test]
+    fn the_newest_checkpoint_of_each_recent_base_is_kept() {
+        let cuts = [(1, 1), (2, 2), (2, 3), (4, 4), (2, 3), (5, 6), (5, 7), (5, 6)];
+        let commits = cuts.map(|(base, head)| ControlRecord::Checkpoint { epoch: 1, base, head, cutoff: 0 });
+        let kept = fold([claim(1, 0)].into_iter().chain(commits)).checkpoints;
+        assert_eq!(kept.iter().map(|kept| (kept.base, kept.head)).collect::<Vec<_>>(), [(5, 7), (4, 4), (2, 3)]);
+    }
+}

@@ -1,0 +1,87 @@
+//! Housekeeping that no superstep waits for: collecting old checkpoints, and keeping both logs short.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tidewater_host::{Host, StoreError};
+use tidewater_model::Position;
+
+use super::CoordinatorError;
+use crate::checkpoint::{FOLDER, Origin};
+use crate::{Control, ControlRecord, ControlState};
+
+const DELETES_AT_ONCE: usize = 16;
+/// A reader that is this far behind the newest snapshot can still follow a trimmed control log.
+const CONTROL_RECORDS_KEPT: u64 = 1_000_000;
+
+pub(super) struct Janitor<'a> {
+    host: &'a Host,
+    control: &'a Control,
+    /// Cutoffs behind which the log may be trimmed, and when each was first seen.
+    trim_points: VecDeque<(Position, Duration)>,
+}
+
+impl<'a> Janitor<'a> {
+    pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
+        Self { host, control, trim_points: VecDeque::new() }
+    }
+
+    pub(super) async fn sweep(&mut self) -> Result<(), CoordinatorError> {
+        let state = self.control.read(ControlState::clone);
+        let Some(epoch) = &state.epoch else { return Ok(()) };
+        if state.position >= state.snapshot_position + epoch.settings.limits.snapshot_records {
+            let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
+            self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
+        }
+        if let Some(margin) = epoch.settings.trim_after {
+            self.trim(&state, margin).await;
+        }
+        if let Err(error) = self.collect(&state).await {
+            tracing::warn!("could not collect old checkpoints: {error}");
+        }
+        Ok(())
+    }
+
+    async fn collect(&self, state: &ControlState) -> Result<(), StoreError> {
+        let mut keys = self.host.store.list(FOLDER).await?;
+        keys.retain(|key| {
+            Origin::of(key).is_some_and(|origin| origin.is_garbage(&state.checkpoints, state.epoch_number()))
+        });
+        let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
+        deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
+    }
+
+    /// Trims behind the oldest kept checkpoint, so that each of them, and there are at least two, can stand in for the log.
+    async fn trim(&mut self, state: &ControlState, margin: Duration) {
+        let now = self.host.runtime.now();
+        let were_read_back = state.checkpoints.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+        if let [_, .., oldest] = &state.checkpoints[..]
+            && were_read_back
+            && self.trim_points.back().is_none_or(|&(cutoff, _)| cutoff < oldest.cutoff)
+        {
+            self.trim_points.push_back((oldest.cutoff, now));
+        }
+        while let Some((cutoff, _)) = self.trim_points.pop_front_if(|(_, seen)| now >= *seen + margin) {
+            let control = self.host.control.trim_before(state.snapshot_position.saturating_sub(CONTROL_RECORDS_KEPT));
+            if let Err(error) = self.host.updates.trim_before(cutoff).await.and(control.await) {
+                tracing::warn!("could not trim the logs: {error}");
+            }
+        }
+    }
+}
+
+/// Checkpoints from an epoch that the control log has never heard of mean that it was wiped or rolled back. Going on
+/// would give old superstep numbers new meanings.
+pub(super) async fn check_control_log(host: &Host, control: &Control, limit: Duration) -> Result<(), CoordinatorError> {
+    let keys = host.runtime.within(limit, host.store.list(FOLDER)).await.and_then(Result::ok).unwrap_or_default();
+    let stored = keys.iter().filter_map(|key| Origin::of(key)).map(|origin| origin.epoch).max().unwrap_or(0);
+    if stored > control.read(ControlState::epoch_number) {
+        // The epoch may just be newer than what has been read so far.
+        control.propose(&ControlRecord::Marker).await?;
+    }
+    match control.read(ControlState::epoch_number) {
+        logged if logged < stored => Err(CoordinatorError::ControlLogChanged { logged, stored }),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,237 @@
+//! A coordinator: it hears workers' heartbeats, and claims a new epoch when the present one cannot go on.
+//!
+//! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
+//! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
+
+mod janitor;
+mod membership;
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_host::{Address, Host, Service};
+use tidewater_model::Time;
+use tidewater_model::hash::mix_all;
+
+use self::janitor::{Janitor, check_control_log};
+use self::membership::{Decision, Roll};
+use crate::protocol::{Heartbeat, ToCoordinator, ask, respond, serve};
+use crate::tasks::race;
+use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
+
+const TICK: Duration = Duration::from_millis(50);
+/// An answer to a heartbeat is held back for the failure timeout over this.
+const HEARTBEATS_PER_TIMEOUT: u32 = 8;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// Epochs and takeovers that follow each other quickly are spaced out, up to this.
+const BACKOFF_MAX: Duration = Duration::from_secs(4);
+
+/// A coordinator's configuration.
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    /// Where the other coordinators reach it.
+    pub address: Address,
+    /// How many workers the cluster should have. More are welcome; spares make up for fewer.
+    pub expected_workers: usize,
+    /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks.
+    pub failure_timeout: Duration,
+    /// The settings for the epochs that it claims.
+    pub settings: Settings,
+    /// Drawn at random for each run.
+    pub seed: u64,
+}
+
+/// Why a coordinator has stopped.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CoordinatorError {
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error("this cluster was created with {}, and cannot be restarted with {}", describe(*.logged), describe(*.configured))]
+    WindowChanged { logged: Option<Time>, configured: Option<Time> },
+    #[error(
+        "the store has checkpoints of epoch {stored}, but the control log ends at epoch {logged}: \
+         it was wiped or rolled back, or the store belongs to another cluster"
+    )]
+    ControlLogChanged { logged: u64, stored: u64 },
+}
+
+fn describe(window: Option<Time>) -> String {
+    window.map_or("no window".into(), |seconds| format!("a window of {seconds}s"))
+}
+
+/// One coordinator.
+pub struct Coordinator(Arc<Node>);
+
+struct Node {
+    host: Host,
+    config: CoordinatorConfig,
+    roll: Mutex<Roll>,
+    /// Set once it has caught up with the control log.
+    control: OnceLock<Control>,
+}
+
+impl Coordinator {
+    /// A coordinator that has not started yet.
+    pub fn new(host: Host, config: CoordinatorConfig) -> Self {
+        let roll = Mutex::new(Roll::new(config.expected_workers, config.failure_timeout, host.runtime.now()));
+        Self(Arc::new(Node { host, config, roll, control: OnceLock::new() }))
+    }
+
+    /// What to serve at the coordinator's address.
+    pub fn service(&self) -> Arc<dyn Service> {
+        Arc::clone(&self.0) as Arc<dyn Service>
+    }
+
+    /// Coordinates until it meets something that only an operator can mend.
+    pub async fn run(self) -> Result<Infallible, CoordinatorError> {
+        let node = &*self.0;
+        let control = Control::connect(&node.host).await?;
+        node.check_window(&control)?;
+        check_control_log(&node.host, &control, node.config.failure_timeout).await?;
+        let control = node.control.get_or_init(|| control);
+        let deciding = race(node.decide_epochs(control), node.notice_own_pauses());
+        let assisting = race(node.stand_by(control), node.keep_house(control));
+        race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
+    }
+}
+
+impl Node {
+    fn is_active(&self, control: &Control) -> bool {
+        control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
+    }
+
+    fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
+        let configured = self.config.settings.window;
+        match control.read(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window)) {
+            Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
+            _ => Ok(()),
+        }
+    }
+
+    async fn decide_epochs(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
+        loop {
+            runtime.sleep(TICK).await;
+            if !self.is_active(control) || !backoff.allows(runtime.now()) {
+                continue;
+            }
+            let (epoch, decision) =
+                control.read(|state| (state.epoch_number(), self.roll.lock().decide(state, runtime.now())));
+            match decision {
+                Decision::Wait => {}
+                Decision::Claim { members, reason } => {
+                    self.check_window(control)?;
+                    tracing::info!(epoch = epoch + 1, workers = members.len(), "claiming an epoch: {reason}");
+                    control.propose(&self.claim(epoch + 1, members)).await?;
+                    backoff.note_attempt(runtime.now());
+                }
+                Decision::Halt(reason) => {
+                    tracing::error!("the cluster has stopped: {reason}");
+                    control.propose(&ControlRecord::Halt { epoch, reason }).await?;
+                }
+            }
+        }
+    }
+
+    fn claim(&self, number: u64, members: Vec<Member>) -> ControlRecord {
+        let nonce = mix_all([self.config.seed, number]);
+        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members, settings: self.config.settings.clone() }))
+    }
+
+    async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
+        loop {
+            self.roll.lock().note_running(self.host.runtime.now());
+            self.host.runtime.sleep(TICK).await;
+        }
+    }
+
+    /// Takes over from an active coordinator that is gone, or that hears fewer workers than this one does.
+    async fn stand_by(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
+        let (mut last_content, mut backoff) = (runtime.now(), Backoff::default());
+        loop {
+            let (term, active) = control.read(|state| (state.term, state.coordinator.clone()));
+            let is_content = match &active {
+                None => false,
+                Some(active) if *active == self.config.address => true,
+                Some(active) => {
+                    let theirs = ask(&self.host, active, &ToCoordinator::Audience, patience).await.unwrap_or(0);
+                    self.roll.lock().audience(runtime.now()) <= theirs
+                }
+            };
+            if is_content {
+                last_content = runtime.now();
+            } else if active.is_none() || (runtime.now() - last_content >= patience && backoff.allows(runtime.now())) {
+                tracing::info!(term = term + 1, "taking over as the active coordinator");
+                control
+                    .propose(&ControlRecord::TakeOver { term: term + 1, coordinator: self.config.address.clone() })
+                    .await?;
+                last_content = runtime.now();
+                backoff.note_attempt(last_content);
+            }
+            runtime.sleep(TICK * 2).await;
+        }
+    }
+
+    async fn keep_house(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let mut janitor = Janitor::new(&self.host, control);
+        loop {
+            self.host.runtime.sleep(SWEEP_INTERVAL).await;
+            if self.is_active(control) {
+                janitor.sweep().await?;
+            }
+        }
+    }
+
+    async fn hear(&self, heartbeat: Heartbeat) -> Option<ControlState> {
+        let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
+        self.roll.lock().hear(heartbeat, runtime.now());
+        let newer = async {
+            let Some(control) = self.control.get() else { return std::future::pending().await };
+            control.epoch_after(known).await
+        };
+        runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await
+    }
+}
+
+#[async_trait]
+impl Service for Node {
+    fn receive(&self, _message: Bytes) {}
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        serve(request, |request| async move {
+            match request {
+                ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
+                // One that has not caught up with the control log can do nothing for the workers that it hears.
+                ToCoordinator::Audience => {
+                    respond(&self.control.get().map_or(0, |_| self.roll.lock().audience(self.host.runtime.now())))
+                }
+            }
+        })
+        .await
+    }
+}
+
+/// A pause that doubles while attempts come close together.
+#[derive(Default)]
+struct Backoff {
+    last_attempt: Duration,
+    pause: Duration,
+}
+
+impl Backoff {
+    fn allows(&self, now: Duration) -> bool {
+        now >= self.last_attempt + self.pause
+    }
+
+    fn note_attempt(&mut self, now: Duration) {
+        let is_repeat = now < self.last_attempt + self.pause + BACKOFF_MAX;
+        self.pause = if is_repeat { (self.pause * 2).clamp(TICK * 4, BACKOFF_MAX) } else { Duration::ZERO };
+        self.last_attempt = now;
+    }
+}

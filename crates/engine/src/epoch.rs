@@ -1,0 +1,84 @@
+//! An epoch: one fixed set of workers, from a recovery until the next thing goes wrong.
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
+use tidewater_model::Rank;
+use tidewater_model::hash::{below, mix};
+
+use crate::Settings;
+
+/// One run of a worker's process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Unique in the cluster, and kept over restarts.
+    pub name: String,
+    /// Workers that fail together have the same machine.
+    pub machine: String,
+    /// Where it listens.
+    pub address: Address,
+    /// Drawn at random for each run, so that a restarted worker is never taken for its former self.
+    pub incarnation: u64,
+}
+
+/// The workers of an epoch, and what they run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Counted from 1.
+    pub number: u64,
+    /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart from any other cluster's.
+    pub nonce: u64,
+    /// By rank, with the workers of a machine side by side. Never empty.
+    pub members: Vec<Member>,
+    /// The settings in force.
+    pub settings: Settings,
+}
+
+impl Epoch {
+    /// The worker that reads the update log and declares supersteps.
+    pub const LEAD: Rank = 0;
+
+    /// The worker that keeps the rankings. The lead has enough to do.
+    pub(crate) fn ranking_home(&self) -> Rank {
+        self.members.len() - 1
+    }
+
+    /// The worker that keeps the second copy of a home's results: the nearest one that is on another machine, starting
+    /// from the same position there so that a machine's copies are spread evenly.
+    pub(crate) fn backup(&self, home: Rank) -> Option<Rank> {
+        let (count, machine) = (self.members.len(), &self.members[home].machine);
+        let neighbours = self.members.iter().filter(|member| member.machine == *machine).count();
+        let mut candidates = (0..count).map(|step| (home + neighbours + step) % count);
+        candidates.find(|&rank| self.members[rank].machine != *machine).or((count > 1).then_some((home + 1) % count))
+    }
+
+    /// [`Epoch::backup`] of every home.
+    pub(crate) fn backups(&self) -> Vec<Option<Rank>> {
+        (0..self.members.len()).map(|home| self.backup(home)).collect()
+    }
+}
+
+/// The worker that records a vertex's owner and serves its results, or gathers the group with this key.
+#[inline]
+pub(crate) fn home(key: u64, worker_count: usize) -> Rank {
+    below(mix(key), worker_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn backups(machines: &str) -> Vec<Option<Rank>> {
+        let member =
+            |machine: char| Member { name: String::new(), machine: machine.into(), address: "".into(), incarnation: 0 };
+        Epoch { number: 1, nonce: 0, members: machines.chars().map(member).collect(), settings: Settings::default() }
+            .backups()
+    }
+
+    #[test]
+    fn second_copies_go_to_another_machine_if_there_is_one() {
+        assert_eq!(backups("aabbcc"), [2, 3, 4, 5, 0, 1].map(Some));
+        assert_eq!(backups("aaab"), [3, 3, 3, 0].map(Some));
+        assert_eq!(backups("aaa"), [1, 2, 0].map(Some));
+        assert_eq!(backups("a"), [None]);
+    }
+}

@@ -1,0 +1,49 @@
+//! Why a worker gives up an epoch.
+
+use tidewater_host::{LogError, StoreError};
+use tidewater_model::format::FormatError;
+use tidewater_model::{Position, Rank};
+
+use crate::{CatalogError, ControlError};
+
+/// Whatever goes wrong, the worker stops and reports it, and the coordinator starts a new epoch.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum EpochError {
+    #[error("a message from worker {0} was lost")]
+    Lost(Rank),
+    #[error("worker {0} does not answer")]
+    Silent(Rank),
+    #[error("a later epoch has been claimed")]
+    Superseded,
+    #[error("the workers disagree: {0}")]
+    Inconsistent(&'static str),
+    #[error("no checkpoint can be read, and the log no longer holds position {0}")]
+    Trimmed(Position),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error(transparent)]
+    Program(#[from] CatalogError),
+    #[error("the update log is not what it was: {0}")]
+    LogChanged(String),
+}
+
+impl EpochError {
+    /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
+    pub(crate) fn is_fatal(&self) -> bool {
+        matches!(self, Self::LogChanged(_) | Self::Program(_))
+    }
+}
+
+impl From<LogError> for EpochError {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Trimmed(position) => Self::Trimmed(position),
+            LogError::Untrustworthy(reason) => Self::LogChanged(reason),
+            LogError::Unavailable(_) => Self::Control(error.into()),
+        }
+    }
+}

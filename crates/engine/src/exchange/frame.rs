@@ -1,0 +1,72 @@
+//! What one worker sends another in one hop of an exchange.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::Rank;
+use tidewater_model::format::{Format, FormatError, append, take};
+
+use super::mail::{Lane, Letter, Sums};
+
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 1 };
+
+/// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
+/// round a frame belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Hop {
+    pub epoch: u64,
+    pub number: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Frame {
+    pub letters: Vec<Letter>,
+    pub sums: Sums,
+}
+
+#[derive(Debug)]
+pub(super) enum Message {
+    Frame(Hop, Rank, Frame),
+    /// The sender has sent every frame up to this hop. One that has not arrived before this message never will.
+    Progress(Hop, Rank),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Header {
+    Frame(Hop, Rank, Sums),
+    Progress(Hop, Rank),
+}
+
+pub(super) fn encode_frame<'a>(
+    hop: Hop,
+    from: Rank,
+    sums: &Sums,
+    letters: impl Iterator<Item = &'a Letter> + Clone,
+) -> Bytes {
+    let size = letters.clone().map(|letter| letter.body.len() + 12).sum::<usize>() + 16 * sums.len() + 16;
+    MESSAGE.seal(size, |bytes| {
+        append(bytes, &Header::Frame(hop, from, sums.clone()));
+        for letter in letters {
+            append(bytes, &(letter.lane, letter.from, letter.to, letter.body.len()));
+            bytes.extend_from_slice(&letter.body);
+        }
+    })
+}
+
+pub(super) fn encode_progress(hop: Hop, from: Rank) -> Bytes {
+    MESSAGE.encode(&Header::Progress(hop, from))
+}
+
+pub(super) fn decode(message: &Bytes) -> Result<Message, FormatError> {
+    let mut rest = MESSAGE.open(message)?;
+    let (hop, sender, sums) = match take(&mut rest)? {
+        Header::Frame(hop, sender, sums) => (hop, sender, sums),
+        Header::Progress(hop, sender) => return Ok(Message::Progress(hop, sender)),
+    };
+    let mut letters = Vec::new();
+    while !rest.is_empty() {
+        let (lane, from, to, length): (Lane, Rank, Option<Rank>, usize) = take(&mut rest)?;
+        let body = rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?;
+        letters.push(Letter { lane, from, to, body: message.slice_ref(body) });
+    }
+    Ok(Message::Frame(hop, sender, Frame { letters, sums }))
+}

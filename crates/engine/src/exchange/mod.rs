@@ -1,0 +1,160 @@
+//! The one way that workers talk: all put in an [`Outbox`], and each gets out an [`Inbox`].
+//!
+//! Nobody's inbox is ready until everybody has put in their outbox, so an exchange is also a barrier, and between two
+//! exchanges no message is in flight. Nothing is ever sent again: a lost frame ends the epoch.
+
+mod frame;
+mod grid;
+mod mail;
+mod mailbox;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_host::Host;
+use tidewater_model::Rank;
+
+use self::frame::Frame;
+pub(crate) use self::frame::Hop;
+use self::grid::Grid;
+pub use self::grid::Route;
+pub use self::mail::Traffic;
+pub(crate) use self::mail::{Drafts, Inbox, Lane, Outbox, Sum};
+use self::mail::{Letter, Sums};
+pub(crate) use self::mailbox::Mailbox;
+use crate::Epoch;
+use crate::error::EpochError;
+use crate::protocol::{ToWorker, ask};
+use crate::tasks::race;
+
+const PROBE_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
+/// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
+const UNANSWERED_PROBES_MAX: usize = 8;
+/// A large frame on a slow link may take long, but not for ever.
+const PROBES_IN_TRANSIT_MAX: usize = 240;
+
+/// One worker's end of an epoch's exchanges.
+pub(crate) struct Exchange {
+    host: Host,
+    epoch: Arc<Epoch>,
+    rank: Rank,
+    grid: Grid,
+    mailbox: Arc<Mailbox>,
+    hop: Hop,
+    bytes_sent: [u64; Traffic::ALL.len()],
+    waited: Duration,
+}
+
+impl Exchange {
+    pub(crate) fn new(host: &Host, epoch: &Arc<Epoch>, rank: Rank, mailbox: &Arc<Mailbox>) -> Self {
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            rank,
+            grid: Grid::new(epoch.members.len(), epoch.settings.route),
+            mailbox: Arc::clone(mailbox),
+            hop: Hop { epoch: epoch.number, number: 0 },
+            bytes_sent: Default::default(),
+            waited: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn bytes_sent(&self, traffic: Traffic) -> u64 {
+        self.bytes_sent[traffic as usize]
+    }
+
+    /// How long this worker has spent waiting for others.
+    pub(crate) fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    pub(crate) async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        let (grid, from) = (self.grid, self.rank);
+        let letters = outbox.letters.into_iter().map(|(lane, to, body)| Letter { lane, from, to, body }).collect();
+        let own = Frame { letters, sums: outbox.sums };
+        let mut gathered = self.hop(own, &grid.relays(from), |to| grid.column_of(to), &grid.clients(from)).await?;
+        if grid.has_second_hop() {
+            let column = grid.column(from);
+            gathered = self.hop(gathered, &column, |to| grid.row_of(to), &column).await?;
+        }
+        Ok(Inbox::new(gathered.letters, gathered.sums))
+    }
+
+    /// Shares out `outgoing` among `receivers`, as `choose` says, and merges what `senders` send here.
+    async fn hop(
+        &mut self,
+        outgoing: Frame,
+        receivers: &[Rank],
+        choose: impl Fn(Rank) -> usize,
+        senders: &[Rank],
+    ) -> Result<Frame, EpochError> {
+        self.hop.number += 1;
+        let (mut shares, mut common) = (vec![Vec::new(); receivers.len()], Vec::new());
+        for letter in outgoing.letters {
+            match letter.to {
+                None => common.push(letter),
+                Some(to) => {
+                    shares.get_mut(choose(to)).ok_or(EpochError::Inconsistent("a letter to nobody"))?.push(letter)
+                }
+            }
+        }
+        let mut letters = Vec::new();
+        // Starting after our own rank keeps everyone from sending to the same peer first.
+        let first = receivers.partition_point(|&receiver| receiver <= self.rank);
+        for index in (first..receivers.len()).chain(0..first) {
+            let share = std::mem::take(&mut shares[index]);
+            if receivers[index] == self.rank {
+                letters = share;
+            } else {
+                self.send(receivers[index], &outgoing.sums, share.iter().chain(&common));
+            }
+        }
+        letters.extend(common);
+
+        let began = self.host.runtime.now();
+        let arrivals = async { Ok(self.mailbox.collect(self.hop, senders.len() - 1).await) };
+        let frames = race(arrivals, async { Err(self.find_fault(senders).await) }).await?;
+        self.waited += self.host.runtime.now() - began;
+        let mut sums = outgoing.sums;
+        for (sender, frame) in frames {
+            if senders.binary_search(&sender).is_err() {
+                return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
+            }
+            letters.extend(frame.letters);
+            frame.sums.into_iter().for_each(|(sum, amount)| mail::add(&mut sums, sum, amount));
+        }
+        Ok(Frame { letters, sums })
+    }
+
+    fn send<'a>(&mut self, to: Rank, sums: &Sums, letters: impl Iterator<Item = &'a Letter> + Clone) {
+        let frame = frame::encode_frame(self.hop, self.rank, sums, letters.clone());
+        let mut overhead = frame.len();
+        for letter in letters {
+            self.bytes_sent[letter.lane.traffic() as usize] += letter.body.len() as u64;
+            overhead -= letter.body.len();
+        }
+        self.bytes_sent[Traffic::Control as usize] += overhead as u64;
+        self.host.network.send(&self.epoch.members[to].address, frame);
+    }
+
+    /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and is
+    /// waited for however long it takes.
+    async fn find_fault(&self, senders: &[Rank]) -> EpochError {
+        let (mut unanswered, mut in_transit) = (0, 0);
+        loop {
+            self.host.runtime.sleep(PROBE_PAUSE).await;
+            let others = senders.iter().copied().filter(|&sender| sender != self.rank);
+            let Some((peer, is_lost)) = self.mailbox.first_missing(others) else { continue };
+            if is_lost || in_transit >= PROBES_IN_TRANSIT_MAX {
+                return EpochError::Lost(peer);
+            }
+            let probe = ToWorker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
+            match ask::<Hop>(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await {
+                Some(sent) => (unanswered, in_transit) = (0, in_transit + usize::from(sent >= self.hop)),
+                None if unanswered < UNANSWERED_PROBES_MAX => unanswered += 1,
+                None => return EpochError::Silent(peer),
+            }
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
+
+mod desk;
+mod intake;
+mod order;
+mod sequencer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidewater_host::Host;
+use tidewater_model::{Change, Position, Record};
+
+pub(crate) use self::desk::Desk;
+use self::desk::PinRequest;
+use self::intake::{Intake, Logged};
+pub(crate) use self::order::{Order, Wave};
+pub(crate) use self::sequencer::{Sequenced, Sequencer, StreamClock};
+use crate::checkpoint::Planner;
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Inbox, Lane, Outbox};
+use crate::results::PinId;
+use crate::tasks::{Task, race};
+use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, Summary};
+
+/// How often an idle lead looks for a reason to run a superstep that brings no updates.
+const IDLE_TICK: Duration = Duration::from_millis(250);
+/// A backlog of one update for every so many edges is quicker to compute from scratch.
+const AFRESH_EDGES_PER_UPDATE: u64 = 8;
+/// Roughly what a move sends for each unit of its load.
+const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
+/// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
+const SHORT_LOG_CHECKS_MAX: usize = 30;
+
+pub(crate) struct Lead {
+    host: Host,
+    epoch: Arc<Epoch>,
+    control: Control,
+    desk: Arc<Desk>,
+    intake: Intake,
+    /// Records that have been taken from the intake for the present superstep.
+    backlog: VecDeque<Logged>,
+    sequencer: Sequencer,
+    planner: Planner,
+    /// The last superstep that this epoch or an earlier one declared, and the task that is logging it.
+    declared: Declaration,
+    declaring: Option<Task>,
+    committing: Option<Task>,
+    /// The present superstep.
+    is_afresh: bool,
+    waves: usize,
+    pin_requests: Vec<PinRequest>,
+    pins_granted: u64,
+    /// The superstep before; `None` until this epoch has completed one.
+    previous: Option<Arc<Summary>>,
+    is_placing: bool,
+    last_round_time: Duration,
+    waited: Duration,
+}
+
+impl Lead {
+    pub(crate) fn new(
+        host: &Host,
+        epoch: &Arc<Epoch>,
+        state: ControlState,
+        sequencer: Sequencer,
+        desk: &Arc<Desk>,
+    ) -> Self {
+        desk.open_for(Some(epoch.number));
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            declared: state.declared,
+            control: Control::resume(host, state),
+            desk: Arc::clone(desk),
+            intake: Intake::start(host, &sequencer, epoch.settings.limits.wave_updates_max),
+            backlog: VecDeque::new(),
+            sequencer,
+            planner: Planner::new(epoch),
+            declaring: None,
+            committing: None,
+            is_afresh: true,
+            waves: 0,
+            pin_requests: Vec::new(),
+            pins_granted: 0,
+            previous: None,
+            is_placing: false,
+            last_round_time: host.runtime.now(),
+            waited: Duration::ZERO,
+        }
+    }
+
+    /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
+    /// there is something to do.
+    pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
+        if self.waves == 0 {
+            let began = self.host.runtime.now();
+            self.await_work().await?;
+            self.waited += self.host.runtime.now() - began;
+            self.intake.take(&mut self.backlog);
+            self.pin_requests = self.desk.take();
+            self.is_afresh = self.should_start_afresh();
+        }
+        let mut updates = Drafts::default();
+        let mut wave = self.sequence(&mut updates)?;
+        self.waves += 1;
+        if self.backlog.is_empty() && self.sequencer.position < self.declared.cutoff {
+            self.await_declared_records().await?;
+        }
+        // Computing from scratch costs the same however much is applied first, so an import is let in first.
+        let is_flooded = self.waves < self.epoch.settings.limits.waves_max && self.is_large(self.intake.updates());
+        if self.is_afresh && self.backlog.is_empty() && is_flooded {
+            self.intake.take(&mut self.backlog);
+        }
+        if self.backlog.is_empty() && self.sequencer.position >= self.declared.cutoff {
+            wave.order = Some(self.declare());
+        }
+        let mut outbox = Outbox::of(Lane::Updates, updates);
+        outbox.broadcast(Lane::Order, &wave);
+        Ok(outbox)
+    }
+
+    /// How long the lead has waited for work and for the control log.
+    pub(crate) fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// The sequencer's state as of the last cutoff.
+    pub(crate) fn save_sequencer(&mut self) -> Vec<u8> {
+        self.sequencer.save()
+    }
+
+    /// Waits until the present superstep's declaration has been read back with no later claim before it.
+    pub(crate) async fn confirm(&mut self) -> Result<(), EpochError> {
+        let verdict = |state: &ControlState| match state.epoch_number() {
+            number if number > self.epoch.number => Some(Err(EpochError::Superseded)),
+            _ => (state.declared == self.declared).then_some(Ok(())),
+        };
+        let began = self.host.runtime.now();
+        let outcome = self.control.until(verdict).await?;
+        self.waited += self.host.runtime.now() - began;
+        outcome
+    }
+
+    /// Follows up a completed superstep, given the inbox with the workers' reports.
+    pub(crate) fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox) {
+        for request in self.pin_requests.drain(..) {
+            self.pins_granted += 1;
+            // A reader that has given up leaves its pin to lapse.
+            drop(
+                request
+                    .reply
+                    .send((PinId { epoch: self.epoch.number, number: self.pins_granted }, Arc::clone(summary))),
+            );
+        }
+        if let Some(record) = self.planner.observe(reports) {
+            self.committing = Some(self.propose_in_background(record));
+        }
+        self.previous = Some(Arc::clone(summary));
+    }
+
+    /// Notes whether the policy wanted a round of placement. While it does, supersteps go on without updates.
+    pub(crate) fn note_placement(&mut self, is_placing: bool, moved: u64) {
+        self.is_placing = is_placing;
+        self.last_round_time = self.host.runtime.now();
+        if moved > 0 {
+            self.planner.note_moves();
+        }
+    }
+
+    async fn await_work(&mut self) -> Result<(), EpochError> {
+        let Some(is_memory_full) = self.previous.as_ref().map(|summary| summary.is_memory_full) else {
+            return self.await_declared_records().await;
+        };
+        while !(self.is_placing && self.load_allowance() > 0) {
+            let news = race(self.intake.wait(Position::MAX), self.desk.wait().map(Ok));
+            if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
+                return outcome;
+            }
+            let is_cut_due = self.planner.is_due(self.sequencer.position, self.host.runtime.now());
+            if is_cut_due || self.planner.is_waiting() || is_memory_full {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
+    async fn await_declared_records(&mut self) -> Result<(), EpochError> {
+        let (cutoff, mut short_checks) = (self.declared.cutoff, 0);
+        loop {
+            if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.intake.wait(cutoff)).await {
+                self.intake.take(&mut self.backlog);
+                return outcome;
+            }
+            short_checks =
+                if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
+            if short_checks > SHORT_LOG_CHECKS_MAX {
+                return Err(EpochError::LogChanged(format!("it ends before position {cutoff}, which has been served")));
+            }
+        }
+    }
+
+    fn should_start_afresh(&self) -> bool {
+        let is_asked_for = self.pin_requests.iter().any(|request| request.is_afresh);
+        self.previous.is_none() || is_asked_for || self.is_large(self.backlog.iter().map(Logged::updates).sum())
+    }
+
+    /// Whether so many updates are quicker to compute from scratch than incrementally.
+    fn is_large(&self, updates: u64) -> bool {
+        let edges = self.previous.as_ref().map_or(0, |summary| summary.edges());
+        updates > self.epoch.settings.limits.afresh_updates_min.max(edges / AFRESH_EDGES_PER_UPDATE)
+    }
+
+    /// Takes one wave from the backlog: a run of batches, or up to one bulk chunk for each worker.
+    fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
+        let worker_count = self.epoch.members.len();
+        let (mut chunks, mut has_batches) = (Vec::new(), false);
+        let fits = |logged: &Logged, chunks: usize, has_batches: bool| match logged.record {
+            Record::Bulk(_) => !has_batches && chunks < worker_count,
+            _ => chunks == 0,
+        };
+        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), has_batches)) {
+            self.sequencer.reach(logged.position, logged.checksum);
+            if logged.position == self.declared.cutoff && self.sequencer.log_checksum != self.declared.log_checksum {
+                return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
+            }
+            match logged.record {
+                Record::Batch(batch) => {
+                    has_batches = true;
+                    self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));
+                }
+                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(&chunk).map(|clock| (chunk, clock))),
+                Record::Advance(time) => self.sequencer.clock.advance(time),
+            }
+        }
+        Ok(Wave { is_afresh: self.is_afresh, chunks, horizon: self.sequencer.clock.horizon(), order: None })
+    }
+
+    /// Fixes the cutoff. The declaration is logged while the workers compute.
+    fn declare(&mut self) -> Order {
+        let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
+        let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
+        self.waves = 0;
+        self.declared = Declaration { superstep, cutoff, log_checksum };
+        self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
+        let newest =
+            self.control.read(|state| state.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
+        Order {
+            superstep,
+            cutoff,
+            pins: (self.pins_granted + 1..)
+                .take(self.pin_requests.len())
+                .map(|number| PinId { epoch, number })
+                .collect(),
+            cut: self.planner.cut(cutoff, self.host.runtime.now()),
+            committed_base: newest.filter(|&(number, _)| number == epoch).map_or(0, |(_, base)| base),
+            load_allowance: self.load_allowance(),
+        }
+    }
+
+    /// Under an operator's cap, allowance builds up between rounds, for at most a second.
+    fn load_allowance(&self) -> u64 {
+        let elapsed = self.host.runtime.now() - self.last_round_time;
+        match self.control.read(|state| state.steering.migration_bytes_per_second) {
+            None => u64::MAX,
+            Some(_) if elapsed < IDLE_TICK => 0,
+            Some(rate) => (rate as f64 * elapsed.as_secs_f64().min(1.0) / MIGRATION_BYTES_PER_LOAD).ceil() as u64,
+        }
+    }
+
+    fn propose_in_background(&self, record: ControlRecord) -> Task {
+        let control = self.control.clone();
+        Task::spawn(&*self.host.runtime, async move {
+            // The control log remembers a failure, and `confirm` reports it.
+            drop(control.propose(&record).await);
+        })
+    }
+}
+
+/// Starts an update on its way to its owners, by way of the home of its callee.
+pub(crate) fn address(update: Sequenced, updates: &mut Drafts, worker_count: usize) {
+    updates.write(home(ends(update.change).1, worker_count), &update);
+}
+
+/// The caller and the callee. A flag has one vertex for both.
+pub(crate) fn ends(change: Change) -> (u64, u64) {
+    match change {
+        Change::Insert(edge) => (edge.src, edge.dst),
+        Change::Expire { src, dst } => (src, dst),
+        Change::Flag(id) | Change::Unflag(id) => (id, id),
+    }
+}

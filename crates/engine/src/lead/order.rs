@@ -1,0 +1,34 @@
+//! What the lead tells every worker.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{BulkChunk, Position, Superstep, Time};
+
+use super::StreamClock;
+use crate::checkpoint::Cut;
+use crate::results::PinId;
+
+/// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Wave {
+    /// Whether this superstep computes everything anew, as it must after a recovery and had better after an import.
+    pub is_afresh: bool,
+    /// By rank, the chunk that each worker is to read, and the clock as that chunk starts.
+    pub chunks: Vec<(BulkChunk, StreamClock)>,
+    /// Edges whose time is at most this are gone once the wave has been applied.
+    pub horizon: Option<Time>,
+    /// Comes with the last wave.
+    pub order: Option<Order>,
+}
+
+/// What to do once the updates are applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub superstep: Superstep,
+    pub cutoff: Position,
+    pub pins: Vec<PinId>,
+    pub cut: Option<Cut>,
+    /// The base of this epoch's newest committed checkpoint, or 0.
+    pub committed_base: u64,
+    /// The most load that a worker may offer to move after this superstep. At 0 there is no round of placement.
+    pub load_allowance: u64,
+}

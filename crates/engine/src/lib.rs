@@ -1,0 +1,35 @@
+//! The graph engine: three roles, written against the [host's interfaces](tidewater_host) alone.
+//!
+//! - A [`Worker`] owns one partition and computes. Start reading at `worker/superstep.rs`, then `worker/recovery.rs`.
+//!   Worker 0 is also the *lead*: it reads the update log, and declares each superstep.
+//! - A [`Coordinator`] decides which workers make up the cluster. Whenever anything goes wrong it ends the *epoch* and
+//!   claims a new one, which starts from a checkpoint and the log. It takes no part in supersteps.
+//! - A [`Reader`] answers questions from completed supersteps, and never goes back.
+//!
+//! All three agree through the *control log*, whose rules are in `control/state.rs`.
+
+mod checkpoint;
+mod computation;
+mod control;
+mod coordinator;
+mod epoch;
+mod error;
+mod exchange;
+mod lead;
+mod protocol;
+mod reader;
+mod results;
+mod settings;
+mod tasks;
+mod watched;
+mod worker;
+
+pub use computation::{Catalog, CatalogError};
+pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Steering};
+pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
+pub use epoch::{Epoch, Member};
+pub use exchange::{Route, Traffic};
+pub use reader::{Answer, Pages, Pin, ReadError, Reader, Wanted};
+pub use results::{Contact, Contacts, Layout, Selection, Stamp, Summary, VertexResult, WorkerReport};
+pub use settings::{Limits, Settings};
+pub use worker::{PolicyMaker, Worker, WorkerConfig};

@@ -1,0 +1,93 @@
+//! The calls that nodes make to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_host::{Address, Host};
+use tidewater_model::format::Format;
+use tidewater_model::{Superstep, VertexId};
+
+use crate::Member;
+use crate::results::{PinId, PinnedQuery, Proof};
+
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 1 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 1 };
+
+/// What can be asked of a coordinator. Each variant names its response.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToCoordinator {
+    /// The `ControlState`, as soon as it has a newer epoch than the worker knows; `None` after a short wait.
+    Heartbeat(Heartbeat),
+    /// How many workers it hears from, as a `usize`.
+    Audience,
+}
+
+/// A worker's word that it is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub member: Member,
+    pub is_spare: bool,
+    /// The newest epoch that it knows.
+    pub epoch: u64,
+    /// Why it has given up that epoch, if it has.
+    pub trouble: Option<Trouble>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Trouble {
+    pub reason: String,
+    /// The name of a worker that it could not reach.
+    pub suspect: Option<String>,
+    pub is_fatal: bool,
+}
+
+/// What can be asked of a worker. Each variant names its response.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToWorker {
+    /// The last `Hop` that it has sent. It also repeats that to `asker`, behind any frames still on their way there.
+    Progress { asker: Address, rank: usize },
+    /// `News` of a superstep after this one, or `None` after a while.
+    Watch { after: Superstep, proof: Option<Proof> },
+    /// A `Stamped<Option<VertexResult>>`, or `None` if it has nothing from that epoch which is recent enough.
+    Vertex { proof: Proof, id: VertexId },
+    /// Likewise a `Stamped<Vec<Row>>`.
+    Ranking { proof: Proof, program: usize, limit: usize },
+    /// For the lead: run a superstep that every worker pins. Its `PinId` and `Summary`, or `None`.
+    Pin { epoch: u64, is_afresh: bool },
+    /// What the query says, or `None` if the pin is gone.
+    Pinned { pin: PinId, query: PinnedQuery },
+}
+
+/// Makes a call. `None` stands for every way of getting no usable answer, since callers treat them all alike.
+pub(crate) async fn ask<Response: DeserializeOwned>(
+    host: &Host,
+    to: &Address,
+    request: &(impl Serialize + Sync),
+    limit: Duration,
+) -> Option<Response> {
+    let response = host.runtime.within(limit, host.network.call(to, REQUEST.encode(request))).await?.ok()?;
+    match RESPONSE.decode::<Result<Response, String>>(&response) {
+        Ok(Ok(response)) => return Some(response),
+        Ok(Err(refusal)) => tracing::warn!(%to, "a request was refused: {refusal}"),
+        Err(error) => tracing::warn!(%to, "{error}"),
+    }
+    None
+}
+
+/// Decodes a request and has it answered, or tells the caller what was wrong with it.
+pub(crate) async fn serve<Request: DeserializeOwned, Answer: Future<Output = Bytes>>(
+    request: Bytes,
+    answer: impl FnOnce(Request) -> Answer,
+) -> Bytes {
+    let pending = REQUEST.decode(&request).map(answer);
+    match pending {
+        Ok(response) => response.await,
+        Err(error) => RESPONSE.encode(&Err::<(), _>(error.to_string())),
+    }
+}
+
+pub(crate) fn respond(response: &impl Serialize) -> Bytes {
+    RESPONSE.encode(&Ok::<_, String>(response))
+}

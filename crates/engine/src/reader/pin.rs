@@ -1,0 +1,193 @@
+//! Reading many things from one superstep, however long it takes. This needs every worker, so it fails in a recovery.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use tidewater_host::Host;
+use tidewater_model::{Edge, Rank, VertexId};
+
+use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Wanted};
+use crate::epoch::home;
+use crate::protocol::{ToWorker, ask};
+use crate::results::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
+use crate::tasks::{Task, race};
+use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
+
+/// The lead answers when the next superstep completes, and that may be a long one.
+const PINNING_LIMIT: Duration = Duration::from_secs(120);
+const QUERY_LIMIT: Duration = Duration::from_secs(10);
+const WORKERS_AT_ONCE: usize = 4;
+
+/// Items in pages, in no particular order. After an error the rest are missing.
+pub type Pages<T> = BoxStream<'static, Result<Vec<T>, ReadError>>;
+
+/// One completed superstep, which the workers keep until the last clone of this is dropped.
+#[derive(Clone)]
+pub struct Pin {
+    handle: Handle,
+    summary: Arc<Summary>,
+    _lease: Arc<Lease>,
+}
+
+#[derive(Clone)]
+struct Handle {
+    host: Host,
+    layout: Arc<Layout>,
+    id: PinId,
+}
+
+struct Lease {
+    handle: Handle,
+    _renewal: Task,
+}
+
+impl Reader {
+    /// Has the workers run a superstep, and keep it.
+    pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.request_pin(wanted, false).await
+    }
+
+    /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
+    pub async fn pin_afresh(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.request_pin(wanted, true).await
+    }
+
+    async fn request_pin(&self, wanted: Wanted, is_afresh: bool) -> Result<Pin, ReadError> {
+        let (shared, runtime) = (&self.shared, &self.shared.host.runtime);
+        let began = runtime.now();
+        loop {
+            let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
+            let (epoch, lead) = (layout.epoch.number, &layout.epoch.members[Epoch::LEAD].address);
+            let request = ToWorker::Pin { epoch, is_afresh };
+            let superseded = shared.control.epoch_after(epoch).map(|_| None);
+            let granted: Option<Option<(PinId, Arc<Summary>)>> =
+                race(superseded, ask(&shared.host, lead, &request, PINNING_LIMIT)).await;
+            if let Some((id, summary)) = granted.flatten() {
+                shared.raise_floor(&layout, summary.stamp);
+                return Ok(Pin::new(Handle { host: shared.host.clone(), layout, id }, summary));
+            }
+            if runtime.now() >= began + wanted.wait.max(READ_LIMIT) {
+                return Err(ReadError::Unavailable);
+            }
+            runtime.sleep(READ_RETRY_PAUSE * 5).await;
+        }
+    }
+}
+
+impl Pin {
+    fn new(handle: Handle, summary: Arc<Summary>) -> Self {
+        let renewing = handle.clone();
+        let renewal = Task::spawn(&*handle.host.runtime, async move {
+            loop {
+                renewing.host.runtime.sleep(PIN_LEASE / 4).await;
+                renewing.tell_all(PinnedQuery::Renew).await;
+            }
+        });
+        Self { handle: handle.clone(), summary, _lease: Arc::new(Lease { handle, _renewal: renewal }) }
+    }
+
+    /// The superstep.
+    pub fn stamp(&self) -> Stamp {
+        self.summary.stamp
+    }
+
+    /// Its figures.
+    pub fn summary(&self) -> &Arc<Summary> {
+        &self.summary
+    }
+
+    /// Its programs and workers.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.handle.layout
+    }
+
+    /// Every vertex's results, from its home.
+    pub fn results(&self) -> Pages<VertexResult> {
+        self.pages(PinnedQuery::Results)
+    }
+
+    /// Every edge, from its caller's owner.
+    pub fn edges(&self) -> Pages<Edge> {
+        self.pages(PinnedQuery::Edges)
+    }
+
+    /// Every vertex that each worker holds, straight from its partition. One held twice would be listed twice.
+    pub fn owners(&self) -> Pages<(VertexId, Rank)> {
+        self.pages(PinnedQuery::Owners)
+    }
+
+    /// The results of these vertices, in the same order.
+    pub async fn lookup(&self, ids: &[VertexId]) -> Result<Vec<Option<VertexResult>>, ReadError> {
+        let mut by_home = BTreeMap::<Rank, Vec<VertexId>>::new();
+        ids.iter().for_each(|&id| by_home.entry(home(id, self.handle.ranks().len())).or_default().push(id));
+        let asking = by_home.into_iter().map(|(home, ids)| self.handle.ask(home, PinnedQuery::Lookup(ids)));
+        let answers: Vec<Vec<Option<VertexResult>>> = try_join_all(asking).await?;
+        let found: BTreeMap<_, _> = answers.into_iter().flatten().flatten().map(|result| (result.id, result)).collect();
+        Ok(ids.iter().map(|id| found.get(id).cloned()).collect())
+    }
+
+    /// The vertices that a selection picks, in its order. Every home scans its results for this.
+    pub async fn select(&self, selection: Selection) -> Result<Vec<VertexResult>, ReadError> {
+        let asking =
+            self.handle.ranks().map(|rank| self.handle.ask::<Vec<_>>(rank, PinnedQuery::Select(selection.clone())));
+        let mut chosen = try_join_all(asking).await?.concat();
+        chosen.sort_unstable_by_key(|result| selection.order(result));
+        chosen.truncate(selection.limit);
+        Ok(chosen)
+    }
+
+    /// Some of a vertex's neighbours, given the result that says who holds it.
+    pub async fn contacts(&self, vertex: &VertexResult, offset: usize, limit: usize) -> Result<Contacts, ReadError> {
+        let contacts: Option<_> =
+            self.handle.ask(vertex.owner, PinnedQuery::Contacts { id: vertex.id, offset, limit }).await?;
+        contacts.ok_or(ReadError::Unavailable)
+    }
+
+    /// A checksum of all results that does not depend on placement.
+    pub async fn digest(&self) -> Result<u64, ReadError> {
+        let digests = try_join_all(self.handle.ranks().map(|rank| self.handle.ask(rank, PinnedQuery::Digest))).await?;
+        Ok(digests.into_iter().fold(0, u64::wrapping_add))
+    }
+
+    fn pages<T: DeserializeOwned + Send + 'static>(&self, query: fn(Cursor) -> PinnedQuery) -> Pages<T> {
+        let pin = self.clone();
+        let of_worker = move |rank| {
+            stream::try_unfold((pin.clone(), Some(Cursor::default())), move |(pin, cursor)| async move {
+                let Some(cursor) = cursor else { return Ok(None) };
+                let (items, next): Page<T> = pin.handle.ask(rank, query(cursor)).await?;
+                Ok(Some((items, (pin, next))))
+            })
+            .into_stream()
+            .boxed()
+        };
+        stream::iter(self.handle.ranks()).flat_map_unordered(WORKERS_AT_ONCE, of_worker).boxed()
+    }
+}
+
+impl Handle {
+    fn ranks(&self) -> std::ops::Range<Rank> {
+        0..self.layout.epoch.members.len()
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, rank: Rank, query: PinnedQuery) -> Result<T, ReadError> {
+        let (address, request) = (&self.layout.epoch.members[rank].address, ToWorker::Pinned { pin: self.id, query });
+        ask::<Option<T>>(&self.host, address, &request, QUERY_LIMIT).await.flatten().ok_or(ReadError::Unavailable)
+    }
+
+    /// A worker that misses this lets the pin lapse, which is the worst that can happen.
+    async fn tell_all(&self, query: PinnedQuery) {
+        join_all(self.ranks().map(|rank| self.ask::<()>(rank, query.clone()))).await;
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        let handle = self.handle.clone();
+        self.handle.host.runtime.spawn(async move { handle.tell_all(PinnedQuery::Release).await }.boxed());
+    }
+}

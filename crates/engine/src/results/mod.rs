@@ -1,0 +1,115 @@
+//! Published results: what homes keep, and what readers are told.
+
+mod pins;
+mod shelf;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Position, Rank, Superstep, VertexId};
+use tidewater_placement::Standing;
+use tidewater_programs::{Row, Schema};
+
+pub use self::pins::{Contact, Contacts, Selection};
+pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
+pub(crate) use self::shelf::{News, Proof, Published, Shelf};
+pub(crate) use self::table::Table;
+use crate::{Epoch, Traffic};
+
+/// Which superstep an answer comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Its number.
+    pub superstep: Superstep,
+    /// Its cutoff.
+    pub cutoff: Position,
+    /// How many vertices the graph had.
+    pub vertices: u64,
+}
+
+pub(crate) type Stamped<T> = (Stamp, T);
+
+/// Where an epoch's results are, and what they look like.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The workers and the settings.
+    pub epoch: Arc<Epoch>,
+    /// One for each program. A program's number is its position here.
+    pub schemas: Vec<Schema>,
+}
+
+impl Layout {
+    /// The number of the program with this name.
+    pub fn program(&self, name: &str) -> Option<usize> {
+        self.schemas.iter().position(|schema| schema.name == name)
+    }
+}
+
+/// One vertex's published results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VertexResult {
+    /// The vertex.
+    pub id: VertexId,
+    /// The worker that held it, as that worker reported.
+    pub owner: Rank,
+    /// A row for each program.
+    pub rows: Vec<Row>,
+}
+
+/// What one worker says about itself after a superstep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    /// Its share of the graph.
+    pub standing: Standing,
+    /// The memory that it uses, in MiB.
+    pub resident_mebibytes: u64,
+    /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
+    pub busy_milliseconds: u64,
+}
+
+/// A completed superstep, in figures. Counters start again with each epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The superstep.
+    pub stamp: Stamp,
+    /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
+    pub edge_checksum: u64,
+    /// How many vertices have moved.
+    pub moves: u64,
+    /// The bytes that workers have sent to workers, in the order of [`Traffic::ALL`].
+    pub bytes_sent: [u64; Traffic::ALL.len()],
+    /// Whether some worker is near its memory limit, so that inserts must be refused.
+    pub is_memory_full: bool,
+    /// Whether placement was still at work after the superstep before.
+    pub is_placing: bool,
+    /// How long it took, on the worker that made this summary.
+    pub duration: Duration,
+    /// By rank.
+    pub workers: Vec<WorkerReport>,
+}
+
+impl Summary {
+    /// The number of directed edges.
+    pub fn edges(&self) -> u64 {
+        self.total(|standing| standing.edges)
+    }
+
+    /// The share of edges whose ends are on different workers.
+    pub fn cut(&self) -> f64 {
+        self.total(|standing| standing.cut_edges) as f64 / self.edges().max(1) as f64
+    }
+
+    /// The heaviest worker's load over the mean.
+    pub fn imbalance(&self) -> f64 {
+        match self.workers.iter().map(|worker| worker.standing.load).max() {
+            None | Some(0) => 1.0,
+            Some(heaviest) => heaviest as f64 * self.workers.len() as f64 / self.total(|standing| standing.load) as f64,
+        }
+    }
+
+    fn total(&self, figure: impl Fn(&Standing) -> u64) -> u64 {
+        self.workers.iter().map(|worker| figure(&worker.standing)).sum()
+    }
+}

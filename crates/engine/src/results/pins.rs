@@ -1,0 +1,208 @@
+//! One superstep, held still for reads that take a while or need the edges.
+//!
+//! Every worker pins the same superstep because the lead's order says so. A pin costs only the pages that change while it
+//! is held, and it lapses unless its reader keeps renewing it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Graph, Link, Slot, Tie};
+use tidewater_model::hash::mix_all;
+use tidewater_model::{Edge, Rank, VertexId};
+
+use super::{Published, VertexResult};
+use crate::epoch::home;
+use crate::protocol::respond;
+
+pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
+pub(crate) const PINS_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PinId {
+    pub epoch: u64,
+    pub number: u64,
+}
+
+/// Where a page starts: at a slot, and so many ties into it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cursor(Slot, usize);
+
+/// Some items, and where the next ones start.
+pub(crate) type Page<T> = (Vec<T>, Option<Cursor>);
+
+/// A question to one worker about a pinned superstep. Each variant names its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PinnedQuery {
+    /// A `Page<VertexResult>` of the vertices whose home it is.
+    Results(Cursor),
+    /// A `Page<Edge>` of the edges that start there.
+    Edges(Cursor),
+    /// A `Page<(VertexId, Rank)>` of the vertices that it holds.
+    Owners(Cursor),
+    /// An `Option<VertexResult>` for each id.
+    Lookup(Vec<VertexId>),
+    /// The `VertexResult`s.
+    Select(Selection),
+    /// An `Option<Contacts>`.
+    Contacts { id: VertexId, offset: usize, limit: usize },
+    /// A `u64`.
+    Digest,
+    /// `()`.
+    Renew,
+    /// `()`.
+    Release,
+}
+
+/// Some vertices, chosen by one program's results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// The program's number.
+    pub program: usize,
+    /// Only the vertices with this value in this column.
+    pub matching: Option<(usize, u64)>,
+    /// The column by which they are ordered: highest first, then by id.
+    pub order_by: usize,
+    /// How many of the first.
+    pub limit: usize,
+}
+
+impl Selection {
+    pub(crate) fn order(&self, result: &VertexResult) -> impl Ord + use<> {
+        (Reverse(result.rows[self.program][self.order_by]), result.id)
+    }
+}
+
+/// Some of a vertex's neighbours.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contacts {
+    /// How many it has in all.
+    pub degree: usize,
+    /// Those that were asked for. Their order is arbitrary, but the same for as long as the pin is held.
+    pub contacts: Vec<Contact>,
+}
+
+/// One neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// Who.
+    pub id: VertexId,
+    /// The edges to and from them.
+    pub link: Link,
+}
+
+/// One worker's part of a pinned superstep.
+pub(crate) struct Pinned {
+    published: Arc<Published>,
+    graph: Graph,
+}
+
+/// A worker's pins, each with the time at which it lapses.
+#[derive(Default)]
+pub(crate) struct Pins(Mutex<BTreeMap<PinId, (Arc<Pinned>, Duration)>>);
+
+impl Pins {
+    pub(crate) fn add(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, now: Duration) {
+        if !ids.is_empty() {
+            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone() });
+            self.0.lock().extend(ids.iter().map(|&id| (id, (Arc::clone(&pinned), now + PIN_LEASE))));
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    /// The pin that a query is about. Any query but a release renews it.
+    pub(crate) fn find(&self, id: PinId, query: &PinnedQuery, now: Duration) -> Option<Arc<Pinned>> {
+        let mut pins = self.0.lock();
+        let (pinned, _) = pins.remove(&id)?;
+        if !matches!(query, PinnedQuery::Release) {
+            pins.insert(id, (Arc::clone(&pinned), now + PIN_LEASE));
+        }
+        Some(pinned)
+    }
+
+    pub(crate) fn take_lapsed(&self, now: Duration) -> Vec<Arc<Pinned>> {
+        self.0.lock().extract_if(.., |_, (_, lapse)| *lapse < now).map(|(_, (pinned, _))| pinned).collect()
+    }
+}
+
+impl Pinned {
+    /// This may scan the whole partition, so it must not run on the network's thread.
+    pub(crate) fn answer(&self, query: &PinnedQuery) -> Bytes {
+        fn found(answer: impl Serialize) -> Bytes {
+            respond(&Some(answer))
+        }
+        let (table, graph) = (&self.published.table, &self.graph);
+        match *query {
+            PinnedQuery::Results(Cursor(first, _)) => {
+                found(self.page(self.homed_from(first).map(|slot| (Cursor(slot, 0), table.result(slot)))))
+            }
+            PinnedQuery::Edges(cursor) => found(self.page(self.edges_from(cursor))),
+            PinnedQuery::Owners(Cursor(first, _)) => {
+                let owned = graph.index().slots_from(first).filter(|&slot| graph.owns(slot));
+                found(
+                    self.page::<(VertexId, Rank)>(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank())))),
+                )
+            }
+            PinnedQuery::Lookup(ref ids) => found(ids.iter().map(|&id| table.get(id)).collect::<Vec<_>>()),
+            PinnedQuery::Select(ref selection) => found(self.select(selection)),
+            PinnedQuery::Contacts { id, offset, limit } => found(self.contacts(id, offset, limit)),
+            PinnedQuery::Digest => {
+                let results = self.homed_from(0).map(|slot| table.result(slot));
+                let digest = |result: VertexResult| mix_all([result.id].into_iter().chain(result.rows.concat()));
+                found(results.map(digest).fold(0, u64::wrapping_add))
+            }
+            PinnedQuery::Renew | PinnedQuery::Release => found(()),
+        }
+    }
+
+    fn page<T>(&self, mut items: impl Iterator<Item = (Cursor, T)>) -> Page<T> {
+        let limit = self.published.table.layout().epoch.settings.limits.page_items_max;
+        let page = items.by_ref().take(limit).map(|(_, item)| item).collect();
+        (page, items.next().map(|(cursor, _)| cursor))
+    }
+
+    /// The table's slots, without the second copies.
+    fn homed_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        let (index, worker_count) = (self.published.table.index(), self.published.summary.workers.len());
+        index.slots_from(first).filter(move |&slot| home(index.id(slot), worker_count) == self.graph.rank())
+    }
+
+    fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {
+        self.graph.index().slots_from(first).flat_map(move |slot| {
+            let ties = self.graph.ties(slot).enumerate().skip(if slot == first { skipped } else { 0 });
+            ties.filter_map(move |(number, tie)| Some((Cursor(slot, number), self.graph.edge(slot, tie)?)))
+        })
+    }
+
+    fn select(&self, selection: &Selection) -> Vec<VertexResult> {
+        let table = &self.published.table;
+        if selection.program >= table.layout().schemas.len() {
+            return Vec::new();
+        }
+        let candidate = |slot| {
+            let row = table.row(slot, selection.program);
+            let matches = selection.matching.is_none_or(|(column, value)| row.get(column) == Some(&value));
+            matches.then_some((Reverse(*row.get(selection.order_by)?), table.index().id(slot), slot))
+        };
+        let mut chosen: Vec<_> = self.homed_from(0).filter_map(candidate).collect();
+        if selection.limit < chosen.len() {
+            chosen.select_nth_unstable(selection.limit);
+            chosen.truncate(selection.limit);
+        }
+        chosen.into_iter().map(|(_, _, slot)| table.result(slot)).collect()
+    }
+
+    fn contacts(&self, id: VertexId, offset: usize, limit: usize) -> Option<Contacts> {
+        let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
+        let contact = |tie: &Tie| Contact { id: self.graph.id(tie.other), link: tie.link };
+        let contacts = self.graph.ties(slot).skip(offset).take(limit).map(contact).collect();
+        Some(Contacts { degree: self.graph.degree(slot), contacts })
+    }
+}

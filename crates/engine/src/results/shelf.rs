@@ -1,0 +1,92 @@
+//! Which superstep a worker answers from.
+//!
+//! Results are first *staged*, and are *completed* once every worker has staged them and the superstep's declaration has
+//! been accepted. A worker learns that from the closing barrier. If a failure cuts the barrier short, some workers may
+//! know and others not; so a reader that has been answered from a superstep carries the proof to the others.
+//!
+//! The shelf outlives epochs. During a recovery it goes on serving the old epoch's table, until a whole new one is
+//! complete.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Superstep;
+
+use super::{Layout, Summary, Table};
+use crate::watched::Watched;
+
+/// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
+const STAGED_MAX: usize = 3;
+
+/// A superstep that is known to be complete. The number alone would not do: one that was staged but never declared is
+/// used again by the next epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Proof {
+    pub epoch: u64,
+    pub superstep: Superstep,
+}
+
+/// One worker's results of one superstep.
+pub(crate) struct Published {
+    pub summary: Arc<Summary>,
+    pub table: Table,
+}
+
+impl Published {
+    pub(crate) fn proof(&self) -> Proof {
+        Proof { epoch: self.table.layout().epoch.number, superstep: self.summary.stamp.superstep }
+    }
+}
+
+/// Word of a completed superstep.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub summary: Arc<Summary>,
+    /// Left out if the reader has it already.
+    pub layout: Option<Arc<Layout>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Shelf(Watched<State>);
+
+#[derive(Default)]
+struct State {
+    completed: Option<Arc<Published>>,
+    staged: Vec<Arc<Published>>,
+}
+
+impl Shelf {
+    pub(crate) fn stage(&self, published: Arc<Published>) {
+        self.0.with(|state| {
+            state.staged.push(published);
+            state.staged.drain(..state.staged.len().saturating_sub(STAGED_MAX));
+        });
+    }
+
+    /// Notes that a superstep is complete, and returns the newest that is.
+    pub(crate) fn complete(&self, proof: Proof) -> Option<Arc<Published>> {
+        // The superseded tables are dropped at the end, so that no reader waits for the lock while they are freed.
+        let (mut newest, mut superseded) = (None, Vec::new());
+        self.0.update_if(|state| {
+            let position = state.staged.iter().position(|staged| staged.proof() == proof);
+            if let Some(position) = position {
+                superseded.extend(state.staged.drain(..=position));
+                let completed = superseded.pop();
+                superseded.extend(std::mem::replace(&mut state.completed, completed));
+            }
+            newest = state.completed.clone();
+            position.is_some()
+        });
+        newest
+    }
+
+    /// Results that are no older than `proof`, and laid out as its epoch's are.
+    pub(crate) fn at_least(&self, proof: Proof) -> Option<Arc<Published>> {
+        self.complete(proof).filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)
+    }
+
+    /// Waits for a completed superstep after this one.
+    pub(crate) async fn after(&self, superstep: Superstep) -> Arc<Published> {
+        self.0.until(|state| state.completed.clone().filter(|newest| newest.proof().superstep > superstep)).await
+    }
+}

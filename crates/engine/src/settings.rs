@@ -1,0 +1,76 @@
+//! What every worker of an epoch must agree on. It travels in the epoch's claim, so workers need no copy of their own.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Time;
+use tidewater_placement::Strategy;
+
+use crate::Route;
+
+/// The cluster's settings. All but the window may change from one epoch to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The sliding window, in seconds. It is part of what the log means, so it is fixed for the cluster's life.
+    pub window: Option<Time>,
+    /// The programs to run, as a [`Catalog`](crate::Catalog) names them.
+    pub programs: Vec<String>,
+    /// How vertices are placed.
+    pub placement: Strategy,
+    /// How workers reach each other.
+    pub route: Route,
+    /// How often a changing graph is checkpointed. A recovery replays about this much of the log.
+    pub checkpoint_interval: Duration,
+    /// If set, the log is trimmed behind the oldest kept checkpoint, once that is this old. The checkpoints then hold
+    /// the only copy of acknowledged updates, so they are read back as they are written.
+    pub trim_after: Option<Duration>,
+    /// Bounds that only tests have a reason to change.
+    pub limits: Limits,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            window: None,
+            programs: vec!["fraud".into()],
+            placement: Strategy::default(),
+            route: Route::default(),
+            checkpoint_interval: Duration::from_secs(3),
+            trim_after: None,
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// Bounds on queues and on the work of one step. Tests shrink them, to reach with small graphs what large ones reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// The most updates that the lead reads ahead, and so about the most that one wave routes.
+    pub wave_updates_max: u64,
+    /// A superstep that has reached the last declared cutoff takes no more records after this many waves.
+    pub waves_max: usize,
+    /// A backlog below this is always applied incrementally.
+    pub afresh_updates_min: u64,
+    /// A journal may always grow to this size.
+    pub journal_bytes_min: usize,
+    /// The most deltas that follow one base.
+    pub deltas_max: u64,
+    /// The control log gets a snapshot after this many records.
+    pub snapshot_records: u64,
+    /// The most items in one page of an export.
+    pub page_items_max: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            wave_updates_max: 2_000_000,
+            waves_max: 64,
+            afresh_updates_min: 50_000,
+            journal_bytes_min: 32 << 20,
+            deltas_max: 200,
+            snapshot_records: 2_000,
+            page_items_max: 32_768,
+        }
+    }
+}

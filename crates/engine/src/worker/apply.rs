@@ -1,0 +1,115 @@
+//! Getting each update to the owners of its two ends.
+//!
+//! An update travels from the lead to its callee's home, on to its caller's home, and from there to both owners, picking
+//! up each end's place on the way. All updates of one edge take the same path, so they stay in the order of the log.
+
+use tidewater_graph::{End, Link, Place};
+use tidewater_model::{BulkChunk, Change};
+
+use super::superstep::Run;
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Inbox, Lane, Outbox};
+use crate::lead::{Order, Sequenced, StreamClock, Wave, address, ends};
+
+impl Run {
+    /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
+    pub(super) async fn apply_updates(&mut self) -> Result<Order, EpochError> {
+        let mut is_first = true;
+        loop {
+            let outbox = match &mut self.lead {
+                Some(lead) => lead.next_wave().await?,
+                None => Outbox::default(),
+            };
+            let mut inbox = self.exchange.exchange(outbox).await?;
+            let wave = inbox.items::<Wave>(Lane::Order).next();
+            let (_, wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
+            if std::mem::take(&mut is_first) {
+                self.superstep_began = self.node.host.runtime.now();
+                if wave.is_afresh {
+                    self.forget_results()?;
+                }
+            }
+
+            if !wave.chunks.is_empty() {
+                let updates = self.read_chunk(wave.chunks.get(self.partition.rank())).await?;
+                inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
+            }
+            let updates = self.place_callees(inbox)?;
+            inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
+            let updates = self.place_callers(inbox)?;
+            inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
+            self.change_partition(inbox)?;
+
+            if let Some(horizon) = wave.horizon {
+                self.partition.expire_until(horizon);
+            }
+            if let Some(order) = wave.order {
+                if wave.is_afresh {
+                    self.review_all_hubs().await?;
+                }
+                return Ok(order);
+            }
+        }
+    }
+
+    async fn read_chunk(&mut self, assignment: Option<&(BulkChunk, StreamClock)>) -> Result<Drafts, EpochError> {
+        let mut updates = Drafts::default();
+        if let Some((chunk, mut clock)) = assignment.cloned() {
+            let edges = chunk.unpack(&self.node.host.store.get(&chunk.key()).await?)?;
+            let stamped = edges.into_iter().filter_map(|edge| clock.stamp(edge));
+            stamped.for_each(|update| address(update, &mut updates, self.epoch.members.len()));
+        }
+        Ok(updates)
+    }
+
+    fn place_callees(&mut self, inbox: Inbox) -> Result<Drafts, EpochError> {
+        let mut updates = Drafts::default();
+        for item in inbox.items::<Sequenced>(Lane::Updates) {
+            let (_, update) = item?;
+            let (src, dst) = ends(update.change);
+            if let Some(callee) = self.place(dst, update.change, None) {
+                updates.write(home(src, self.epoch.members.len()), &(update, callee));
+            }
+        }
+        Ok(updates)
+    }
+
+    fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, EpochError> {
+        let mut updates = Drafts::default();
+        for item in inbox.items::<(Sequenced, Place)>(Lane::Updates) {
+            let (_, (update, callee)) = item?;
+            let Some(caller) = self.place(ends(update.change).0, update.change, Some(callee)) else { continue };
+            updates.write(caller.owner(), &(update, caller, callee));
+            if callee.owner() != caller.owner() {
+                updates.write(callee.owner(), &(update, caller, callee));
+            }
+        }
+        Ok(updates)
+    }
+
+    /// Where one end of an update is. `None` if it does not exist and the update would not create it.
+    fn place(&mut self, id: u64, change: Change, counterparty: Option<Place>) -> Option<Place> {
+        match change {
+            Change::Insert(_) | Change::Flag(_) => Some(self.directory.find_or_place(id, counterparty)),
+            Change::Expire { .. } | Change::Unflag(_) => self.directory.find(id),
+        }
+    }
+
+    fn change_partition(&mut self, inbox: Inbox) -> Result<(), EpochError> {
+        for item in inbox.items::<(Sequenced, Place, Place)>(Lane::Updates) {
+            let (_, (Sequenced { change, horizon }, caller, callee)) = item?;
+            let (src, dst) = ends(change);
+            let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
+            match change {
+                Change::Insert(edge) => {
+                    self.partition.edit_edge(src, dst, |link| link.with_calls_made(edge.weight, edge.time, horizon));
+                }
+                Change::Expire { .. } => self.partition.edit_edge(src, dst, Link::without_made),
+                Change::Flag(_) => self.partition.set_flag(src, true),
+                Change::Unflag(_) => self.partition.set_flag(src, false),
+            }
+        }
+        Ok(())
+    }
+}

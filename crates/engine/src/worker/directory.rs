@@ -1,0 +1,95 @@
+//! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
+
+use tidewater_graph::{End, Place, owner_checksum};
+use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
+use tidewater_placement::Strategy;
+
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Inbox, Lane};
+use crate::{Epoch, WorkerReport};
+
+/// New vertices stop joining a worker whose load is this many percent of the mean.
+const JOIN_LOAD_PERCENT_MAX: u64 = 104;
+/// What a new vertex is expected to weigh by the end of its first superstep.
+const NEWCOMER_LOAD: u64 = 8;
+
+pub(super) struct Directory {
+    rank: Rank,
+    worker_count: usize,
+    places: Map<VertexId, Place>,
+    checksum: u64,
+    /// For each worker, how many new vertices this home may still send there in this superstep.
+    vacancies: Vec<u64>,
+}
+
+impl Directory {
+    pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
+        let worker_count = epoch.members.len();
+        let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; worker_count] };
+        Self { rank, worker_count, places: Map::default(), checksum: 0, vacancies }
+    }
+
+    /// Letters that tell vertices' homes where they are.
+    pub(super) fn announce(vertices: impl Iterator<Item = End>, worker_count: usize) -> Drafts {
+        let mut drafts = Drafts::default();
+        vertices.for_each(|vertex| drafts.write(home(vertex.id, worker_count), &vertex));
+        drafts
+    }
+
+    /// The wrapping sum of [`owner_checksum`] over the entries.
+    pub(super) fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    pub(super) fn find(&self, id: VertexId) -> Option<Place> {
+        self.places.get(&id).copied()
+    }
+
+    /// A new vertex joins its counterparty, if that is known, no hub, and on a worker with room. Otherwise it stays here.
+    pub(super) fn find_or_place(&mut self, id: VertexId, counterparty: Option<Place>) -> Place {
+        self.find(id).unwrap_or_else(|| {
+            let joined = counterparty.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
+                let vacancies = self.vacancies.get_mut(owner).filter(|vacancies| **vacancies > 0);
+                vacancies.map(|vacancies| *vacancies -= 1).is_some()
+            });
+            let place = Place::new(joined.unwrap_or(self.rank), false);
+            self.set(id, Some(place));
+            place
+        })
+    }
+
+    /// Shares each worker's spare room among the homes, so that newcomers cannot herd.
+    pub(super) fn allot_vacancies(&mut self, workers: &[WorkerReport]) {
+        let homes = self.worker_count as u64;
+        let mean = workers.iter().map(|worker| worker.standing.load).sum::<u64>() / homes;
+        for (vacancies, worker) in self.vacancies.iter_mut().zip(workers) {
+            let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.standing.load);
+            *vacancies = room.div_ceil(homes * NEWCOMER_LOAD);
+        }
+    }
+
+    /// Takes in the new places on a lane, which may be meant for mirrors too, and forgets the vertices that vanished.
+    pub(super) fn absorb(&mut self, lane: Lane, inbox: &Inbox) -> Result<(), EpochError> {
+        for item in inbox.items(lane) {
+            let (_, End { id, place }) = item?;
+            if home(id, self.worker_count) == self.rank {
+                self.set(id, Some(place));
+            }
+        }
+        for item in inbox.items(Lane::Vanished) {
+            self.set(item?.1, None);
+        }
+        Ok(())
+    }
+
+    fn set(&mut self, id: VertexId, place: Option<Place>) {
+        let old = match place {
+            Some(place) => self.places.insert(id, place),
+            None => self.places.remove(&id),
+        };
+        let checksum = |place: Option<Place>| place.map_or(0, |place| owner_checksum(id, place.owner()));
+        self.checksum = self.checksum.wrapping_sub(checksum(old)).wrapping_add(checksum(place));
+    }
+}

@@ -1,0 +1,119 @@
+//! Moving vertices between supersteps: offer, grant, announce, ship.
+//!
+//! No message is in flight when this starts, and no superstep starts until it has ended, so nothing is ever sent to a
+//! vertex's old owner. Everyone learns every new place before anything is shipped, which is what lets both ends of an
+//! edge move at once.
+
+use tidewater_graph::{End, Parcel, Place, Slot};
+use tidewater_model::Rank;
+use tidewater_placement::{Offer, Request, Round, Standing};
+
+use super::superstep::Run;
+use crate::Summary;
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Lane, Outbox, Sum};
+use crate::lead::Order;
+
+impl Run {
+    pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<(), EpochError> {
+        self.compact();
+        if order.load_allowance == 0 {
+            return Ok(());
+        }
+        let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
+        self.is_placing = self.policy.wants_round(&standings);
+        let mut granted_anywhere = 0;
+        if self.is_placing {
+            let round =
+                Round { rank: self.partition.rank(), standings: &standings, load_allowance: order.load_allowance };
+            let moves;
+            (moves, granted_anywhere) = self.negotiate(round).await?;
+            if granted_anywhere > 0 {
+                self.announce_moves(&moves).await?;
+                self.ship(&moves.into_iter().map(|(slot, _)| slot).collect::<Vec<_>>()).await?;
+            }
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.note_placement(self.is_placing, granted_anywhere);
+        }
+        Ok(())
+    }
+
+    /// Returns this worker's granted moves, and how many offers were granted in the whole cluster.
+    async fn negotiate(&mut self, round: Round<'_>) -> Result<(Vec<(Slot, Rank)>, u64), EpochError> {
+        let offers = self.policy.offer(&self.partition, round);
+        let mut requests = Drafts::default();
+        offers.iter().enumerate().for_each(|(number, offer)| requests.write(offer.to, &(number, offer.request)));
+        let inbox = self.exchange.exchange(Outbox::of(Lane::Offers, requests)).await?;
+
+        let asked = inbox.items::<(usize, Request)>(Lane::Offers).collect::<Result<Vec<_>, _>>()?;
+        let verdicts = self.policy.grant(&asked.iter().map(|(_, (_, request))| *request).collect::<Vec<_>>(), round);
+        let (mut grants, mut outbox) = (Drafts::default(), Outbox::default());
+        for ((from, (number, _)), _) in asked.iter().zip(verdicts).filter(|(_, is_granted)| *is_granted) {
+            grants.write(*from, number);
+            outbox.add(Sum::Granted, true);
+        }
+        outbox.post(Lane::Grants, grants);
+        let inbox = self.exchange.exchange(outbox).await?;
+
+        let mut moves = Vec::new();
+        for item in inbox.items::<usize>(Lane::Grants) {
+            let offer = offers.get(item?.1).ok_or(EpochError::Inconsistent("a grant for no offer"))?;
+            let Offer { to, vertices, .. } = offer;
+            moves.extend(vertices.iter().map(|&slot| (slot, *to)));
+        }
+        moves.sort_unstable();
+        Ok((moves, inbox.sum(Sum::Granted)))
+    }
+
+    /// Tells each moving vertex's home, its owner, and every worker that mirrors it.
+    async fn announce_moves(&mut self, moves: &[(Slot, Rank)]) -> Result<(), EpochError> {
+        let (partition, mut drafts, mut audience) = (&self.partition, Drafts::default(), Vec::new());
+        for &(slot, to) in moves {
+            assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
+            let vertex = End { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
+            audience.extend([partition.rank(), home(vertex.id, self.epoch.members.len())]);
+            audience.extend(partition.ties(slot).map(|tie| partition.place(tie.other).owner()));
+            audience.sort_unstable();
+            audience.dedup();
+            audience.drain(..).for_each(|rank| drafts.write(rank, &vertex));
+        }
+        let inbox = self.exchange.exchange(Outbox::of(Lane::Moves, drafts)).await?;
+        for slot in self.absorb_places(Lane::Moves, &inbox)? {
+            self.partition.for_each_owned_neighbour(slot, |neighbour| self.stirred.push(neighbour));
+        }
+        Ok(())
+    }
+
+    async fn ship(&mut self, departing: &[Slot]) -> Result<(), EpochError> {
+        let (mut outbox, mut parcels) = (Outbox::default(), Drafts::default());
+        for computation in &mut self.computations {
+            computation.pack(departing, &self.partition, &mut outbox);
+        }
+        for &slot in departing {
+            parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot));
+            self.partition.depart(slot);
+        }
+        self.moves += departing.len() as u64;
+        outbox.post(Lane::Parcels, parcels);
+        let inbox = self.exchange.exchange(outbox).await?;
+
+        for item in inbox.items::<Parcel>(Lane::Parcels) {
+            let slot = self.partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex was shipped twice"))?;
+            self.arrived.push(slot);
+        }
+        self.stirred.extend(&self.arrived);
+        self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;
+        // Mirrors that only the departed needed must go now: their workers no longer send them anything.
+        self.partition.tidy();
+        Ok(())
+    }
+
+    fn compact(&mut self) {
+        if let Some(old_slots) = self.partition.compact_if_sparse() {
+            self.computations.iter_mut().for_each(|computation| computation.renumber(&old_slots));
+            self.policy.forget_slots();
+        }
+    }
+}

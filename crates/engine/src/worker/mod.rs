@@ -1,0 +1,171 @@
+//! A worker: it offers itself to the coordinators, and takes part in each epoch that names it.
+
+mod apply;
+mod compute;
+mod directory;
+mod migrate;
+mod publish;
+mod recovery;
+mod service;
+mod superstep;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_graph::Partition;
+use tidewater_host::{Address, Host, Service};
+use tidewater_model::Rank;
+use tidewater_placement::Policy;
+
+use self::superstep::Run;
+use crate::error::EpochError;
+use crate::exchange::Mailbox;
+use crate::lead::Desk;
+use crate::protocol::{Heartbeat, ToCoordinator, Trouble, ask};
+use crate::results::{Pins, Shelf};
+use crate::tasks::{RETRY_PAUSE, Task, race};
+use crate::watched::Watched;
+use crate::{Catalog, ControlState, Epoch, Member};
+
+const HEARTBEAT_LIMIT: Duration = Duration::from_secs(3);
+const PIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Makes a worker's placement policy, given its rank and a seed.
+pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
+
+/// What is particular to one worker. Everything else comes with the epoch.
+#[derive(Clone)]
+pub struct WorkerConfig {
+    /// Who it is.
+    pub member: Member,
+    /// Every coordinator.
+    pub coordinators: Vec<Address>,
+    /// A spare joins only to take a lost worker's place.
+    pub is_spare: bool,
+    /// Near this many resident bytes, it has the cluster refuse inserts.
+    pub memory_limit: Option<u64>,
+    /// The programs that it can run.
+    pub catalog: Catalog,
+    /// A policy to use instead of the one that the settings name. Every worker must be given the same.
+    pub policy: Option<PolicyMaker>,
+}
+
+/// One worker.
+pub struct Worker(Arc<Node>);
+
+/// What the computing thread shares with the network's. All of it outlives epochs.
+struct Node {
+    host: Host,
+    config: WorkerConfig,
+    status: Watched<Status>,
+    mailbox: Arc<Mailbox>,
+    desk: Arc<Desk>,
+    shelf: Shelf,
+    pins: Pins,
+}
+
+#[derive(Default)]
+struct Status {
+    /// The control log as of the newest epoch that a coordinator has told of.
+    control: ControlState,
+    /// Why this worker has given up that epoch, if it has.
+    trouble: Option<Trouble>,
+}
+
+impl Worker {
+    /// A worker that has not started yet.
+    pub fn new(host: Host, config: WorkerConfig) -> Self {
+        let (status, mailbox, desk, shelf, pins) = Default::default();
+        Self(Arc::new(Node { host, config, status, mailbox, desk, shelf, pins }))
+    }
+
+    /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
+    pub fn service(&self) -> Arc<dyn Service> {
+        Arc::clone(&self.0) as Arc<dyn Service>
+    }
+
+    /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
+    pub async fn run(self) -> Infallible {
+        let node = self.0;
+        let heartbeats = node.config.coordinators.iter().map(|to| Arc::clone(&node).send_heartbeats(to.clone()));
+        let mut tasks: Vec<Task> = heartbeats.map(|heartbeats| Task::spawn(&*node.host.runtime, heartbeats)).collect();
+        tasks.push(Task::spawn(&*node.host.runtime, Arc::clone(&node).let_pins_lapse()));
+        let mut control = ControlState::default();
+        loop {
+            let number = control.epoch_number();
+            let newer = |status: &mut Status| (status.control.epoch_number() > number).then(|| status.control.clone());
+            control = race(node.status.until(newer), async {
+                node.take_part(control).await;
+                std::future::pending().await
+            })
+            .await;
+            node.desk.open_for(None);
+        }
+    }
+}
+
+impl Node {
+    /// Runs an epoch, if it names this worker, until something goes wrong.
+    async fn take_part(self: &Arc<Self>, control: ControlState) {
+        let Some(epoch) = control.epoch.clone() else { return };
+        let Some(rank) = epoch.members.iter().position(|member| *member == self.config.member) else { return };
+        tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
+        let Err(error) = self.run_epoch(&epoch, rank, control).await;
+        tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
+        self.desk.open_for(None);
+        let suspect = if let EpochError::Silent(peer) = error { Some(epoch.members[peer].name.clone()) } else { None };
+        self.status.with(|status| {
+            if status.control.epoch_number() == epoch.number {
+                status.trouble = Some(Trouble { reason: error.to_string(), suspect, is_fatal: error.is_fatal() });
+            }
+        });
+    }
+
+    async fn run_epoch(
+        self: &Arc<Self>,
+        epoch: &Arc<Epoch>,
+        rank: Rank,
+        control: ControlState,
+    ) -> Result<Infallible, EpochError> {
+        let mut run = Run::recover(self, epoch, rank, control).await?;
+        loop {
+            run.superstep().await?;
+        }
+    }
+
+    /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
+    async fn send_heartbeats(self: Arc<Self>, coordinator: Address) {
+        loop {
+            let (epoch, trouble) = self.status.with(|status| (status.control.epoch_number(), status.trouble.clone()));
+            let heartbeat =
+                Heartbeat { member: self.config.member.clone(), is_spare: self.config.is_spare, epoch, trouble };
+            match ask::<Option<ControlState>>(
+                &self.host,
+                &coordinator,
+                &ToCoordinator::Heartbeat(heartbeat),
+                HEARTBEAT_LIMIT,
+            )
+            .await
+            {
+                Some(Some(control)) => self.status.update(|status| {
+                    if control.epoch_number() > status.control.epoch_number() {
+                        *status = Status { control, trouble: None };
+                    }
+                }),
+                Some(None) => {}
+                None => self.host.runtime.sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn let_pins_lapse(self: Arc<Self>) {
+        loop {
+            self.host.runtime.sleep(PIN_SWEEP_INTERVAL).await;
+            let lapsed = self.pins.take_lapsed(self.host.runtime.now());
+            if !lapsed.is_empty() {
+                self.host.runtime.offload(move || drop(lapsed)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! How an epoch starts, whether after a crash, a lost machine, a resize, or nothing at all.
+//!
+//! The workers agree on the newest checkpoint that all of them can read, and share out its partitions. That is all: the
+//! first superstep then replays the log from there and computes everything anew, like any superstep after an import.
+//! Readers are served from the old epoch's results until that superstep completes.
+
+use std::sync::Arc;
+
+use tidewater_graph::{Graph, Parcel, Partition};
+use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
+use tidewater_placement::Strategy;
+
+use super::Node;
+use super::directory::Directory;
+use super::superstep::Run;
+use crate::checkpoint::{Loader, Saver};
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Exchange, Lane, Outbox, Sum};
+use crate::lead::{Lead, Sequencer};
+use crate::results::Table;
+use crate::{Checkpoint, ControlState, Epoch, Layout, Member};
+
+/// What one worker reads from a checkpoint.
+struct Inheritance {
+    /// The vertices that stay with it.
+    graph: Graph,
+    /// The ones that it read on behalf of others.
+    parcels: Drafts,
+    /// Only meaningful on the lead.
+    sequencer: Sequencer,
+}
+
+impl Run {
+    pub(super) async fn recover(
+        node: &Arc<Node>,
+        epoch: &Arc<Epoch>,
+        rank: Rank,
+        control: ControlState,
+    ) -> Result<Self, EpochError> {
+        let (host, settings) = (&node.host, &epoch.settings);
+        let layout = Layout { epoch: Arc::clone(epoch), schemas: node.config.catalog.schemas(&settings.programs)? };
+        let mut exchange = Exchange::new(host, epoch, rank, &node.mailbox);
+        let epoch_began = host.runtime.now();
+
+        let Inheritance { graph, parcels, sequencer } = inherit(node, epoch, rank, &control, &mut exchange).await?;
+        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, &node.desk));
+
+        let mut partition = Partition::new(graph);
+        let inbox = exchange.exchange(Outbox::of(Lane::Parcels, parcels)).await?;
+        for item in inbox.items::<Parcel>(Lane::Parcels) {
+            partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex is in two partitions"))?;
+        }
+        drop(inbox);
+
+        let mut directory = Directory::new(epoch, rank);
+        let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.members.len());
+        directory.absorb(Lane::Places, &exchange.exchange(Outbox::of(Lane::Places, owned)).await?)?;
+        tracing::info!(vertices = partition.counts().vertices, took = ?host.runtime.now() - epoch_began, "loaded");
+
+        Ok(Self {
+            node: Arc::clone(node),
+            epoch: Arc::clone(epoch),
+            exchange,
+            lead,
+            partition,
+            computations: Vec::new(),
+            saver: Saver::new(host, epoch),
+            directory,
+            table: Table::new(&Arc::new(layout)),
+            backups: epoch.backups(),
+            policy: match &node.config.policy {
+                Some(make) => make(rank, epoch.nonce),
+                None => settings.placement.policy(rank, epoch.nonce),
+            },
+            is_placing: false,
+            arrived: Vec::new(),
+            stirred: Vec::new(),
+            moves: 0,
+            epoch_began,
+            superstep_began: epoch_began,
+        })
+    }
+}
+
+/// Reads the newest checkpoint that every worker can read its share of, or else starts from the empty graph.
+async fn inherit(
+    node: &Node,
+    epoch: &Epoch,
+    rank: Rank,
+    control: &ControlState,
+    exchange: &mut Exchange,
+) -> Result<Inheritance, EpochError> {
+    let loader = Loader::new(&node.host);
+    for checkpoint in &control.checkpoints {
+        let outcome = read_share(&loader, checkpoint, epoch, rank).await;
+        let mut outbox = Outbox::default();
+        if let Err(error) = &outcome {
+            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
+            outbox.add(Sum::FailedLoads, true);
+        }
+        if exchange.exchange(outbox).await?.sum(Sum::FailedLoads) == 0 {
+            return outcome;
+        }
+    }
+    Ok(Inheritance::nothing(epoch, rank))
+}
+
+async fn read_share(
+    loader: &Loader<'_>,
+    checkpoint: &Checkpoint,
+    epoch: &Epoch,
+    rank: Rank,
+) -> Result<Inheritance, EpochError> {
+    let (heirs, worker_count) = (heirs(&checkpoint.epoch.members, &epoch.members), epoch.members.len());
+    let new_owner = |id: VertexId, old_owner: Rank| match heirs.get(old_owner) {
+        Some(&Some(heir)) if epoch.settings.placement != Strategy::Hash => heir,
+        _ => home(id, worker_count),
+    };
+    let mut share = Inheritance::nothing(epoch, rank);
+    let mut orphan_readers = (0..worker_count).rev().cycle();
+    for (old_rank, &heir) in heirs.iter().enumerate() {
+        if heir.or_else(|| orphan_readers.next()) != Some(rank) {
+            continue;
+        }
+        let mut graph = loader.graph(checkpoint, old_rank).await?;
+        graph.reassign(heir, new_owner, |parcel| share.parcels.write(parcel.vertex.place.owner(), &parcel));
+        if heir.is_some() {
+            share.graph = graph;
+        }
+    }
+    if rank == Epoch::LEAD {
+        share.sequencer = loader.sequencer(checkpoint).await?;
+    }
+    Ok(share)
+}
+
+impl Inheritance {
+    fn nothing(epoch: &Epoch, rank: Rank) -> Self {
+        Self { graph: Graph::new(rank), parcels: Drafts::default(), sequencer: Sequencer::new(epoch.settings.window) }
+    }
+}
+
+/// For each old partition, who takes it over whole: the worker of the same name, which has it cached, or else a
+/// newcomer. A partition that is left over is shared among everyone.
+fn heirs(old: &[Member], new: &[Member]) -> Vec<Option<Rank>> {
+    let mut ranks: Map<&str, Rank> = new.iter().enumerate().map(|(rank, member)| (&*member.name, rank)).collect();
+    let namesakes: Vec<Option<Rank>> = old.iter().map(|member| ranks.remove(&*member.name)).collect();
+    let mut newcomers = (0..new.len()).filter(|&rank| ranks.contains_key(&*new[rank].name));
+    namesakes.into_iter().map(|namesake| namesake.or_else(|| newcomers.next())).collect()
+}

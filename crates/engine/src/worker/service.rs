@@ -1,0 +1,62 @@
+//! What a worker answers from the network's thread, whatever its computing thread is doing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_host::Service;
+use tidewater_model::Superstep;
+
+use super::Node;
+use crate::protocol::{ToWorker, respond, serve};
+use crate::results::{News, Proof};
+
+/// How long a watch is held before the reader is told that there is nothing new.
+const WATCH_HOLD: Duration = Duration::from_millis(500);
+
+#[async_trait]
+impl Service for Node {
+    fn receive(&self, message: Bytes) {
+        self.mailbox.receive(&message);
+    }
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        serve(request, |request| self.handle(request)).await
+    }
+}
+
+impl Node {
+    async fn handle(&self, request: ToWorker) -> Bytes {
+        match request {
+            ToWorker::Progress { asker, rank } => {
+                let (sent, message) = self.mailbox.progress(rank);
+                self.host.network.send(&asker, message);
+                respond(&sent)
+            }
+            ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
+            ToWorker::Vertex { proof, id } => {
+                respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))
+            }
+            ToWorker::Ranking { proof, program, limit } => {
+                let published = self.shelf.at_least(proof);
+                respond(&published.map(|published| (published.summary.stamp, published.table.ranking(program, limit))))
+            }
+            ToWorker::Pin { epoch, is_afresh } => respond(&self.desk.pin(epoch, is_afresh, self.pins.count()).await),
+            ToWorker::Pinned { pin, query } => match self.pins.find(pin, &query, self.host.runtime.now()) {
+                Some(pinned) => self.host.runtime.offload(move || pinned.answer(&query)).await,
+                None => respond(&None::<()>),
+            },
+        }
+    }
+
+    async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {
+        if let Some(proof) = proof {
+            self.shelf.complete(proof);
+        }
+        let published = self.host.runtime.within(WATCH_HOLD, self.shelf.after(after)).await?;
+        let knows_layout = proof.is_some_and(|proof| proof.epoch == published.proof().epoch);
+        let layout = (!knows_layout).then(|| Arc::clone(published.table.layout()));
+        Some(News { summary: Arc::clone(&published.summary), layout })
+    }
+}

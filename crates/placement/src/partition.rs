@@ -1,0 +1,37 @@
+//! A real partition, as a policy sees it.
+
+use tidewater_graph::{Graph, Partition};
+use tidewater_model::{Rank, VertexId};
+
+use crate::{LocalGraph, Slot};
+
+impl LocalGraph for Partition {
+    fn slot_count(&self) -> Slot {
+        self.index().slot_count()
+    }
+
+    #[inline]
+    fn owner(&self, slot: Slot) -> Option<Rank> {
+        self.index().is_used(slot).then(|| self.place(slot).owner())
+    }
+
+    #[inline]
+    fn id(&self, slot: Slot) -> VertexId {
+        Graph::id(self, slot)
+    }
+
+    #[inline]
+    fn is_hub(&self, slot: Slot) -> bool {
+        self.place(slot).is_hub()
+    }
+
+    #[inline]
+    fn load(&self, slot: Slot) -> u64 {
+        Graph::load(self, slot)
+    }
+
+    #[inline]
+    fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
+        self.ties(slot).for_each(|tie| visit(tie.other, tie.link.calls.edges()));
+    }
+}
