@@ -5,10 +5,8 @@ mod commands;
 mod connection;
 mod fatal;
 mod logging;
-#[expect(dead_code, reason = "the roles come next")]
 mod node;
 mod output;
-#[expect(dead_code, reason = "the roles come next")]
 mod settings;
 mod supervisor;
 mod workload;
@@ -17,6 +15,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use tidewater_engine::Catalog;
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]
@@ -28,12 +27,12 @@ struct CommandLine {
     logging: logging::Options,
 }
 
-/// Does what this process's command line asks.
-pub fn main() -> ExitCode {
+/// Does what this process's command line asks, with the vertex programs in `catalog`.
+pub fn main(catalog: Catalog) -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install();
     allow_more_files();
-    match command.run() {
+    match command.run(catalog) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::last_words(&error);

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod completions;
+mod coordinator;
 mod export;
 mod flag;
 mod get;
@@ -10,8 +11,10 @@ mod rings;
 mod simulate;
 mod up;
 mod verify;
+mod worker;
 
 use anyhow::{Context, Result};
+use tidewater_engine::Catalog;
 use tidewater_model::Change;
 
 /// Everything that `tidewater` can be asked to do.
@@ -35,6 +38,10 @@ pub enum Command {
     Simulate(Box<simulate::Arguments>),
     /// Run a whole cluster on this machine
     Up(Box<up::Arguments>),
+    /// Run a worker, which holds a part of the graph and computes on it
+    Worker(Box<worker::Arguments>),
+    /// Run a coordinator, which decides which workers make up the cluster
+    Coordinator(Box<coordinator::Arguments>),
     /// Make the certificates for TLS between nodes and on the gateways
     Certificates(certificates::Arguments),
     /// Print a completion script for a shell
@@ -43,7 +50,7 @@ pub enum Command {
 
 impl Command {
     /// Carries the command out.
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, catalog: Catalog) -> Result<()> {
         match self {
             Self::Import(arguments) => block_on(import::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),
@@ -53,7 +60,9 @@ impl Command {
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Simulate(arguments) => simulate::run(*arguments),
-            Self::Up(arguments) => block_on_this_thread(up::run(*arguments)),
+            Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
+            Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
+            Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

@@ -15,6 +15,8 @@ use toml::{Table, Value};
 pub use values::Endpoint;
 pub use written::Written;
 
+use crate::fatal::fatal;
+
 /// A whole settings file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -36,16 +38,14 @@ pub struct Shared {
     #[command(flatten)]
     cluster: Cluster,
     #[command(flatten)]
-    engine: Engine,
-    #[command(flatten)]
     security: Security,
 }
 
 impl Shared {
     /// The file, overridden by these flags and by a role's `own`.
     pub fn resolve(self, own: Settings) -> Result<Settings> {
-        let Self { config, cluster, engine, security } = self;
-        Settings { cluster, engine, security, ..own }.over_file(config.as_deref())
+        let Self { config, cluster, security } = self;
+        Settings { cluster, security, ..own }.over_file(config.as_deref()).map_err(fatal)
     }
 }
 
@@ -77,7 +77,7 @@ impl Settings {
 
 /// A setting that has no default.
 pub fn required<'a, T>(setting: &'a Option<T>, section: &str, key: &str) -> Result<&'a T> {
-    setting.as_ref().with_context(|| format!("give --{}, or `{key}` under [{section}]", key.replace('_', "-")))
+    setting.as_ref().ok_or_else(|| fatal(anyhow!("give --{key}, or `{key}` under [{section}]")))
 }
 
 #[cfg(test)]

@@ -1,15 +1,17 @@
 //! Each section of the settings file is also a group of flags and of environment variables.
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use tidewater_engine::{Catalog, CatalogError, Route, Settings};
 use tidewater_placement::Strategy;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::Written;
-use super::values::{Endpoint, Name, Window};
+use super::values::{Endpoint, Name, Period, Window, by_name};
 
 /// `[cluster]`: how a node finds the rest.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -30,7 +32,7 @@ pub struct Cluster {
     pub store: Option<Written<StoreSpec>>,
 }
 
-/// `[engine]`: what is computed, and how.
+/// `[engine]`: what is computed, and how. Coordinators read it, and tell the workers.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
@@ -44,9 +46,32 @@ pub struct Engine {
     /// How vertices are placed: adaptive, hash (never move) or frozen (settle, then stop) [default: adaptive]
     #[arg(long, env = "TIDEWATER_PLACEMENT")]
     pub placement: Option<Written<Strategy>>,
-    /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
-    #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
-    pub memory_limit: Option<Written<ByteSize>>,
+    /// How workers reach each other: direct, grid (in two hops) or auto (by their number) [default: auto]
+    #[arg(long, env = "TIDEWATER_ROUTE", value_parser = by_name::<Route>)]
+    pub route: Option<Route>,
+    /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]
+    #[arg(long, env = "TIDEWATER_CHECKPOINT_INTERVAL", value_name = "DURATION")]
+    pub checkpoint_interval: Option<Written<Period>>,
+    /// Delete updates once a checkpoint this old holds them. The store then has the only copy [default: never]
+    #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
+    pub trim_after: Option<Written<Period>>,
+}
+
+impl Engine {
+    /// These settings over the engine's defaults, provided that `catalog` has their programs.
+    pub fn resolve(&self, catalog: &Catalog) -> Result<Settings, CatalogError> {
+        let default = Settings::default();
+        let settings = Settings {
+            window: self.window.as_ref().map(|window| window.0),
+            programs: self.programs.clone().unwrap_or(default.programs),
+            placement: self.placement.as_deref().copied().unwrap_or(default.placement),
+            route: self.route.unwrap_or(default.route),
+            checkpoint_interval: self.checkpoint_interval.as_ref().map_or(default.checkpoint_interval, |time| time.0),
+            trim_after: self.trim_after.as_ref().map(|time| time.0),
+            limits: default.limits,
+        };
+        catalog.schemas(&settings.programs).map(|_| settings)
+    }
 }
 
 /// `[security]`: mutual TLS between nodes.
@@ -73,6 +98,9 @@ pub struct Security {
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Worker")]
 pub struct Worker {
+    /// A name that no other worker has, kept over restarts [default: from its machine and folder]
+    #[arg(long, env = "TIDEWATER_NAME")]
+    pub name: Option<String>,
     /// Where to listen for other nodes. With port 0 the system chooses [default: 127.0.0.1:0]
     #[arg(long, env = "TIDEWATER_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -88,6 +116,12 @@ pub struct Worker {
     /// Stand by until another worker is lost
     #[arg(long, env = "TIDEWATER_SPARE", num_args = 0, default_missing_value = "true")]
     pub spare: Option<bool>,
+    /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
+    #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
+    pub memory_limit: Option<Written<ByteSize>>,
+    /// Run this many workers, one for each core, and restart any that dies. Each takes the next port and a folder of its own
+    #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
+    pub processes: Option<NonZero<u16>>,
 }
 
 /// `[coordinator]`
@@ -101,6 +135,12 @@ pub struct Coordinator {
     /// Where other nodes reach this one, if not where it listens
     #[arg(long, env = "TIDEWATER_ADVERTISE", value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
+    /// How many workers the cluster should have. More are welcome, and spares make up for fewer [default: 1]
+    #[arg(long, env = "TIDEWATER_WORKERS", value_name = "N")]
+    pub workers: Option<NonZero<usize>>,
+    /// How long a worker may be silent before the cluster goes on without it [default: 2s]
+    #[arg(long, env = "TIDEWATER_FAILURE_TIMEOUT", value_name = "DURATION")]
+    pub failure_timeout: Option<Written<Period>>,
 }
 
 /// `[gateway]`
@@ -111,4 +151,16 @@ pub struct Gateway {
     /// Where to listen for clients [default: 127.0.0.1:7400]
     #[arg(long, env = "TIDEWATER_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
+    /// Serve HTTPS with this certificate
+    #[arg(long, env = "TIDEWATER_CERTIFICATE", value_name = "PEM")]
+    pub certificate: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, env = "TIDEWATER_KEY", value_name = "PEM")]
+    pub key: Option<PathBuf>,
+    /// Admit only the bearer tokens whose hashes are in this file
+    #[arg(long, env = "TIDEWATER_TOKENS", value_name = "FILE")]
+    pub tokens: Option<PathBuf>,
+    /// Where every flag and export is recorded [default: tidewater-audit.log]
+    #[arg(long, env = "TIDEWATER_AUDIT", value_name = "FILE")]
+    pub audit: Option<PathBuf>,
 }

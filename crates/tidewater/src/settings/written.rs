@@ -13,6 +13,13 @@ pub struct Written<T> {
     value: T,
 }
 
+impl<T: FromStr<Err: Display>> Written<T> {
+    /// As if a person had written `text`.
+    pub fn of(text: impl Display) -> anyhow::Result<Self> {
+        text.to_string().parse().map_err(anyhow::Error::msg)
+    }
+}
+
 impl<T: FromStr<Err: Display>> FromStr for Written<T> {
     type Err = String;
 

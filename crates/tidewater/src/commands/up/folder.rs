@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log and the checkpoints |
+//! | `data/` | What cannot be replaced: the local log, the checkpoints and the gateways' audit logs |
 //! | `nodes/NAME/` | One node's own disk |
 //! | `logs/NAME.log` | What that node printed |
 //! | `tidewater.toml` | The settings that the nodes run with, rewritten at each start |

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 use tidewater_storage::LogSpec;
 
 use super::folder::Folder;
@@ -39,7 +39,7 @@ impl LogChoice {
                     "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
                      --log kafka keeps three or more copies"
                 );
-                folder.join("data/log").to_string_lossy().parse().map_err(Error::msg)
+                Written::of(folder.join("data/log").display())
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log),
         }

@@ -6,11 +6,14 @@ mod nodes;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Error, Result};
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
 use serde_json::json;
+use tidewater_engine::{Catalog, Control, ControlState};
 use tidewater_model::hash::checksum;
 use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
@@ -20,12 +23,15 @@ use tokio::time::sleep;
 use self::folder::Folder;
 use self::log::LogChoice;
 use self::nodes::Addresses;
+use super::coordinator::FAILURE_TIMEOUT;
+use crate::node;
 use crate::settings::{self, Settings, Written};
 use crate::supervisor::{Roster, Supervisor, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
 const REPORT_FILE: &str = "cluster.json";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const WORKERS_PER_CORE_UNNOTICED: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -47,6 +53,9 @@ pub struct Arguments {
     /// Where checkpoints are kept, if not in the folder: s3://BUCKET/PREFIX or another folder
     #[arg(long)]
     store: Option<Written<StoreSpec>>,
+    /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<Written<ByteSize>>,
     /// A TOML file with further settings for the nodes, such as certificates and tokens
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -54,10 +63,14 @@ pub struct Arguments {
     engine: settings::Engine,
 }
 
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let stop = stop_requested()?;
-    let given = Settings { engine: arguments.engine.clone(), ..Settings::default() };
+    let mut given = Settings { engine: arguments.engine.clone(), ..Settings::default() };
+    given.cluster.store = arguments.store.clone();
+    given.worker.memory_limit = arguments.memory_limit.clone();
+    given.coordinator.workers = NonZero::new(arguments.workers as usize);
     let settings = given.over_file(arguments.config.as_deref())?;
+    settings.engine.resolve(catalog)?;
     let (folder, lock) = Folder::claim(&arguments.dir).await?;
     folder.remove(REPORT_FILE)?;
 
@@ -66,7 +79,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Err(error) = operate(arguments, settings, &folder, &mut supervisor) => Err(error),
         () = stop => Ok(()),
     };
-    tracing::info!("stopping");
     supervisor.stop().await;
     outcome
 }
@@ -77,38 +89,55 @@ async fn operate(
     folder: &Folder,
     supervisor: &mut Supervisor,
 ) -> Result<Infallible> {
-    let Arguments { port, workers, spares, log, store, .. } = arguments;
+    let Arguments { port, workers, spares, log, .. } = arguments;
     let addresses = Addresses::from_port(port)?;
     settings.cluster.log = Some(log.provide(folder)?);
-    settings.cluster.store = store.or(settings.cluster.store);
-    write_settings(settings, folder, &addresses)?;
+    complete(&mut settings, folder, &addresses, workers)?;
+    let heading =
+        "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
+    folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
+    let control = Control::connect(&node::host(&settings, None)?).await?;
+    let old_epoch = control.read(ControlState::epoch_number);
     for node in nodes::plan(folder, &addresses, workers, spares)? {
         supervisor.keep(node);
     }
     supervisor.await_start(listening(&addresses.gateways)).await?;
-    let gateways = addresses.gateways.map(|address| format!("http://{address}"));
+    let scheme = if settings.gateway.certificate.is_some() { "https" } else { "http" };
+    let gateways = addresses.gateways.map(|address| format!("{scheme}://{address}"));
     tracing::info!("{workers} workers are up in {}, behind {}", folder.path().display(), gateways.join(" and "));
 
     let roster = supervisor.roster();
     tokio::select! {
         error = supervisor.run() => Err(error),
+        outcome = watch_for_halt(&control, old_epoch) => outcome,
         outcome = keep_reporting(folder, &gateways, roster) => outcome,
     }
 }
 
-fn write_settings(mut settings: Settings, folder: &Folder, addresses: &Addresses) -> Result<()> {
-    let cluster = &mut settings.cluster;
+/// Fills in what follows from the cluster being on this machine.
+fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, workers: u32) -> Result<()> {
+    let Settings { cluster, coordinator, worker, .. } = settings;
     // Clusters side by side reuse each other's ports, so each needs a name of its own.
     let name = format!("local-{:016x}", checksum(0, folder.path().as_os_str().as_encoded_bytes()));
-    cluster.name.get_or_insert(name.parse().map_err(Error::msg)?);
-    cluster.store.get_or_insert(folder.join("data/store").to_string_lossy().parse().map_err(Error::msg)?);
-    let coordinators = addresses.coordinators.iter().map(|address| address.to_string().parse());
-    cluster.coordinators = Some(coordinators.collect::<Result<_, String>>().map_err(Error::msg)?);
+    cluster.name.get_or_insert(Written::of(name)?);
+    cluster.store.get_or_insert(Written::of(folder.join("data/store").display())?);
+    cluster.coordinators = Some(addresses.coordinators.iter().map(Written::of).collect::<Result<_>>()?);
 
-    let heading =
-        "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
-    folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))
+    // Workers that share a core wait their turn to send a heartbeat.
+    let crowding =
+        (workers as usize).div_ceil(std::thread::available_parallelism()?.get() * WORKERS_PER_CORE_UNNOTICED);
+    coordinator
+        .failure_timeout
+        .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
+    (worker.processes, worker.spare, worker.listen) = (None, None, None);
+    Ok(())
+}
+
+/// Ends when the cluster halts. No process dies then, so only the control log tells.
+async fn watch_for_halt(control: &Control, old_epoch: u64) -> Result<Infallible> {
+    let reason = control.until(|state| state.halted.clone().filter(|_| state.epoch_number() > old_epoch)).await?;
+    bail!("the cluster has halted: {reason}")
 }
 
 async fn listening(addresses: &[SocketAddr]) -> Result<()> {

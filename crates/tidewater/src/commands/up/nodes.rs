@@ -36,13 +36,11 @@ impl Addresses {
 /// Coordinators first, so that they are there for the workers' first heartbeats.
 pub fn plan(folder: &Folder, addresses: &Addresses, workers: u32, spares: u32) -> Result<Vec<Node>> {
     let planner = Planner { folder, ourselves: Ourselves::find()?, shadowing: variables_of_roles() };
-    let listening = |role, addresses: [SocketAddr; 2]| {
-        [0, 1].map(|n| planner.node(role, format!("{role}-{n}"), vec![format!("--listen={}", addresses[n])]))
-    };
-    let mut nodes = Vec::from(listening("coordinator", addresses.coordinators));
+    let mut nodes =
+        Vec::from_iter((0..).zip(addresses.coordinators).map(|(n, address)| planner.coordinator(n, address)));
     nodes.extend((0..workers).map(|number| planner.worker(format!("worker-{number}"), None)));
     nodes.extend((0..spares).map(|number| planner.worker(format!("spare-{number}"), Some("--spare"))));
-    nodes.extend(listening("gateway", addresses.gateways));
+    nodes.extend((0..).zip(addresses.gateways).map(|(number, address)| planner.gateway(number, address)));
     Ok(nodes)
 }
 
@@ -54,10 +52,20 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
+    fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
+        self.node("coordinator", format!("coordinator-{number}"), vec![format!("--listen={address}")])
+    }
+
+    fn gateway(&self, number: u32, address: SocketAddr) -> Node {
+        let name = format!("gateway-{number}");
+        let audit = self.folder.join(format!("data/{name}.audit"));
+        self.node("gateway", name, vec![format!("--listen={address}"), format!("--audit={}", audit.display())])
+    }
+
     fn worker(&self, name: String, flag: Option<&str>) -> Node {
         // Each process stands for a machine of its own: it is what can fail alone here.
         let dir = self.folder.join("nodes").join(&name);
-        let flags = [format!("--dir={}", dir.display()), format!("--machine={name}")];
+        let flags = [format!("--dir={}", dir.display()), format!("--name={name}"), format!("--machine={name}")];
         self.node("worker", name, flags.into_iter().chain(flag.map(String::from)).collect())
     }
 

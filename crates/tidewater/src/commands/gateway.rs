@@ -1,0 +1,47 @@
+//! `tidewater gateway`: the HTTP API.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, anyhow};
+use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
+use tokio::net::TcpListener;
+
+use crate::fatal::fatal;
+use crate::node;
+use crate::settings::{self, Settings};
+use crate::supervisor::stop_requested;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    shared: settings::Shared,
+    #[command(flatten)]
+    gateway: settings::Gateway,
+}
+
+pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
+    let stop = stop_requested()?;
+    let settings = shared.resolve(Settings { gateway, ..Settings::default() })?;
+    let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
+    let config = config(settings.gateway.clone())?;
+    let is_protected = config.tls.is_some() && config.tokens_file.is_some();
+    node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
+
+    let gateway = Gateway::new(node::host(&settings, None)?, &config).map_err(fatal)?;
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    tracing::info!("listening on {}", listener.local_addr()?);
+    tokio::select! {
+        never = gateway.serve(listener) => match never {},
+        () = stop => Ok(()),
+    }
+}
+
+fn config(settings: settings::Gateway) -> Result<GatewayConfig> {
+    let tls = match (settings.certificate, settings.key) {
+        (Some(certificate), Some(key)) => Some(TlsFiles { certificate, key }),
+        (None, None) => None,
+        _ => return Err(fatal(anyhow!("HTTPS needs both --certificate and --key"))),
+    };
+    let audit_file = settings.audit.unwrap_or("tidewater-audit.log".into());
+    Ok(GatewayConfig { tls, tokens_file: settings.tokens, audit_file })
+}

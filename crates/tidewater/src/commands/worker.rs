@@ -1,0 +1,102 @@
+//! `tidewater worker`: one thread that computes, and one for everything else.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use futures::FutureExt;
+use tidewater_engine::{Catalog, Member, Worker, WorkerConfig};
+use tidewater_model::hash::checksum;
+use tokio::sync::oneshot;
+
+use crate::node;
+use crate::settings::{self, Settings, required};
+use crate::supervisor::{Node, Ourselves, Supervisor, stop_requested};
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    shared: settings::Shared,
+    #[command(flatten)]
+    worker: settings::Worker,
+    /// Which of its machine's `--processes` this one is
+    #[arg(long, hide = true)]
+    ordinal: Option<u16>,
+}
+
+pub async fn run(Arguments { shared, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
+    let settings = shared.resolve(Settings { worker, ..Settings::default() })?;
+    match (settings.worker.processes, ordinal) {
+        (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
+        _ => work(&settings, ordinal, catalog).await,
+    }
+}
+
+/// Keeps `count` copies of this very command line running.
+async fn supervise(count: u16, dir: &Path) -> Result<()> {
+    let (stop, ourselves) = (stop_requested()?, Ourselves::find()?);
+    let mut supervisor = Supervisor::new(None);
+    for ordinal in 0..count {
+        let ourselves = ourselves.clone();
+        let launch = move || {
+            let mut command = ourselves.command();
+            command.args(std::env::args_os().skip(1)).arg(format!("--ordinal={ordinal}"));
+            std::future::ready(Ok(command)).boxed()
+        };
+        let (name, dir) = (format!("worker {ordinal}"), dir.join(ordinal.to_string()));
+        supervisor.keep(Node { name, role: "worker", dir, output: None, launch: Box::new(launch) });
+    }
+    let outcome = tokio::select! {
+        error = supervisor.run() => Err(error),
+        () = stop => Ok(()),
+    };
+    supervisor.stop().await;
+    outcome
+}
+
+async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Result<()> {
+    let stop = stop_requested()?;
+    let own = &settings.worker;
+    let machine = own.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into());
+    let mut dir = std::path::absolute(required(&own.dir, "worker", "dir")?)?;
+    let mut name = own.name.clone().unwrap_or_else(|| default_name(&machine, &dir));
+    let mut listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 0)));
+    if let Some(ordinal) = ordinal {
+        dir.push(ordinal.to_string());
+        name = format!("{name}-{ordinal}");
+        if listen.port() != 0 {
+            listen.set_port(listen.port().checked_add(ordinal).context("there are not enough ports")?);
+        }
+    }
+
+    let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
+    let (server, address) = node::listen(settings, listen, own.advertise.as_deref())?;
+    let config = WorkerConfig {
+        member: Member { name: name.clone(), machine, address, incarnation: getrandom::u64()? },
+        coordinators: coordinators.iter().map(|coordinator| coordinator.0.clone()).collect(),
+        is_spare: own.spare == Some(true),
+        memory_limit: own.memory_limit.as_ref().map(|limit| limit.as_u64()),
+        catalog,
+        policy: None,
+    };
+    let worker = Worker::new(node::host(settings, Some(&dir))?, config);
+    tracing::info!("{name} is listening on {}", server.address());
+
+    let service = worker.service();
+    let (alive, died) = oneshot::channel::<()>();
+    std::thread::Builder::new().name("computing".into()).spawn(move || {
+        let _alive = alive;
+        futures::executor::block_on(worker.run());
+    })?;
+    tokio::select! {
+        never = server.serve(service) => match never {},
+        // Where panics unwind, this thread would otherwise go on vouching for a worker that no longer computes.
+        _ = died => bail!("the computing thread has panicked"),
+        () = stop => Ok(()),
+    }
+}
+
+/// No two workers share both a machine and a folder, and a restart changes neither.
+fn default_name(machine: &str, dir: &Path) -> String {
+    format!("{machine}-{:08x}", checksum(0, dir.as_os_str().as_encoded_bytes()) >> 32)
+}
