@@ -48,3 +48,13 @@ fn allow_more_files() {
         tracing::debug!("cannot raise the limit on open files: {error}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn no_two_flags_of_a_command_clash() {
+        super::CommandLine::command().debug_assert();
+    }
+}

@@ -19,7 +19,7 @@ use super::values::{Endpoint, Name, Period, Window, by_name};
 #[command(next_help_heading = "Cluster")]
 pub struct Cluster {
     /// The cluster's name. Nodes refuse peers that have another [default: tidewater]
-    #[arg(long = "cluster", env = "TIDEWATER_CLUSTER")]
+    #[arg(id = "cluster", long, value_name = "NAME", env = "TIDEWATER_CLUSTER")]
     pub name: Option<Written<Name>>,
     /// Where all the coordinators listen
     #[arg(long, env = "TIDEWATER_COORDINATORS", value_name = "HOST:PORT,...", value_delimiter = ',')]
