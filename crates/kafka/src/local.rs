@@ -1,0 +1,86 @@
+//! Three controllers and five brokers on one machine, kept running by a thread of their own.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::Mutex;
+
+use crate::keeper::Keeper;
+use crate::{Error, Jars, Role};
+
+/// A running process of a local cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Such as `broker-2`. A replacement takes over the name, the port and the disk.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Kafka's id for it.
+    pub id: i32,
+    /// Its process.
+    pub pid: u32,
+    /// Its own disk.
+    pub dir: PathBuf,
+}
+
+/// What the keeper and its owner tell each other.
+#[derive(Default)]
+pub(crate) struct Board {
+    pub members: Vec<Member>,
+    pub writable: bool,
+    pub whole: bool,
+    pub failure: Option<Error>,
+    pub stopping: bool,
+}
+
+/// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
+pub struct LocalKafka {
+    brokers: String,
+    board: Arc<Mutex<Board>>,
+    keeper: Option<JoinHandle<()>>,
+}
+
+impl LocalKafka {
+    /// How many ports it takes.
+    pub const PORTS: u16 = 8;
+
+    /// Begins to found or resume the cluster in `folder`, which nobody else may be using.
+    pub fn start(folder: &Path, first_port: u16) -> Result<Self, Error> {
+        let board = Arc::new(Mutex::new(Board::default()));
+        let keeper = Keeper::new(folder, first_port, Jars::fetch()?, board.clone())?;
+        Ok(Self { brokers: keeper.brokers().join(","), board, keeper: Some(std::thread::spawn(|| keeper.run())) })
+    }
+
+    /// The brokers' addresses, separated by commas. They never change.
+    pub fn brokers(&self) -> &str {
+        &self.brokers
+    }
+
+    /// The processes that are running now.
+    pub fn members(&self) -> Vec<Member> {
+        self.board.lock().members.clone()
+    }
+
+    /// Whether, a moment ago, there were brokers enough for a new topic and every partition took writes.
+    pub fn is_writable(&self) -> bool {
+        self.board.lock().writable
+    }
+
+    /// Whether, a moment ago, every member was up, every controller had its vote and every replica was in sync.
+    pub fn is_whole(&self) -> bool {
+        self.board.lock().whole
+    }
+
+    /// Reports, once, that the cluster has stopped because it cannot go on safely.
+    pub fn check(&self) -> Result<(), Error> {
+        self.board.lock().failure.take().map_or(Ok(()), Err)
+    }
+}
+
+impl Drop for LocalKafka {
+    fn drop(&mut self) {
+        self.board.lock().stopping = true;
+        drop(self.keeper.take().map(JoinHandle::join));
+    }
+}

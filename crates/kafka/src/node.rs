@@ -1,0 +1,210 @@
+//! One Kafka process and its folder.
+
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Error, Jars, admin, at, repair, run, sync_tree};
+
+/// Becomes the command in its arguments, leaving behind a shell that kills it when standard input closes. That is how a
+/// node dies with a parent that had no chance to stop it.
+const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3; kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Votes on who leads each partition.
+    Controller,
+    /// Holds records.
+    Broker,
+}
+
+impl Role {
+    /// Kafka's word for it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Controller => "controller",
+            Self::Broker => "broker",
+        }
+    }
+}
+
+/// A controller, written `ID@HOST:PORT`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Voter {
+    pub id: i32,
+    pub address: String,
+}
+
+impl FromStr for Voter {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (id, address) = text.split_once('@')?;
+            address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+            Some(Self { id: id.parse().ok()?, address: address.into() })
+        };
+        parse().ok_or("a controller is written ID@HOST:PORT")
+    }
+}
+
+/// One member of a Kafka cluster.
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// The cluster's name, from which its id is made.
+    pub cluster: String,
+    /// All the controllers. A node whose id is not among them is a broker.
+    pub controllers: Vec<Voter>,
+    /// A broker's id is used for one disk only, ever.
+    pub id: i32,
+    /// Where it listens and is reached.
+    pub host: String,
+    /// The same.
+    pub port: u16,
+    /// Its settings, its data and `kafka.log`.
+    pub folder: PathBuf,
+    /// Lines of `KEY=VALUE` that override Tidewater's settings.
+    pub settings: Vec<String>,
+}
+
+impl Node {
+    /// What it does.
+    pub fn role(&self) -> Role {
+        if self.controllers.iter().any(|voter| voter.id == self.id) { Role::Controller } else { Role::Broker }
+    }
+
+    /// `HOST:PORT`.
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// Prepares an empty folder. Only a cluster's first controllers are `founding`: they vote without catching up.
+    pub fn format(&self, jars: &Jars, founding: bool) -> Result<(), Error> {
+        let mut tool = jars.java();
+        tool.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "kafka.tools.StorageTool", "format"]);
+        tool.arg(format!("--cluster-id={}", derived_id(&self.cluster))).arg("--config").arg(self.write_settings()?);
+        if founding && self.role() == Role::Controller {
+            let voter = |Voter { id, address }: &Voter| {
+                format!("{id}@{address}:{}", derived_id(&format!("{}/{id}", self.cluster)))
+            };
+            let voters: Vec<String> = self.controllers.iter().map(voter).collect();
+            tool.arg(format!("--initial-controllers={}", voters.join(",")));
+        } else {
+            tool.arg("--no-initial-controllers");
+        }
+        run("formatting a Kafka node", &mut tool)?;
+        sync_tree(&self.folder).map_err(at(&self.folder))
+    }
+
+    /// Starts a node that has been formatted, in this process's group.
+    pub fn start(&self, jars: &Jars) -> Result<Process, Error> {
+        if self.disk_id().is_none() {
+            let (folder, id) = (self.folder.display(), self.id);
+            return Err(Error::Unsafe(format!("{folder} has no data of node {id}, which must not return without it")));
+        }
+        let logging = self.folder.join("log4j2.properties");
+        fs::write(&logging, include_str!("log4j2.properties")).map_err(at(&logging))?;
+        let mut java = jars.java();
+        java.args(match self.role() {
+            Role::Controller => ["-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
+            Role::Broker => ["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
+        });
+        java.arg(format!("-Dtidewater.folder={}", self.folder.display()));
+        java.arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
+        java.arg("kafka.Kafka").arg(self.write_settings()?);
+
+        let errors = File::create(self.folder.join("stderr.log")).map_err(at(&self.folder))?;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", DIE_WITH_PARENT, "kafka"]).arg(java.get_program()).args(java.get_args());
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(errors).spawn().map(Process).map_err(at("sh".as_ref()))
+    }
+
+    /// Takes one step toward this running node's standing in for the member `lost`, and says whether it now does.
+    pub fn take_over_from(&self, lost: i32) -> Result<bool, Error> {
+        let quorum = admin::Quorum::find(&self.controllers)?;
+        match self.role() {
+            Role::Controller => repair::seat_controller(&quorum, self, lost),
+            Role::Broker => {
+                quorum.unregister(lost)?;
+                let topology = admin::Topology::ask(&self.address())?;
+                let joined = topology.alive.contains(&self.id);
+                Ok(joined && repair::move_replicas(&quorum, &topology, |id| id == lost)?)
+            }
+        }
+    }
+
+    pub(crate) fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
+
+    /// What Kafka calls this disk, if it has been formatted.
+    pub(crate) fn disk_id(&self) -> Option<Uuid> {
+        let meta = fs::read_to_string(self.data().join("meta.properties")).ok()?;
+        let text = meta.lines().find_map(|line| line.strip_prefix("directory.id="))?;
+        Uuid::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
+    }
+
+    fn write_settings(&self) -> Result<PathBuf, Error> {
+        let scheme = if self.role() == Role::Controller { "CONTROLLER" } else { "PLAINTEXT" };
+        let controllers: Vec<&str> = self.controllers.iter().map(|voter| &*voter.address).collect();
+        let own = [
+            format!("\nnode.id={}", self.id),
+            format!("process.roles={}", self.role().name()),
+            format!("listeners={scheme}://{}", self.address()),
+            format!("advertised.listeners={scheme}://{}", self.address()),
+            format!("controller.quorum.bootstrap.servers={}", controllers.join(",")),
+            format!("log.dirs={}", self.data().display()),
+        ];
+        let text = include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n");
+        let path = self.folder.join("server.properties");
+        fs::create_dir_all(&self.folder).and_then(|()| fs::write(&path, escaped(&text))).map_err(at(&path))?;
+        Ok(path)
+    }
+}
+
+/// An id that every machine works out alike.
+fn derived_id(name: &str) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(xxh3_128(name.as_bytes()).to_be_bytes())
+}
+
+/// Java reads a properties file as Latin-1, with escapes.
+fn escaped(text: &str) -> String {
+    text.encode_utf16().fold(String::new(), |mut escaped, unit| {
+        match u8::try_from(unit) {
+            Ok(byte) if byte.is_ascii() && byte != b'\\' => escaped.push(byte.into()),
+            _ => _ = write!(escaped, "\\u{unit:04x}"),
+        }
+        escaped
+    })
+}
+
+/// A running node. Dropping it kills the node: every append is synced, so there is only the one way to stop.
+pub struct Process(Child);
+
+impl Process {
+    /// The Java process's id.
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
+    /// How it ended, if it has.
+    pub fn ended(&mut self) -> io::Result<Option<ExitStatus>> {
+        self.0.try_wait()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}

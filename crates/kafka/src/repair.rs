@@ -1,0 +1,45 @@
+//! Putting new members in the place of lost ones.
+//!
+//! Each function looks at the cluster as it is and takes the next step. None remembers anything, so a repair that is
+//! cut short at any point is finished by calling it again. None of these steps can lose a record.
+
+use crate::admin::{Quorum, Topology};
+use crate::{Error, Node, REPLICAS};
+
+/// Gives `node` the vote that the controller `lost` had, once it has caught up. Says whether it has the vote.
+pub(crate) fn seat_controller(quorum: &Quorum, node: &Node, lost: i32) -> Result<bool, Error> {
+    let Some(disk) = node.disk_id() else { return Ok(false) };
+    if quorum.voters.contains(&(node.id, disk)) {
+        return Ok(true);
+    }
+    if quorum.candidates.contains(&(node.id, disk)) {
+        match quorum.voters.iter().find(|(id, _)| *id == lost) {
+            Some(&old) => quorum.remove_voter(old)?,
+            None => quorum.add_voter(node, disk)?,
+        }
+    }
+    Ok(false)
+}
+
+/// Moves replicas from lost brokers to live ones. Says whether none is left to move.
+pub(crate) fn move_replicas(
+    quorum: &Quorum,
+    topology: &Topology,
+    is_lost: impl Fn(i32) -> bool,
+) -> Result<bool, Error> {
+    let mut done = true;
+    for partition in &topology.partitions {
+        let mut kept: Vec<i32> = partition.replicas.iter().copied().filter(|&id| !is_lost(id)).collect();
+        if kept == partition.replicas {
+            continue;
+        }
+        done = false;
+
+        let spares = topology.alive.iter().filter(|&&id| !is_lost(id) && !partition.replicas.contains(&id));
+        kept.extend(spares.take(REPLICAS.saturating_sub(kept.len())));
+        if partition.has_leader && kept.len() >= REPLICAS {
+            quorum.reassign(partition, &kept)?;
+        }
+    }
+    Ok(done)
+}
