@@ -4,6 +4,7 @@
 //! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
 
 mod folder;
+mod kafka;
 mod store;
 mod tail;
 
@@ -16,6 +17,7 @@ use tidewater_host::{Log, LogError};
 use tokio::runtime::Handle;
 
 pub use folder::FolderLog;
+pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
 
 /// The largest record that a log takes.
@@ -46,6 +48,8 @@ impl OpenError {
 pub enum LogSpec {
     /// In a folder that the processes of one machine share. It is one copy.
     Folder(PathBuf),
+    /// In Kafka topics, which [`KafkaSpec::prepare`] makes.
+    Kafka(KafkaSpec),
 }
 
 impl FromStr for LogSpec {
@@ -54,7 +58,8 @@ impl FromStr for LogSpec {
     fn from_str(text: &str) -> Result<Self, OpenError> {
         match text.split_once("://") {
             None if !text.is_empty() => Ok(Self::Folder(text.into())),
-            _ => Err(OpenError::new(format!("the log {text:?}"), "give a folder")),
+            Some(("kafka", _)) => text.parse().map(Self::Kafka),
+            _ => Err(OpenError::new(format!("the log {text:?}"), "give a folder or kafka://HOST:PORT")),
         }
     }
 }
@@ -63,6 +68,7 @@ impl FromStr for LogSpec {
 pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn Log>, OpenError> {
     match spec {
         LogSpec::Folder(folder) => Ok(Arc::new(FolderLog::open(&folder.join(name), runtime)?)),
+        LogSpec::Kafka(kafka) => Ok(Arc::new(kafka::KafkaLog::open(kafka, name, runtime)?)),
     }
 }
 
@@ -73,6 +79,15 @@ async fn in_time<T>(runtime: &Handle, call: impl Future<Output = Result<T, LogEr
         tokio::time::timeout(CALL_LIMIT, call)
     };
     limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
+}
+
+/// Runs a call that blocks, within [`CALL_LIMIT`].
+async fn on_thread<T: Send + 'static>(
+    runtime: &Handle,
+    call: impl FnOnce() -> Result<T, LogError> + Send + 'static,
+) -> Result<T, LogError> {
+    let task = runtime.spawn_blocking(call);
+    in_time(runtime, async { task.await.map_err(|error| LogError::Unavailable(error.to_string()))? }).await
 }
 
 fn check_size(payload: &[u8]) -> Result<(), LogError> {

@@ -22,7 +22,7 @@ use tidewater_host::{Log, LogError, LogReader};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 
-use crate::{OpenError, check_size, in_time, tail};
+use crate::{OpenError, check_size, in_time, on_thread, tail};
 use bell::Bell;
 use reader::FolderCursor;
 use segment::Segments;
@@ -51,15 +51,6 @@ impl FolderLog {
             .map_err(|error| OpenError::new(format!("the log in {}", folder.display()), error))?;
         Ok(Self { segments, runtime: runtime.clone(), writer: OnceLock::new(), bell: OnceLock::new() })
     }
-
-    async fn on_disk<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(Segments) -> Result<T, LogError> + Send + 'static,
-    ) -> Result<T, LogError> {
-        let segments = self.segments.clone();
-        let task = self.runtime.spawn_blocking(move || work(segments));
-        in_time(&self.runtime, async { task.await.map_err(|error| LogError::Unavailable(error.to_string()))? }).await
-    }
 }
 
 #[async_trait]
@@ -71,7 +62,8 @@ impl Log for FolderLog {
     }
 
     async fn end(&self) -> Result<Position, LogError> {
-        self.on_disk(|segments| Ok(segments.newest()?.settle()?.position)).await
+        let segments = self.segments.clone();
+        on_thread(&self.runtime, move || Ok(segments.newest()?.settle()?.position)).await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
@@ -80,6 +72,7 @@ impl Log for FolderLog {
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
-        self.on_disk(move |segments| segments.trim_before(position)).await
+        let segments = self.segments.clone();
+        on_thread(&self.runtime, move || segments.trim_before(position)).await
     }
 }

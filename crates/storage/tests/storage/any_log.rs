@@ -21,7 +21,7 @@ pub async fn conforms(open: impl Fn() -> Arc<dyn Log>) {
 
 /// Appends until it is acknowledged, as every real writer does.
 pub async fn insist(log: &dyn Log, payload: Bytes) -> Position {
-    for _ in 0..100 {
+    for _ in 0..3_000 {
         match log.append(payload.clone()).await {
             Ok(position) => return position,
             Err(LogError::Unavailable(_)) => tokio::time::sleep(std::time::Duration::from_millis(50)).await,

@@ -5,3 +5,7 @@ mod any_log;
 mod any_store;
 mod folder_log;
 mod folder_store;
+mod kafka_faults;
+mod kafka_log;
+mod s3_store;
+mod servers;

@@ -1,0 +1,147 @@
+//! Which Kafka, and how its clients are set up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use rdkafka::ClientConfig;
+use rdkafka::error::KafkaError;
+
+use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
+
+/// The largest batch of records, with Kafka's own framing.
+pub(super) const BATCH_BYTES_MAX: usize = RECORD_BYTES_MAX + (64 << 10);
+
+/// A frozen broker keeps its connections open. With the library's defaults, a client waits a minute for it.
+const EVERY_CLIENT: &[(&str, &str)] = &[
+    ("client.id", "tidewater"),
+    ("allow.auto.create.topics", "false"),
+    ("enable.metrics.push", "false"),
+    ("socket.nagle.disable", "true"),
+    ("socket.timeout.ms", "1500"),
+    ("socket.connection.setup.timeout.ms", "1000"),
+    ("api.version.request.timeout.ms", "1000"),
+    ("topic.metadata.refresh.interval.ms", "500"),
+    // Left alone, this would be three of those intervals, and one slow answer would empty the cache.
+    ("metadata.max.age.ms", "60000"),
+    ("retry.backoff.ms", "20"),
+    ("retry.backoff.max.ms", "200"),
+    ("reconnect.backoff.ms", "20"),
+    ("reconnect.backoff.max.ms", "500"),
+];
+
+const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0"), ("request.timeout.ms", "1000"), ("message.timeout.ms", "5000")];
+
+/// With several requests in flight, some acknowledgements after a fault name no offset.
+const PRODUCER_FIXED: &[(&str, &str)] = &[("acks", "all"), ("enable.idempotence", "true"), ("max.in.flight", "1")];
+
+const CONSUMER: &[(&str, &str)] = &[
+    // The library wants a group, though a reader that is assigned its partition never joins one.
+    ("group.id", "tidewater"),
+    // A waiting fetch is answered as soon as there is a record, so this adds no delay.
+    ("fetch.wait.max.ms", "250"),
+    ("fetch.queue.backoff.ms", "10"),
+    ("fetch.error.backoff.ms", "50"),
+    ("max.partition.fetch.bytes", "4194304"),
+    ("queued.max.messages.kbytes", "16384"),
+    ("check.crcs", "true"),
+];
+
+/// A reader whose place has gone must hear of it, not be moved quietly to another.
+const CONSUMER_FIXED: &[(&str, &str)] = &[("enable.auto.commit", "false"), ("auto.offset.reset", "error")];
+
+/// A Kafka cluster, written `kafka://HOST:PORT[,HOST:PORT...][/PREFIX][?properties=FILE]`.
+#[derive(Clone, PartialEq, Eq)]
+pub struct KafkaSpec {
+    /// Some of its brokers, separated by commas.
+    pub brokers: String,
+    /// The topics are `PREFIX-updates` and `PREFIX-control`. It is `tidewater` unless given.
+    pub prefix: String,
+    /// Further librdkafka properties, for TLS and SASL above all. The file has one `KEY=VALUE` on each line.
+    pub properties: BTreeMap<String, String>,
+}
+
+impl KafkaSpec {
+    /// Settings for any client of this cluster, tuned to get past a failed broker in a few seconds.
+    pub fn client_config(&self) -> ClientConfig {
+        self.config(&[], &[])
+    }
+
+    /// Settings for a consumer that is assigned its partitions and keeps its own place.
+    pub fn consumer_config(&self) -> ClientConfig {
+        self.config(CONSUMER, CONSUMER_FIXED)
+    }
+
+    /// Settings for a producer whose acknowledgements mean that a record is durable.
+    pub fn producer_config(&self) -> ClientConfig {
+        let mut config = self.config(PRODUCER, PRODUCER_FIXED);
+        config.set("message.max.bytes", BATCH_BYTES_MAX.to_string());
+        config.set("queue.buffering.max.kbytes", (QUEUED_BYTES_MAX >> 10).to_string());
+        config
+    }
+
+    pub(super) fn topic(&self, name: &str) -> String {
+        format!("{}-{name}", self.prefix)
+    }
+
+    /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
+    fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+        let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+        let mut config = ClientConfig::new();
+        for (key, value) in EVERY_CLIENT.iter().chain(tuned).copied().chain(own).chain(fixed.iter().copied()) {
+            config.set(key, value);
+        }
+        config.set("bootstrap.servers", &self.brokers);
+        config
+    }
+}
+
+impl FromStr for KafkaSpec {
+    type Err = OpenError;
+
+    fn from_str(text: &str) -> Result<Self, OpenError> {
+        let wrong = |why: String| OpenError::new(format!("the log {text:?}"), why);
+        let (rest, file) = text.split_once("?properties=").map_or((text, None), |(rest, file)| (rest, Some(file)));
+        let rest = rest.strip_prefix("kafka://").unwrap_or_default();
+        let (brokers, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let has_port = |broker: &str| broker.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let fits_a_topic = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+        if !brokers.split(',').all(has_port) || !prefix.chars().all(fits_a_topic) {
+            return Err(wrong("write it as kafka://HOST:PORT[,HOST:PORT...][/PREFIX][?properties=FILE]".into()));
+        }
+        let properties = file.map(read_properties).transpose().map_err(wrong)?.unwrap_or_default();
+        let prefix = if prefix.is_empty() { "tidewater" } else { prefix };
+        Ok(Self { brokers: brokers.into(), prefix: prefix.into(), properties })
+    }
+}
+
+fn read_properties(file: &str) -> Result<BTreeMap<String, String>, String> {
+    let text = std::fs::read_to_string(file).map_err(|error| format!("{file}: {error}"))?;
+    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    let parse = |(line, number): (&str, u32)| match line.split_once('=') {
+        Some((key, value)) => Ok((key.trim().into(), value.trim().into())),
+        None => Err(format!("line {number} of {file} is not KEY=VALUE")),
+    };
+    lines.map(parse).collect()
+}
+
+/// The properties are left out, since they hold passwords.
+impl fmt::Display for KafkaSpec {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "kafka://{}/{}", self.brokers, self.prefix)
+    }
+}
+
+impl fmt::Debug for KafkaSpec {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// The library's own message repeats the value of a bad property, which may be a password.
+pub(super) fn explain(error: KafkaError) -> String {
+    match error {
+        KafkaError::ClientConfig(_, description, _, _) => description,
+        other => other.to_string(),
+    }
+}

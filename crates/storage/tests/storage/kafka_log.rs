@@ -1,0 +1,143 @@
+//! The log on a healthy Kafka: what it does, what it refuses, and how it connects.
+
+use std::process::Command;
+use std::time::Duration;
+
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use tidewater_host::LogError;
+use tidewater_kafka::{Jars, Node, Voter};
+use tidewater_storage::{KafkaSpec, LogSpec, open_log};
+use tokio::runtime::Handle;
+
+use crate::any_log::{self, insist};
+use crate::servers::{PATIENCE, Site, until, updates};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conforms_and_refuses_what_it_cannot_trust() {
+    let site = Site::new().await;
+    let (_kafka, spec) = site.kafka().await;
+    let named = |prefix: &str| KafkaSpec { prefix: prefix.into(), ..spec.clone() };
+    tokio::join!(any_log::conforms(|| updates(&spec)), notices_a_replaced_topic(named("replaced")));
+    refuses_weak_topics(named).await;
+}
+
+fn admin(spec: &KafkaSpec) -> AdminClient<rdkafka::client::DefaultClientContext> {
+    spec.client_config().set("socket.timeout.ms", "60000").create().unwrap()
+}
+
+async fn refuses_weak_topics(named: impl Fn(&str) -> KafkaSpec) {
+    let sound = [("flush.messages", "1"), ("retention.ms", "-1"), ("max.message.bytes", "9000000")];
+    let weak_settings = [
+        ("min.insync.replicas", "2"),
+        ("flush.messages", "2"),
+        ("unclean.leader.election.enable", "true"),
+        ("retention.ms", "604800000"),
+        ("retention.bytes", "1000000000"),
+        ("cleanup.policy", "compact"),
+        ("max.message.bytes", "1000000"),
+    ];
+    let weak_shapes = [(2, 4, None, "2 partitions".into()), (1, 3, None, "replication.factor=3".into())];
+    let cases = weak_settings.map(|(key, value)| (1, 4, Some((key, value)), format!("{key}={value}")));
+    for (number, (partitions, replicas, weak, complaint)) in cases.into_iter().chain(weak_shapes).enumerate() {
+        let (spec, name) = (named(&format!("weak{number}")), format!("weak{number}-updates"));
+        let topic = NewTopic::new(&name, partitions, TopicReplication::Fixed(replicas));
+        let topic = sound.into_iter().chain(weak).fold(topic, |topic, (key, value)| topic.set(key, value));
+        admin(&spec).create_topics([&topic], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+        let refusal = spec.prepare(PATIENCE).unwrap_err();
+        assert!(matches!(&refusal, LogError::Untrustworthy(why) if why.contains(&complaint)), "{refusal}");
+    }
+}
+
+/// The new topic is as long as the old, so only its contents give it away.
+async fn notices_a_replaced_topic(spec: KafkaSpec) {
+    spec.prepare(PATIENCE).unwrap();
+    let log = updates(&spec);
+    insist(&*log, "old".into()).await;
+    let mut reader = log.read_after(0);
+    reader.next().await.unwrap();
+
+    admin(&spec).delete_topics(&["replaced-updates"], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    until("the topic is new", async || spec.prepare(PATIENCE).is_ok() && updates(&spec).end().await == Ok(0)).await;
+    for _ in 0..2 {
+        insist(&*log, "new".into()).await;
+    }
+    let outcome = reader.next().await;
+    assert!(matches!(outcome, Err(LogError::Untrustworthy(_))), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connects_with_tls_and_a_password() {
+    let (site, jars) = (Site::new().await, Jars::fetch().unwrap());
+    let folder = site.folder.path();
+    let run = |command: &mut Command, arguments: &str| {
+        let output = command.args(arguments.split(' ')).current_dir(folder).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let keys = "-keystore keys.p12 -storepass password -alias kafka";
+    run(&mut Command::new("keytool"), &format!("-genkeypair {keys} -keyalg EC -dname CN=kafka -ext SAN=IP:127.0.0.1"));
+    run(&mut Command::new("keytool"), &format!("-exportcert {keys} -rfc -file ca.pem"));
+
+    let address = |step: u16| format!("127.0.0.1:{}", site.first_port + step);
+    let start = |id: u16| {
+        let listeners = format!("PLAINTEXT://{},SAFE://{}", address(id), address(10 + id));
+        let security = "org.apache.kafka.common.security";
+        let broker_settings = vec![
+            format!("listeners={listeners}"),
+            format!("advertised.listeners={listeners}"),
+            "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SAFE:SASL_SSL".into(),
+            format!("ssl.keystore.location={}", folder.join("keys.p12").display()),
+            "ssl.keystore.password=password".into(),
+            "sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512".into(),
+            format!(
+                "listener.name.safe.plain.sasl.jaas.config={security}.plain.PlainLoginModule required user_ann=open;"
+            ),
+            format!("listener.name.safe.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;"),
+            "initial.broker.registration.timeout.ms=300000".into(),
+        ];
+        let node = Node {
+            cluster: "secure".into(),
+            controllers: vec![Voter { id: 0, address: address(0) }],
+            id: id.into(),
+            host: "127.0.0.1".into(),
+            port: site.first_port + id,
+            folder: folder.join(id.to_string()),
+            settings: if id == 0 { Vec::new() } else { broker_settings },
+        };
+        assert!(node.start(&jars).is_err(), "a node must not start on an empty disk");
+        node.format(&jars, true).unwrap();
+        node.start(&jars).unwrap()
+    };
+    let _processes = [0, 1, 2, 3, 4].map(start);
+
+    let login = |mechanism: &str, password: &str| -> KafkaSpec {
+        let (file, authority) = (folder.join("client.properties"), folder.join("ca.pem"));
+        let tls = format!("# A comment\nsecurity.protocol = SASL_SSL\nssl.ca.location={}\n", authority.display());
+        let sasl = format!("sasl.mechanism={mechanism}\nsasl.username=ann\nsasl.password={password}\n");
+        std::fs::write(&file, tls + &sasl).unwrap();
+        format!("kafka://{}/safe?properties={}", address(11), file.display()).parse().unwrap()
+    };
+    login("PLAIN", "open").prepare(PATIENCE).unwrap();
+    let user = "--entity-type users --entity-name ann --add-config SCRAM-SHA-512=[password=sesame]";
+    let order = format!("--bootstrap-server {} --alter {user}", address(1));
+    run(jars.java().arg("org.apache.kafka.tools.ConfigCommand"), &order);
+
+    let position = insist(&*updates(&login("PLAIN", "open")), "secret".into()).await;
+    let mut reader = updates(&login("SCRAM-SHA-512", "sesame")).read_after(position - 1);
+    assert_eq!(reader.next().await.unwrap().payload, "secret");
+
+    let refusal = async || login("PLAIN", "wrong").prepare(Duration::ZERO).unwrap_err().to_string();
+    until("a wrong password is named as the trouble", async || refusal().await.contains("username or password")).await;
+}
+
+#[tokio::test]
+async fn a_misnamed_kafka_is_explained_without_its_secrets() {
+    for text in ["kafka://", "kafka://host", "kafka://a:1,b", "kafka://a:1/no spaces", "kafka://a:1?x=y", "nats://a:1"]
+    {
+        assert!(text.parse::<LogSpec>().unwrap_err().to_string().contains("kafka://HOST:PORT"), "{text}");
+    }
+    let mut spec: KafkaSpec = "kafka://a:1".parse().unwrap();
+    spec.properties.insert("sasl.pasword".into(), "sesame".into());
+    let error = open_log(&LogSpec::Kafka(spec.clone()), "updates", &Handle::current()).err().unwrap();
+    let said = format!("{error} {spec:?}");
+    assert!(said.contains("sasl.pasword") && !said.contains("sesame"), "{said}");
+}

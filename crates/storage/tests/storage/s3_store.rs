@@ -1,0 +1,116 @@
+//! The store on three SeaweedFS servers that keep three synced copies.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::Signal;
+use tidewater_host::StoreError;
+use tidewater_storage::open_store;
+use tokio::runtime::Handle;
+
+use crate::any_store;
+use crate::servers::{Site, signal, until};
+
+const SEAWEED: &str = "github.com/seaweedfs/seaweedfs/weed";
+const SEAWEED_VERSION: &str = "v0.0.0-20261109003541-7506e5f91cd6";
+const CREDENTIALS: [(&str, &str); 2] =
+    [("AWS_ACCESS_KEY_ID", "tidewater"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")];
+
+/// The server, built once for each user. That takes a few minutes.
+fn weed() -> PathBuf {
+    let cache = tidewater_kafka::cache_folder();
+    fs::create_dir_all(&cache).unwrap();
+    let lock = File::create(cache.join("weed.lock")).unwrap();
+    lock.lock().unwrap();
+    let binary = cache.join(format!("weed-{SEAWEED_VERSION}"));
+    if !binary.exists() {
+        // `go install` refuses a module with `replace` lines, so it is built as a tool of an empty one.
+        let module = tempfile::tempdir_in(&cache).unwrap();
+        for step in
+            ["mod init build".into(), format!("get -tool {SEAWEED}@{SEAWEED_VERSION}"), format!("build {SEAWEED}")]
+        {
+            let output = Command::new("go").args(step.split(' ')).current_dir(&module).output();
+            let output = output.expect("building SeaweedFS needs Go");
+            assert!(output.status.success(), "go {step}: {}", String::from_utf8_lossy(&output.stderr));
+        }
+        fs::rename(module.path().join("weed"), &binary).unwrap();
+    }
+    binary
+}
+
+struct Server(Child);
+
+impl Server {
+    /// Takes eight ports from `port`: master, volume server, filer and S3, each with one for gRPC.
+    fn start(weed: &Path, folder: &Path, port: u16, masters: &str) -> Self {
+        fs::create_dir(folder).unwrap();
+        let mut command = Command::new(weed);
+        command.current_dir(folder).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);
+        command.args(["-master.telemetry=false", "-master.defaultReplication=002", "-master.volumeSizeLimitMB=1024"]);
+        command.args(["-volume.max=40", "-s3.port.iceberg=0", "-s3.port.lance=0", &format!("-master.peers={masters}")]);
+        for (service, port) in ["master", "volume", "filer", "s3"].into_iter().zip((port..).step_by(2)) {
+            command.args([format!("-{service}.port={port}"), format!("-{service}.port.grpc={}", port + 1)]);
+        }
+        Self(command.stdout(Stdio::null()).stderr(File::create(folder.join("log")).unwrap()).spawn().unwrap())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+fn shell(weed: &Path, masters: &str, order: &str) -> String {
+    let mut command = Command::new(weed);
+    command.args(["shell", &format!("-master={masters}")]);
+    let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    writeln!(shell.stdin.take().unwrap(), "{order}").unwrap();
+    String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap()
+}
+
+/// Credentials come from the environment, so the test runs in a copy of this process that has them.
+#[tokio::test(flavor = "multi_thread")]
+async fn conforms_and_gets_past_failed_servers() {
+    if std::env::var(CREDENTIALS[1].0).as_deref() != Ok(CREDENTIALS[1].1) {
+        let mut copy = Command::new(std::env::current_exe().unwrap());
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
+            copy.env_remove(name);
+        }
+        let output = copy.arg("s3_store::").envs(CREDENTIALS).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains("1 passed"), "{said}");
+    }
+    let (weed, site) = (weed(), Site::new().await);
+    let ports = [0, 8, 16].map(|step| site.first_port + step);
+    let masters = ports.map(|port| format!("127.0.0.1:{port}.{}", port + 1)).join(",");
+    let servers = ports.map(|port| Server::start(&weed, &site.folder.path().join(port.to_string()), port, &masters));
+    let open = |path: &str, ports: &[u16]| {
+        let urls: Vec<String> = ports.iter().map(|port| format!("http://127.0.0.1:{}", port + 6)).collect();
+        open_store(&format!("s3://{path}?endpoints={}", urls.join(",")).parse().unwrap(), &Handle::current()).unwrap()
+    };
+    let orders = "s3.bucket.create -name tide\nfs.configure -locationPrefix=/buckets/tide/ -fsync -apply";
+    until("the bucket is made", async || shell(&weed, &masters, orders).contains(r#""fsync":"#)).await;
+    for port in ports {
+        until("a server takes objects", async || open("tide", &[port]).put("probe", "x".into()).await.is_ok()).await;
+    }
+
+    let store = open("tide/some/prefix", &ports);
+    any_store::conforms(store.clone()).await;
+    assert_eq!(open("tide", &ports).get("some/prefix/a/b").await.unwrap(), "a/b");
+
+    let mark = "an object that is in every server's own files";
+    store.put("mark", mark.into()).await.unwrap();
+    for port in ports {
+        let mut search = Command::new("grep");
+        search.args(["-rq", "--include=tide_*.dat", mark]).arg(site.folder.path().join(port.to_string()));
+        assert!(search.status().unwrap().success(), "a copy is missing");
+        until("a server knows the object", async || open("tide/some/prefix", &[port]).get("a/b").await.is_ok()).await;
+    }
+    signal(servers[0].0.id(), Signal::STOP);
+
+    assert!(matches!(open("tide/some/prefix", &ports[..1]).get("a/b").await, Err(StoreError::Unavailable(_))));
+    until("another server is asked", async || store.get("a/b").await.is_ok_and(|object| object == "a/b")).await;
+}

@@ -1,0 +1,71 @@
+//! What tests against real servers share.
+
+use std::net::TcpListener;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tidewater_host::Log;
+use tidewater_kafka::LocalKafka;
+use tidewater_storage::{KafkaSpec, LogSpec, open_log};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Only a test that has already failed waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Room for one cluster of servers: a folder, 30 ports, and a share of the cores.
+pub struct Site {
+    pub folder: TempDir,
+    pub first_port: u16,
+    _claim: TcpListener,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Site {
+    pub async fn new() -> Self {
+        static TURNS: LazyLock<Semaphore> =
+            LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(6)));
+        _ = tracing_subscriber::fmt().with_test_writer().try_init();
+        let turn = TURNS.acquire().await.unwrap();
+        // A block of ports belongs to whoever holds the one below it.
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim = |port: u16| bind(port).filter(|_| (1..=30).all(|step| bind(port + step).is_some()));
+        let claim = (3_000..4_000).step_by(31).find_map(claim).unwrap();
+        let first_port = claim.local_addr().unwrap().port() + 1;
+        Self { folder: tempfile::tempdir().unwrap(), first_port, _claim: claim, _turn: turn }
+    }
+
+    /// Founds or resumes a Kafka cluster here.
+    pub async fn kafka(&self) -> (LocalKafka, KafkaSpec) {
+        let kafka = LocalKafka::start(self.folder.path(), self.first_port).unwrap();
+        until_whole(&kafka).await;
+        let spec: KafkaSpec = format!("kafka://{}", kafka.brokers()).parse().unwrap();
+        spec.prepare(PATIENCE).unwrap();
+        (kafka, spec)
+    }
+}
+
+pub fn updates(spec: &KafkaSpec) -> Arc<dyn Log> {
+    open_log(&LogSpec::Kafka(spec.clone()), "updates", &Handle::current()).unwrap()
+}
+
+pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let started = Instant::now();
+    while !condition().await {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    if started.elapsed() > Duration::from_millis(500) {
+        println!("waited {:.1?} until {what}", started.elapsed());
+    }
+}
+
+pub async fn until_whole(kafka: &LocalKafka) {
+    until("Kafka is whole", async || kafka.check().map(|()| kafka.is_whole()).unwrap()).await;
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
