@@ -3,20 +3,28 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_host::{Address, Host};
-use tidewater_storage::{open_cache, open_log, open_store};
+use tidewater_host::{Address, Host, LogError};
+use tidewater_storage::{LogSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
 
 use crate::fatal::fatal;
 use crate::settings::{Endpoint, Security, Settings, required};
 
+/// How long a starting node waits for Kafka to answer.
+const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
+
 /// A node's world, on the current tokio runtime. Only workers have a `disk` of their own.
 pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
     let io = Handle::current();
     let log = required(&settings.cluster.log, "cluster", "log")?;
+    // A thousand workers need not all ask Kafka the same thing. They do nothing until a coordinator has.
+    if disk.is_none() {
+        prepare(log)?;
+    }
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
         runtime: Arc::new(TokioRuntime::new()?),
@@ -25,6 +33,15 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
         control: open_log(log, "control", &io)?,
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
         store,
+    })
+}
+
+/// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.
+pub fn prepare(log: &LogSpec) -> Result<()> {
+    let LogSpec::Kafka(kafka) = log else { return Ok(()) };
+    kafka.prepare(KAFKA_PATIENCE).map_err(|error| match error {
+        LogError::Unavailable(_) => error.into(),
+        _ => fatal(error),
     })
 }
 

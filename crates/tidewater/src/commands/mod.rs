@@ -7,6 +7,7 @@ mod export;
 mod flag;
 mod get;
 mod import;
+mod kafka;
 mod rings;
 mod simulate;
 mod up;
@@ -42,6 +43,9 @@ pub enum Command {
     Worker(Box<worker::Arguments>),
     /// Run a coordinator, which decides which workers make up the cluster
     Coordinator(Box<coordinator::Arguments>),
+    /// Run Kafka on several machines
+    #[command(subcommand)]
+    Kafka(kafka::Arguments),
     /// Make the certificates for TLS between nodes and on the gateways
     Certificates(certificates::Arguments),
     /// Print a completion script for a shell
@@ -63,6 +67,7 @@ impl Command {
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
+            Self::Kafka(arguments) => kafka::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

@@ -3,9 +3,13 @@
 use std::str::FromStr;
 
 use anyhow::Result;
+use tidewater_kafka::LocalKafka;
 use tidewater_storage::LogSpec;
+use tokio::task::spawn_blocking;
 
 use super::folder::Folder;
+use super::kafka;
+use crate::node;
 use crate::settings::Written;
 
 /// What `--log` may say.
@@ -13,6 +17,8 @@ use crate::settings::Written;
 pub enum LogChoice {
     /// A folder inside the cluster's.
     Local,
+    /// A Kafka cluster started here.
+    Kafka,
     /// One that somebody else runs.
     External(Written<LogSpec>),
 }
@@ -23,6 +29,7 @@ impl FromStr for LogChoice {
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
             "local" => Ok(Self::Local),
+            "kafka" => Ok(Self::Kafka),
             _ if text.starts_with("kafka://") => text.parse().map(Self::External),
             _ => Err("give local, kafka or kafka://HOST:PORT,...".into()),
         }
@@ -30,18 +37,29 @@ impl FromStr for LogChoice {
 }
 
 impl LogChoice {
-    /// Makes the log ready for use, and says where nodes find it.
-    pub fn provide(self, folder: &Folder) -> Result<Written<LogSpec>> {
-        match self {
+    /// Makes the log ready for use, and says where nodes find it. A Kafka that it starts is left in `started`.
+    pub async fn provide(
+        self,
+        folder: &Folder,
+        port: u16,
+        started: &mut Option<LocalKafka>,
+    ) -> Result<Written<LogSpec>> {
+        let log: Written<LogSpec> = match self {
             Self::Local => {
                 folder.insist_on_log("local")?;
                 tracing::warn!(
                     "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
                      --log kafka keeps three or more copies"
                 );
-                Written::of(folder.join("data/log").display())
+                Written::of(folder.join("data/log").display())?
             }
-            Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log),
-        }
+            Self::Kafka => {
+                folder.insist_on_log("kafka")?;
+                let kafka = started.insert(kafka::start(folder, port).await?);
+                Written::of(format!("kafka://{}", kafka.brokers()))?
+            }
+            Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
+        };
+        spawn_blocking(move || node::prepare(&log).map(|()| log)).await?
     }
 }

@@ -1,6 +1,7 @@
 //! `tidewater up`: a whole cluster on this machine, each node its own process.
 
 mod folder;
+mod kafka;
 mod log;
 mod nodes;
 
@@ -14,6 +15,7 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use serde_json::json;
 use tidewater_engine::{Catalog, Control, ControlState};
+use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
@@ -75,8 +77,10 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     folder.remove(REPORT_FILE)?;
 
     let mut supervisor = Supervisor::new(Some(lock));
+    // It is dropped last, so the nodes have their log for as long as they run.
+    let mut kafka = None;
     let outcome = tokio::select! {
-        Err(error) = operate(arguments, settings, &folder, &mut supervisor) => Err(error),
+        Err(error) = operate(arguments, settings, &folder, &mut supervisor, &mut kafka) => Err(error),
         () = stop => Ok(()),
     };
     supervisor.stop().await;
@@ -88,10 +92,11 @@ async fn operate(
     mut settings: Settings,
     folder: &Folder,
     supervisor: &mut Supervisor,
+    kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
     let Arguments { port, workers, spares, log, .. } = arguments;
     let addresses = Addresses::from_port(port)?;
-    settings.cluster.log = Some(log.provide(folder)?);
+    settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
     complete(&mut settings, folder, &addresses, workers)?;
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
@@ -111,7 +116,7 @@ async fn operate(
     tokio::select! {
         error = supervisor.run() => Err(error),
         outcome = watch_for_halt(&control, old_epoch) => outcome,
-        outcome = keep_reporting(folder, &gateways, roster) => outcome,
+        outcome = keep_reporting(folder, &gateways, roster, kafka.as_ref()) => outcome,
     }
 }
 
@@ -153,13 +158,19 @@ async fn keep_reporting(
     folder: &Folder,
     gateways: &[String],
     mut roster: watch::Receiver<Roster>,
+    kafka: Option<&LocalKafka>,
 ) -> Result<Infallible> {
     loop {
-        let report = json!({ "gateways": gateways, "nodes": Vec::from_iter(roster.borrow_and_update().values()) });
+        let members = kafka::report(kafka);
+        let nodes = Vec::from_iter(roster.borrow_and_update().values().map(|node| json!(node)).chain(members.clone()));
+        let report = json!({ "gateways": gateways, "nodes": nodes });
         // It is only a report: a full disk is no reason to stop serving reads.
         if let Err(error) = folder.replace(REPORT_FILE, &format!("{report:#}\n")) {
             tracing::warn!("{error:#}");
         }
-        roster.changed().await?;
+        tokio::select! {
+            outcome = roster.changed() => outcome?,
+            outcome = kafka::changed(kafka, &members) => outcome?,
+        }
     }
 }

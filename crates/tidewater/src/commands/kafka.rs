@@ -1,0 +1,89 @@
+//! `tidewater kafka`: a Kafka cluster on several machines, one node at a time, with the settings that `up` uses.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidewater_kafka::{Jars, Node, Voter};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Arguments {
+    /// Fetch Kafka if need be, and print the folder of its jars, to copy to machines that have no Maven
+    Jars,
+    /// Run one controller or broker in the foreground
+    Node(Box<NodeArguments>),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct NodeArguments {
+    /// Its id. One that is listed in --controllers is a controller, and any other a broker
+    #[arg(long, value_parser = clap::value_parser!(i32).range(0..))]
+    id: i32,
+    /// The name or address at which it listens and is reached. There is no encryption or login unless you --set them up
+    #[arg(long)]
+    host: String,
+    /// Its port
+    #[arg(long, default_value_t = 9092)]
+    port: u16,
+    /// All the controllers, written alike on every node
+    #[arg(long, required = true, value_name = "ID@HOST:PORT,...", value_delimiter = ',')]
+    controllers: Vec<Voter>,
+    /// Its own disk
+    #[arg(long)]
+    dir: PathBuf,
+    /// The Kafka cluster's name
+    #[arg(long, default_value = "tidewater")]
+    cluster: String,
+    /// A folder of Kafka's jars [default: fetched with Maven]
+    #[arg(long, value_name = "DIR")]
+    jars: Option<PathBuf>,
+    /// Format the disk first. Give it once in an id's life: a broker that returns empty can erase the others
+    #[arg(long)]
+    new: bool,
+    /// Take over from the member with this id, whose disk is lost. A broker needs an id that has never been used
+    #[arg(long, value_name = "ID")]
+    replaces: Option<i32>,
+    /// Override one of Kafka's settings
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Jars => Jars::fetch().map(|jars| println!("{}", jars.folder().display())).map_err(Into::into),
+        Arguments::Node(arguments) => run_node(*arguments),
+    }
+}
+
+fn run_node(arguments: NodeArguments) -> Result<()> {
+    let NodeArguments { id, host, port, controllers, dir, cluster, jars, new, mut replaces, set } = arguments;
+    let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
+    let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings: set };
+    if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
+        bail!("a broker cannot replace itself; give it an --id that has never been used");
+    }
+    if new {
+        node.format(&jars, replaces.is_none())?;
+    }
+    let mut process = node.start(&jars)?;
+    let log = node.folder.join("kafka.log");
+    tracing::info!("{} {id} is starting on {}, and logs to {}", node.role().name(), node.address(), log.display());
+    loop {
+        if let Some(status) = process.ended()? {
+            bail!("Kafka ended ({status}); see {}", log.display());
+        }
+        if let Some(lost) = replaces {
+            match node.take_over_from(lost) {
+                Ok(true) => {
+                    tracing::info!("{} {id} has taken over from {lost}", node.role().name());
+                    replaces = None;
+                }
+                Ok(false) => {}
+                Err(error) => tracing::debug!("{error}"),
+            }
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

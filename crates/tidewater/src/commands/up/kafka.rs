@@ -1,0 +1,44 @@
+//! The Kafka that `--log kafka` starts. It keeps its own processes running, since some must never simply be restarted.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tidewater_kafka::{LocalKafka, Member};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::folder::Folder;
+
+/// Its ports start this far above the first gateway's.
+const PORT_OFFSET: u16 = 900;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Founds or resumes the cluster, and waits until it takes writes.
+pub async fn start(folder: &Folder, port: u16) -> Result<LocalKafka> {
+    let home = folder.join("kafka");
+    tracing::info!("starting three Kafka controllers and five brokers in {}", home.display());
+    let kafka = spawn_blocking(move || LocalKafka::start(&home, port + PORT_OFFSET)).await??;
+    while !kafka.is_writable() {
+        kafka.check()?;
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(kafka)
+}
+
+/// Its processes, as `cluster.json` lists them.
+pub fn report(kafka: Option<&LocalKafka>) -> Vec<Value> {
+    let node =
+        |Member { name, role, pid, dir, .. }| json!({ "name": name, "role": role.name(), "pid": pid, "dir": dir });
+    kafka.into_iter().flat_map(LocalKafka::members).map(node).collect()
+}
+
+/// Waits until its processes are no longer those `reported`, or it has stopped for good.
+pub async fn changed(kafka: Option<&LocalKafka>, reported: &[Value]) -> Result<()> {
+    let Some(kafka) = kafka else { return std::future::pending().await };
+    while report(Some(kafka)) == reported {
+        kafka.check()?;
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
