@@ -1,14 +1,19 @@
 //! The shapes of the HTTP API, shared by the gateway and its clients. The OpenAPI document is generated from them.
 
+mod admin;
 mod problem;
 mod reads;
 mod status;
 mod writes;
 
+pub use admin::{MigrationCap, Orders, Retirement};
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
-pub use status::{ProgramInfo, Status};
+pub use status::{ProgramInfo, Status, WorkerStatus};
 pub use writes::{Acknowledgement, StoredChunk};
+
+/// The program that reads are about, unless they name another or the cluster does not run it.
+pub const MAIN_PROGRAM: &str = "fraud";
 
 /// The header that names the superstep of an answer.
 pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";

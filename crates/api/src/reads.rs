@@ -114,17 +114,15 @@ pub enum Export {
     Subscribers,
     /// `src,dst,weight,time`.
     Edges,
-    /// `id,worker`, by each worker's own account of what it holds.
+    /// `id,worker`, straight from each worker's partition.
     Owners,
-    /// `id,worker`, by the record that each vertex's home keeps.
-    Directory,
     /// The whole ring list.
     Rings,
 }
 
 impl Export {
     /// Every table.
-    pub const ALL: [Self; 5] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners, Self::Directory];
+    pub const ALL: [Self; 4] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners];
 
     /// The inverse of [`Export::name`].
     pub fn named(name: &str) -> Option<Self> {
@@ -137,7 +135,6 @@ impl Export {
             Self::Subscribers => "subscribers",
             Self::Edges => "edges",
             Self::Owners => "owners",
-            Self::Directory => "directory",
             Self::Rings => "rings",
         }
     }
@@ -158,7 +155,7 @@ pub enum ExportFormat {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct ExportOptions {
-    /// Whose results to export. By default the cluster's first program's.
+    /// Whose results to export. By default the fraud program's, or else those of the cluster's first.
     pub program: Option<String>,
     /// CSV or Parquet.
     #[param(inline)]

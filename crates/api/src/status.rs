@@ -1,9 +1,13 @@
 //! The state of the cluster.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The state of the cluster at one superstep.
+use crate::Orders;
+
+/// The state of the cluster at one superstep. Counters start again with each epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// The ends of edges, and flagged ids.
@@ -14,14 +18,39 @@ pub struct Status {
     pub cut: f64,
     /// The heaviest worker's load over the mean.
     pub imbalance: f64,
-    /// Vertices moved. It may restart after a failure.
+    /// Vertices moved.
     pub moves: u64,
-    /// Everything that workers sent to workers. It may restart after a failure.
+    /// Everything that workers sent to workers.
     pub bytes_sent: u64,
+    /// The same, by what it was for.
+    pub bytes_by_kind: BTreeMap<String, u64>,
+    /// A checksum of all edges, which does not depend on placement.
+    pub checksum: u64,
+    /// Counts the recoveries and changes of workers, from 1.
+    pub epoch: u64,
+    /// How many workers share the graph.
+    pub worker_count: usize,
+    /// The memory that they use.
+    pub resident_bytes: u64,
+    /// How long they have worked, all together, not counting waits for each other.
+    pub busy_ms: u64,
+    /// How long this superstep took.
+    pub superstep_ms: f64,
+    /// Whether placement is still moving vertices.
+    pub placing: bool,
+    /// Whether inserts are being refused for lack of memory.
+    pub memory_full: bool,
+    /// Why the cluster has stopped for good, if it has.
+    pub halted: Option<String>,
+    /// What operators have asked for.
+    pub orders: Orders,
     /// How many seconds of stream time an edge lasts, if the cluster has a window.
     pub window_s: Option<u32>,
     /// What the cluster computes.
     pub programs: Vec<ProgramInfo>,
+    /// Each worker's figures, by its number, if `workers=true` was asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub workers: Vec<WorkerStatus>,
 }
 
 /// One of the programs that a cluster runs.
@@ -33,4 +62,27 @@ pub struct ProgramInfo {
     pub rounds: usize,
     /// What it publishes for each vertex.
     pub columns: Vec<String>,
+}
+
+/// One worker's figures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WorkerStatus {
+    /// Its name, which it keeps over restarts.
+    pub name: String,
+    /// Workers that may fail together have the same machine.
+    pub machine: String,
+    /// The vertices that it owns.
+    pub vertices: u64,
+    /// The edges that start at them.
+    pub edges: u64,
+    /// Those of them that end on another worker.
+    pub cut_edges: u64,
+    /// Its vertices, plus the edges at them, in and out.
+    pub load: u64,
+    /// The other workers' vertices that it mirrors.
+    pub mirrors: u64,
+    /// The memory that it uses.
+    pub resident_bytes: u64,
+    /// How long it has worked, not counting waits for others.
+    pub busy_ms: u64,
 }

@@ -12,6 +12,9 @@ use tidewater_model::{Position, Superstep, VertexId};
 use crate::gateways::{ANSWER_LIMIT, Gateways};
 use crate::{Client, Download, Error};
 
+/// Pinning takes a superstep of its own, which may be a long one.
+const PINNING_LIMIT: Duration = Duration::from_secs(30);
+
 /// One superstep, held still by one gateway until [`Pin::release`], or until it has gone unused for some minutes.
 pub struct Pin {
     client: Client,
@@ -26,7 +29,7 @@ impl Client {
         self.results(id, Some("fraud"), wanted).await
     }
 
-    /// What any program says of a vertex, by default the cluster's first. `T` has the program's columns as fields.
+    /// What any program says of a vertex, by default the main one. `T` has the program's columns as fields.
     pub async fn results<T: DeserializeOwned>(
         &self,
         id: VertexId,
@@ -58,10 +61,15 @@ impl Client {
         self.read("/v1/status", &[], wanted).await
     }
 
+    /// The same, with each worker's figures.
+    pub async fn status_by_worker(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
+        self.read("/v1/status", &[("workers", "true")], wanted).await
+    }
+
     /// Starts to download a table of one superstep.
     pub async fn export(&self, table: Export, options: &ExportOptions, wanted: Wanted) -> Result<Download, Error> {
         let path = &format!("/v1/export/{}", table.name());
-        let download = self.persist(limit(wanted), |gateway| async move {
+        let download = self.persist(limit(wanted) + PINNING_LIMIT, |gateway| async move {
             let wanted = if options.pin.is_some() { wanted } else { self.not_behind(wanted) };
             let request = gateway.request(Method::GET, path).query(options).query(&wanted);
             Ok(Download::new(gateway.url(), gateway.send(request).await?))
@@ -82,7 +90,7 @@ impl Client {
 
     /// Holds a superstep still, so that several exports agree.
     pub async fn pin(&self, wanted: Wanted) -> Result<Pin, Error> {
-        let pin = self.persist(limit(wanted), |gateway| async move {
+        let pin = self.persist(limit(wanted) + PINNING_LIMIT, |gateway| async move {
             let request = gateway.request(Method::POST, "/v1/pins").query(&self.not_behind(wanted));
             let Stamped { superstep, cutoff, value: Pinned { pin } } = gateway.fetch(request).await?;
             self.saw(superstep);

@@ -1,4 +1,4 @@
-//! Writes. Each carries its ids, so sending it twice applies it once.
+//! Writes and operators' orders. Sending one twice does what sending it once does.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Acknowledgement, BINARY, StoredChunk};
+use tidewater_api::{Acknowledgement, BINARY, MigrationCap, Orders, Retirement, StoredChunk};
 use tidewater_model::{Batch, BulkChunk, Position, Record};
 
 use crate::gateways::ANSWER_LIMIT;
@@ -34,6 +34,16 @@ impl Client {
     pub async fn log_chunk(&self, chunk: &StoredChunk) -> Result<Position, Error> {
         let answer: Acknowledgement = self.post_json("/v1/imports", chunk, CHUNK_LIMIT).await?;
         Ok(answer.position)
+    }
+
+    /// Leaves a worker out of the cluster, or with `retired` false lets it back in.
+    pub async fn retire(&self, worker: &str, retired: bool) -> Result<Orders, Error> {
+        self.post_json("/v1/admin/retire", &Retirement { worker: worker.into(), retired }, ANSWER_LIMIT).await
+    }
+
+    /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
+    pub async fn cap_migration(&self, bytes_per_s: Option<u64>) -> Result<Orders, Error> {
+        self.post_json("/v1/admin/migration", &MigrationCap { bytes_per_s }, ANSWER_LIMIT).await
     }
 
     async fn post_json<T: DeserializeOwned>(

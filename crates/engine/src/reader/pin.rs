@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
 use tidewater_model::{Edge, Rank, VertexId};
+use tidewater_programs::Row;
 
 use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Wanted};
 use crate::epoch::home;
@@ -119,6 +120,11 @@ impl Pin {
     /// Every vertex that each worker holds, straight from its partition. One held twice would be listed twice.
     pub fn owners(&self) -> Pages<(VertexId, Rank)> {
         self.pages(PinnedQuery::Owners)
+    }
+
+    /// The summaries of all of a program's ranked groups, highest first.
+    pub async fn ranking(&self, program: usize) -> Result<Vec<Row>, ReadError> {
+        self.handle.ask(self.layout().epoch.ranking_home(), PinnedQuery::Ranking { program }).await
     }
 
     /// The results of these vertices, in the same order.

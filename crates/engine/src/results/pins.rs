@@ -48,6 +48,8 @@ pub(crate) enum PinnedQuery {
     Lookup(Vec<VertexId>),
     /// The `VertexResult`s.
     Select(Selection),
+    /// The `Row`s of a program's whole ranking.
+    Ranking { program: usize },
     /// An `Option<Contacts>`.
     Contacts { id: VertexId, offset: usize, limit: usize },
     /// A `u64`.
@@ -152,6 +154,7 @@ impl Pinned {
             }
             PinnedQuery::Lookup(ref ids) => found(ids.iter().map(|&id| table.get(id)).collect::<Vec<_>>()),
             PinnedQuery::Select(ref selection) => found(self.select(selection)),
+            PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
             PinnedQuery::Contacts { id, offset, limit } => found(self.contacts(id, offset, limit)),
             PinnedQuery::Digest => {
                 let results = self.homed_from(0).map(|slot| table.result(slot));

@@ -8,8 +8,12 @@ mod flag;
 mod get;
 mod import;
 mod kafka;
+mod migration;
+mod retire;
 mod rings;
 mod simulate;
+mod status;
+mod token;
 mod up;
 mod verify;
 mod worker;
@@ -23,6 +27,8 @@ use tidewater_model::Change;
 pub enum Command {
     /// Load calls from CSV or Parquet files, each row once
     Import(import::Arguments),
+    /// Show the state of a cluster
+    Status(status::Arguments),
     /// Show a subscriber's community and score
     Get(get::Arguments),
     /// Show the most suspicious communities
@@ -35,6 +41,10 @@ pub enum Command {
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
     Verify(verify::Arguments),
+    /// Take a worker out of a cluster
+    Retire(retire::Arguments),
+    /// Pause, cap or resume the movement of vertices
+    Migration(migration::Arguments),
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
     /// Run a whole cluster on this machine
@@ -48,6 +58,8 @@ pub enum Command {
     Kafka(kafka::Arguments),
     /// Make the certificates for TLS between nodes and on the gateways
     Certificates(certificates::Arguments),
+    /// Make a bearer token for the gateways
+    Token(token::Arguments),
     /// Print a completion script for a shell
     Completions(completions::Arguments),
 }
@@ -57,18 +69,22 @@ impl Command {
     pub fn run(self, catalog: Catalog) -> Result<()> {
         match self {
             Self::Import(arguments) => block_on(import::run(arguments)),
+            Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),
             Self::Rings(arguments) => block_on(rings::run(arguments)),
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),
+            Self::Retire(arguments) => block_on(retire::run(arguments)),
+            Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
             Self::Kafka(arguments) => kafka::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),
+            Self::Token(arguments) => token::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

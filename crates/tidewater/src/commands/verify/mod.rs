@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, ProgramInfo, Status, Wanted};
+use tidewater_client::{Client, MAIN_PROGRAM, ProgramInfo, Status, Wanted};
 use tidewater_model::{Edge, Position, Record};
 use tidewater_reference::{Graph, Program, Snapshot};
 use tokio::sync::mpsc;
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Where to write those results, as CSV
     #[arg(long, requires = "cutoff", value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Whose results to write. By default the cluster's first program's
+    /// Whose results to write. By default the fraud program's, or else those of the cluster's first
     #[arg(long, requires = "cutoff")]
     program: Option<String>,
     #[command(flatten)]
@@ -93,7 +93,8 @@ fn reference_for(program: &ProgramInfo) -> Option<Program> {
 
 async fn recompute(client: &Client, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
     let status = client.status(Wanted::LATEST).await?.value;
-    let found = status.programs.iter().find(|program| name.is_none_or(|name| name == program.name));
+    let named = status.programs.iter().find(|program| program.name == name.unwrap_or(MAIN_PROGRAM));
+    let found = named.or(status.programs.first().filter(|_| name.is_none()));
     let program =
         found.and_then(reference_for).context("name a program that this cluster runs and that has a reference")?;
     let graph = replay(client, &status, cutoff).await?;

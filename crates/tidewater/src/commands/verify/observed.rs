@@ -38,11 +38,12 @@ pub fn padded<const N: usize>(values: &[u64]) -> [u64; N] {
 impl Observed {
     pub async fn download(pin: &Pin, programs: &[ProgramInfo]) -> Result<Self> {
         let edge = |row: &[u64]| Some(((row[0], row[1]), (row[2].try_into().ok()?, row[3].try_into().ok()?)));
-        let owner = |row: &[u64]| Some((row[0], row[1]));
+        let owner = |row: &[u64]| Some((row[0], row[row.len() - 1]));
+        let first = programs.first().context("the cluster runs no program")?;
         let (edges, owners, directory) = tokio::try_join!(
             table(pin, Export::Edges, None, 4, edge),
             table(pin, Export::Owners, None, 2, owner),
-            table(pin, Export::Directory, None, 2, owner),
+            table(pin, Export::Subscribers, Some(&first.name), first.columns.len() + 2, owner),
         )?;
         let mut observed =
             Self { stamp: pin.stamp, edges, owners, directory, programs: Vec::new(), unchecked: Vec::new() };

@@ -1,0 +1,31 @@
+//! What operators can ask of a running cluster.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The orders in force. They are kept in the control log, so they outlast any restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Orders {
+    /// The workers that are to be left out.
+    pub retired: Vec<String>,
+    /// About how much each worker may spend on migration. 0 pauses it, and null leaves it to the placement policy.
+    pub migration_bytes_per_s: Option<u64>,
+}
+
+/// Leaves a worker out, or lets it back in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    /// The worker's name.
+    pub worker: String,
+    /// False lets it back in.
+    pub retired: bool,
+}
+
+/// Pauses, caps or frees migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrationCap {
+    /// About how much each worker may spend. 0 pauses migration, and null lifts the cap.
+    pub bytes_per_s: Option<u64>,
+}

@@ -1,0 +1,97 @@
+//! The HTTP API: validates writes into the log, and answers reads from completed supersteps.
+//!
+//! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by workers,
+//! so any number of gateways can serve one cluster and any of them can die.
+
+mod admission;
+mod http;
+mod limits;
+mod metrics;
+mod parse;
+mod pins;
+mod refusal;
+mod routes;
+mod security;
+mod server;
+mod state;
+mod streaming;
+mod table;
+mod view;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tidewater_engine::ControlError;
+use tidewater_host::Host;
+use tidewater_model::Time;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use crate::security::audit::Audit;
+pub use crate::security::tls::TlsFiles;
+use crate::security::tokens::TokenFile;
+pub use crate::security::tokens::{Role, UnknownRole, issue_token};
+use crate::state::Shared;
+
+/// How a gateway protects the data behind it.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// Serve HTTPS with this certificate.
+    pub tls: Option<TlsFiles>,
+    /// Require the tokens that [`issue_token`] put in this file. Without it, anyone who can connect may do anything.
+    pub tokens_file: Option<PathBuf>,
+    /// Where flags, exports and acts of administration are recorded.
+    pub audit_file: PathBuf,
+}
+
+/// A file that the configuration names, and that cannot be used.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot use {}: {why}", path.display())]
+pub struct FileError {
+    path: PathBuf,
+    why: String,
+}
+
+impl FileError {
+    fn new(path: &Path, why: impl ToString) -> Self {
+        Self { path: path.into(), why: why.to_string() }
+    }
+}
+
+/// One way into a cluster.
+pub struct Gateway {
+    shared: Arc<Shared>,
+    tls: Option<TlsAcceptor>,
+    tokens: Option<Arc<TokenFile>>,
+}
+
+impl Gateway {
+    /// Reads the files that `config` names. It does not yet touch the cluster.
+    pub fn new(host: Host, config: &GatewayConfig) -> Result<Self, FileError> {
+        Ok(Self {
+            tls: config.tls.as_ref().map(TlsFiles::acceptor).transpose()?,
+            tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?.map(Arc::new),
+            shared: Arc::new(Shared::new(host, Audit::open(&config.audit_file)?)),
+        })
+    }
+
+    /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up.
+    ///
+    /// It returns only if the control log can no longer be followed, and the process should then start afresh.
+    pub async fn serve(self, listener: TcpListener) -> ControlError {
+        let router = routes::router(&self.shared, &self.tokens);
+        if let Some(tokens) = self.tokens {
+            tokio::spawn(async move { tokens.follow().await });
+        }
+        tokio::select! {
+            failure = self.shared.follow_cluster() => failure,
+            never = server::serve(listener, self.tls, router) => match never {},
+        }
+    }
+}
+
+fn unix_time() -> Time {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    since_1970.as_secs().try_into().unwrap_or(Time::MAX)
+}

@@ -1,0 +1,61 @@
+//! Every bound on what a client can make a gateway hold or wait for.
+//!
+//! Writes, bulk imports and exports each have a budget of their own, and point reads need none of them, so that no kind
+//! of request can starve another.
+
+use std::time::Duration;
+
+use tidewater_api::CHUNK_ROWS_MAX;
+
+/// Open connections.
+pub const CONNECTIONS_MAX: usize = 16_384;
+/// Open connections from one address.
+pub const PEER_CONNECTIONS_MAX: usize = CONNECTIONS_MAX / 4;
+/// The time for a TLS handshake, and for the head of a request. It therefore also ends idle connections.
+pub const HEAD_LIMIT: Duration = Duration::from_secs(30);
+/// A connection's buffer, and so the head of a request.
+pub const HEAD_BYTES_MAX: usize = 128 << 10;
+/// How long a client may take none of its answer.
+pub const SEND_STALL_LIMIT: Duration = Duration::from_secs(30);
+
+/// The bounds on one kind of request body.
+#[derive(Clone, Copy)]
+pub struct BodyLimits {
+    /// One body.
+    pub bytes_max: usize,
+    /// All bodies of this kind, from their first byte until they are answered.
+    pub held_bytes_max: usize,
+    /// The time for a whole body to arrive.
+    pub arrival: Duration,
+}
+
+/// Batches of updates. The largest one fits even as indented JSON.
+pub const BATCH_BODY: BodyLimits =
+    BodyLimits { bytes_max: 4 << 20, held_bytes_max: 256 << 20, arrival: Duration::from_secs(10) };
+/// Chunks of bulk imports. An insert takes at most 30 bytes.
+pub const CHUNK_BODY: BodyLimits =
+    BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, held_bytes_max: 256 << 20, arrival: Duration::from_secs(60) };
+/// Everything else, which is a line of JSON.
+pub const SMALL_BODY: BodyLimits =
+    BodyLimits { bytes_max: 4 << 10, held_bytes_max: 4 << 20, arrival: Duration::from_secs(10) };
+
+/// A batch up to this size is parsed in less time than it takes to hand it to another thread.
+pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
+/// Chunks being unpacked at once.
+pub const CHUNK_CHECKS_MAX: usize = 4;
+
+/// Writes are refused once one that this gateway acknowledged has waited this long for a superstep,
+pub const LAG_MAX: Duration = Duration::from_secs(30);
+/// or once this many updates are waiting.
+pub const LAG_UPDATES_MAX: u64 = 16_000_000;
+
+/// The longest that a read waits, whatever it asks for.
+pub const WAIT_MAX: Duration = Duration::from_secs(600);
+/// A ring list longer than this counts as an export.
+pub const INLINE_RINGS_MAX: usize = 1000;
+/// Exports in progress.
+pub const EXPORTS_MAX: usize = 16;
+/// Pins held for clients. Each makes workers keep an old view of the graph.
+pub const PINS_MAX: usize = 8;
+/// How long a pin outlives its last use.
+pub const PIN_IDLE_LIMIT: Duration = Duration::from_secs(120);

@@ -1,0 +1,24 @@
+//! Updates as the log holds them, which is how Tidewater's own tools send them. They are trusted no more for that.
+
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Record};
+
+use super::{Clock, too_many_updates};
+use crate::refusal::Refusal;
+
+pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
+    let rules = "it must be a batch whose sources are valid and whose weights are at least 1";
+    let batch = match Record::decode(body) {
+        Ok(Record::Batch(batch)) => batch,
+        Ok(Record::Bulk(_) | Record::Advance(_)) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),
+        Err(why) => return Err(Refusal::malformed(format!("{why}; {rules}"))),
+    };
+    if batch.updates.len().max(batch.sources.len()) > BATCH_UPDATES_MAX {
+        return Err(too_many_updates());
+    }
+    for (row, update) in (1..).zip(&batch.updates) {
+        if let Change::Insert(edge) = update.change {
+            clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
+        }
+    }
+    Ok(batch)
+}

@@ -1,0 +1,77 @@
+//! Updates as JSON. Numbers stay text until the shared rules read them, so that none passes through a float.
+
+use std::borrow::Cow;
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tidewater_model::Batch;
+use utoipa::ToSchema;
+
+use super::{Builder, Clock, Fault, Fields};
+use crate::refusal::Refusal;
+
+/// Updates that enter the log together or not at all.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+pub struct Updates<'a> {
+    /// In the order in which they apply.
+    #[serde(borrow)]
+    #[schema(value_type = Vec<Update>, max_items = 10_000)]
+    updates: Vec<&'a RawValue>,
+}
+
+/// A change to the graph. One whose `source` and `seq` have been seen before is skipped.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct Update<'a> {
+    /// Who numbered this update, such as a switch.
+    #[serde(borrow)]
+    #[schema(value_type = String, pattern = "^[A-Za-z0-9._:-]{1,64}$")]
+    source: Cow<'a, str>,
+    /// Its number there. Numbers may arrive in any order, with gaps.
+    #[schema(value_type = u64)]
+    seq: &'a RawValue,
+    /// `insert` adds to the edge from `src` to `dst`, and `expire` removes it. `flag` marks `src` as known fraud.
+    #[serde(borrow)]
+    #[schema(value_type = String, pattern = "^(insert|expire|flag|unflag)$")]
+    op: Cow<'a, str>,
+    /// The caller, or the subscriber to flag.
+    #[schema(value_type = u64)]
+    src: &'a RawValue,
+    /// The one called.
+    #[schema(value_type = Option<u64>)]
+    dst: Option<&'a RawValue>,
+    /// How many calls an insert adds.
+    #[schema(value_type = Option<u32>, minimum = 1, default = 1)]
+    weight: Option<&'a RawValue>,
+    /// Unix seconds; now by default.
+    #[schema(value_type = Option<u32>)]
+    time: Option<&'a RawValue>,
+}
+
+impl Update<'_> {
+    fn fields(&self) -> Fields<'_> {
+        let numbers = [Some(self.seq), Some(self.src), self.dst, self.weight, self.time];
+        let [seq, src, dst, weight, time] = numbers.map(|number| number.map_or("", RawValue::get).as_bytes());
+        Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time }
+    }
+}
+
+pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
+    let Updates { updates } = serde_json::from_slice(body)
+        .map_err(|why| Refusal::malformed(format!(r#"the body must be {{"updates": [...]}}, but: {why}"#)))?;
+    let mut builder = Builder::new(clock);
+    for text in updates {
+        match serde_json::from_str::<Update>(text.get()) {
+            Ok(update) => builder.push(Ok(update.fields()))?,
+            Err(why) => builder.push(Err(Fault::Shape(without_position(&why))))?,
+        }
+    }
+    Ok(builder.batch)
+}
+
+/// The position would count from the start of the row, not of the body, and so mislead.
+fn without_position(error: &serde_json::Error) -> String {
+    let message = error.to_string();
+    message.rsplit_once(" at line ").map_or(message.as_str(), |(message, _)| message).into()
+}

@@ -1,0 +1,165 @@
+//! From a request's body to a [`Batch`], or to the reason why not.
+//!
+//! Each format only splits its rows into [`Fields`] of text. The rules are here, once, so the formats cannot disagree.
+
+mod binary;
+mod csv;
+mod json;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use axum::http::StatusCode;
+use tidewater_api::{BINARY, CLOCK_LEAD_MAX_SECONDS};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Time, Update};
+
+pub use self::json::Updates;
+use crate::refusal::Refusal;
+
+/// Reads a body of one media type.
+pub type Parser = fn(&[u8], Clock) -> Result<Batch, Refusal>;
+
+pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
+    match media_type {
+        "text/csv" => Ok(csv::parse),
+        "application/json" => Ok(json::parse),
+        BINARY => Ok(binary::parse),
+        _ => Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "set Content-Type to application/json or text/csv")),
+    }
+}
+
+/// What the times in a request are held against.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    pub now: Time,
+    pub windowed: bool,
+}
+
+impl Clock {
+    /// So that one bad clock cannot empty a windowed graph.
+    pub fn check(self, time: Time) -> Result<Time, Fault> {
+        let too_late = self.windowed && time > self.now.saturating_add(CLOCK_LEAD_MAX_SECONDS);
+        if too_late { Err(Fault::Future { time, now: self.now }) } else { Ok(time) }
+    }
+}
+
+/// What is wrong with one update.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("`{0}` is missing")]
+    Missing(&'static str),
+    #[error("`{field}` is {found}, but must be a whole number from {least} to {most}")]
+    Number { field: &'static str, found: String, least: u64, most: u64 },
+    #[error("`op` is {0}, but must be insert, expire, flag or unflag")]
+    Op(String),
+    #[error("`{0}` does not apply to this op, so leave it out")]
+    Unwanted(&'static str),
+    #[error("`time` is {0}, which is after the year 2106; send Unix seconds, not milliseconds")]
+    Milliseconds(u64),
+    #[error("`time` is {time}, over an hour ahead of the cluster's clock ({now}); check the sender's clock")]
+    Future { time: Time, now: Time },
+    #[error(transparent)]
+    Source(#[from] InvalidSource),
+    #[error("{0}")]
+    Shape(String),
+}
+
+/// One update as text. A field that was left out is empty.
+struct Fields<'a> {
+    source: &'a [u8],
+    seq: &'a [u8],
+    op: &'a [u8],
+    src: &'a [u8],
+    dst: &'a [u8],
+    weight: &'a [u8],
+    time: &'a [u8],
+}
+
+impl Fields<'_> {
+    fn change(&self, clock: Clock) -> Result<Change, Fault> {
+        let id = |field, text| number(field, text, 0, u64::MAX);
+        let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
+        let (src, time) = (id("src", self.src)?, self.time(clock)?);
+        match self.op {
+            b"insert" => Ok(Change::Insert(Edge { src, dst: id("dst", self.dst)?, weight: self.weight()?, time })),
+            b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
+            b"flag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Flag(src))),
+            b"unflag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Unflag(src))),
+            b"" => Err(Fault::Missing("op")),
+            other => Err(Fault::Op(quoted(other))),
+        }
+    }
+
+    fn weight(&self) -> Result<u32, Fault> {
+        if self.weight.is_empty() { Ok(1) } else { Ok(number("weight", self.weight, 1, u32::MAX.into())? as u32) }
+    }
+
+    fn time(&self, clock: Clock) -> Result<Time, Fault> {
+        match digits(self.time) {
+            _ if self.time.is_empty() => Ok(clock.now),
+            Some(time) => clock.check(time.try_into().map_err(|_| Fault::Milliseconds(time))?),
+            None => Err(Fault::Number { field: "time", found: quoted(self.time), least: 0, most: Time::MAX.into() }),
+        }
+    }
+}
+
+fn digits(text: &[u8]) -> Option<u64> {
+    text.iter().try_fold(0_u64, |value, &byte| {
+        value.checked_mul(10)?.checked_add(byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?)
+    })
+}
+
+fn number(field: &'static str, text: &[u8], least: u64, most: u64) -> Result<u64, Fault> {
+    if text.is_empty() {
+        return Err(Fault::Missing(field));
+    }
+    let value = digits(text).filter(|value| (least..=most).contains(value));
+    value.ok_or_else(|| Fault::Number { field, found: quoted(text), least, most })
+}
+
+fn quoted(text: &[u8]) -> String {
+    format!("`{}`", String::from_utf8_lossy(&text[..text.len().min(40)]))
+}
+
+fn too_many_updates() -> Refusal {
+    Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, format!("a batch holds at most {BATCH_UPDATES_MAX} updates; split it"))
+}
+
+/// A batch, growing row by row.
+struct Builder {
+    clock: Clock,
+    batch: Batch,
+    source_indexes: HashMap<Vec<u8>, u16>,
+}
+
+impl Builder {
+    fn new(clock: Clock) -> Self {
+        Self { clock, batch: Batch::default(), source_indexes: HashMap::new() }
+    }
+
+    fn push(&mut self, fields: Result<Fields<'_>, Fault>) -> Result<(), Refusal> {
+        let row = self.batch.updates.len() + 1;
+        if row > BATCH_UPDATES_MAX {
+            return Err(too_many_updates());
+        }
+        let update = fields.and_then(|fields| self.update(&fields)).map_err(|fault| Refusal::bad_row(row, fault))?;
+        self.batch.updates.push(update);
+        Ok(())
+    }
+
+    fn update(&mut self, fields: &Fields<'_>) -> Result<Update, Fault> {
+        let source = self.source_index(fields.source)?;
+        Ok(Update { source, seq: number("seq", fields.seq, 0, u64::MAX)?, change: fields.change(self.clock)? })
+    }
+
+    fn source_index(&mut self, name: &[u8]) -> Result<u16, Fault> {
+        if let Some(&index) = self.source_indexes.get(name) {
+            return Ok(index);
+        }
+        let index = u16::try_from(self.batch.sources.len()).expect("a batch has no more sources than updates");
+        self.batch.sources.push(Source::new(String::from_utf8_lossy(name))?);
+        self.source_indexes.insert(name.to_vec(), index);
+        Ok(index)
+    }
+}

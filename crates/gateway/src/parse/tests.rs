@@ -1,0 +1,152 @@
+//! The three formats agree on good batches, and no damage to one gets past them or makes them panic.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use serde_json::json;
+use tidewater_model::format::Format;
+use tidewater_model::{Record, VertexId};
+
+use super::*;
+
+const CLOCK: Clock = Clock { now: 1_700_000_000, windowed: false };
+const HEADER: &str = "source,seq,op,src,dst,weight,time\n";
+
+fn id() -> impl Strategy<Value = VertexId> {
+    prop_oneof![0..4_u64, any::<u64>(), Just(u64::MAX)]
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    let edge = (id(), id(), 1..=u32::MAX, any::<Time>());
+    prop_oneof![
+        edge.prop_map(|(src, dst, weight, time)| Change::Insert(Edge { src, dst, weight, time })),
+        (id(), id()).prop_map(|(src, dst)| Change::Expire { src, dst }),
+        id().prop_map(Change::Flag),
+        id().prop_map(Change::Unflag),
+    ]
+}
+
+type Row = (String, u64, Change);
+
+fn rows() -> impl Strategy<Value = Vec<Row>> {
+    vec(("[ab]|[A-Za-z0-9._:-]{1,64}", id(), change()), 0..8)
+}
+
+fn rows_of(batch: &Batch) -> Vec<Row> {
+    batch.updates.iter().map(|it| (batch.sources[usize::from(it.source)].to_string(), it.seq, it.change)).collect()
+}
+
+/// The same rows as CSV, as JSON and in binary.
+fn bodies(rows: &[Row]) -> [(Parser, Vec<u8>); 3] {
+    let (mut lines, mut objects, mut batch) = (HEADER.to_string(), Vec::new(), Batch::default());
+    for &(ref source, seq, change) in rows {
+        let (op, src, dst, weight, time) = match change {
+            Change::Insert(edge) => ("insert", edge.src, Some(edge.dst), Some(edge.weight), Some(edge.time)),
+            Change::Expire { src, dst } => ("expire", src, Some(dst), None, None),
+            Change::Flag(src) => ("flag", src, None, None, Some(5)),
+            Change::Unflag(src) => ("unflag", src, None, None, None),
+        };
+        let text = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
+        let rest = [dst, weight.map(u64::from), time.map(u64::from)].map(text).join(",");
+        lines += &format!("{source},{seq},{op},{src},{rest}\r\n");
+        objects.push(
+            json!({"source": source, "seq": seq, "op": op, "src": src, "dst": dst, "weight": weight, "time": time}),
+        );
+        batch.updates.push(Update { source: batch.sources.len() as u16, seq, change });
+        batch.sources.push(Source::new(source).unwrap());
+    }
+    [
+        (csv::parse, lines.into()),
+        (json::parse, json!({ "updates": objects }).to_string().into()),
+        (binary::parse, Record::Batch(batch).encode().into()),
+    ]
+}
+
+/// Whatever is accepted must be something that workers can read.
+fn assert_sound(outcome: Result<Batch, Refusal>) {
+    match outcome.map(Record::Batch) {
+        Ok(record) => assert_eq!(Record::decode(&record.encode()), Ok(record)),
+        Err(refusal) => assert!(matches!(refusal.status.as_u16(), 400 | 413 | 422) && !refusal.detail.is_empty()),
+    }
+}
+
+fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
+    let byte = prop_oneof![any::<u8>(), select(&b"\0\n\r\",-.019:[]{}\\e"[..])];
+    vec((any::<Index>(), 0..4_usize, vec(byte, 0..4)), 1..4)
+}
+
+fn damaged(mut body: Vec<u8>, damage: &[(Index, usize, Vec<u8>)]) -> Vec<u8> {
+    for (place, removed, added) in damage {
+        let start = place.index(body.len() + 1);
+        body.splice(start..(start + removed).min(body.len()), added.iter().copied());
+    }
+    body
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn every_format_gives_back_what_was_sent(rows in rows()) {
+        for (parse, body) in bodies(&rows) {
+            prop_assert_eq!(&rows_of(&parse(&body, CLOCK).unwrap()), &rows);
+        }
+    }
+
+    #[test]
+    fn a_damaged_body_is_refused_or_sound(rows in rows(), damage in damage()) {
+        for (parse, body) in bodies(&rows) {
+            assert_sound(parse(&damaged(body, &damage), CLOCK));
+        }
+    }
+
+    #[test]
+    fn a_damaged_record_with_a_good_checksum_is_refused_or_sound(rows in rows(), damage in damage()) {
+        let [.., (parse, body)] = bodies(&rows);
+        let envelope = Format { name: "record", tag: *body.first_chunk().unwrap(), version: body[4] };
+        let payload = damaged(envelope.open(&body).unwrap().to_vec(), &damage);
+        assert_sound(parse(&envelope.seal(0, |bytes| bytes.extend(payload)), CLOCK));
+    }
+}
+
+#[test]
+fn a_refusal_names_the_row_and_the_remedy() {
+    for (row, remedy) in [
+        ("a,2,merge,1,2,1,0", "insert, expire, flag or unflag"),
+        ("a,2,insert,1,,1,0", "`dst` is missing"),
+        ("a,2,insert,-1,2,1,0", "from 0 to 18446744073709551615"),
+        ("a,2,insert,18446744073709551616,2,1,0", "from 0 to"),
+        ("a,2,insert,1,2,0,0", "from 1 to 4294967295"),
+        ("a,2,insert,1,2,4294967296,0", "from 1 to 4294967295"),
+        ("a,2,insert,1,2,1,1700000000000", "not milliseconds"),
+        ("a,2,flag,1,2,,", "`dst` does not apply"),
+        ("a b,2,flag,1,,,", "1 to 64 characters"),
+        ("a,2,insert", "all 7"),
+    ] {
+        let refusal = csv::parse(format!("{HEADER}a,1,flag,1,,,\n{row}").as_bytes(), CLOCK).unwrap_err();
+        assert!(refusal.row == Some(2) && refusal.detail.contains(remedy), "{row}: {refusal:?}");
+    }
+    let misspelt = br#"{"updates": [{"source": "a", "seq": 1, "op": "insert", "src": 1, "dst": 2, "wieght": 3}]}"#;
+    assert_eq!(json::parse(misspelt, CLOCK).unwrap_err().row, Some(1));
+}
+
+#[test]
+fn weight_defaults_to_one_and_time_to_now() {
+    let batch = csv::parse(format!("\u{feff}{HEADER}\"a\",1,insert,1,2,,").as_bytes(), CLOCK).unwrap();
+    assert_eq!(batch.updates[0].change, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: CLOCK.now }));
+}
+
+#[test]
+fn every_format_keeps_to_the_same_limits() {
+    let insert = |time| ("a".to_string(), 0, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
+    for (parse, body) in bodies(&[insert(CLOCK.now + 3600), insert(CLOCK.now + 3601)]) {
+        assert!(parse(&body, CLOCK).is_ok());
+        assert_eq!(parse(&body, Clock { windowed: true, ..CLOCK }).unwrap_err().row, Some(2));
+    }
+    for (count, accepted) in [(BATCH_UPDATES_MAX, true), (BATCH_UPDATES_MAX + 1, false)] {
+        for (parse, body) in bodies(&vec![insert(0); count]) {
+            assert_eq!(parse(&body, CLOCK).is_ok(), accepted);
+        }
+    }
+    assert!(binary::parse(&Record::Advance(Time::MAX).encode(), CLOCK).is_err());
+}

@@ -1,0 +1,93 @@
+//! Every way of saying no, as `application/problem+json`.
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tidewater_api::Problem;
+use tidewater_engine::ReadError;
+use tidewater_host::{LogError, StoreError};
+use tidewater_model::{Position, Superstep};
+
+/// A request that was not carried out. The detail goes to the client alone, so it may quote what the client sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub status: StatusCode,
+    pub detail: String,
+    pub row: Option<usize>,
+    pub stamp: Option<(Superstep, Position)>,
+}
+
+impl Refusal {
+    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
+        Self { status, detail: detail.to_string(), row: None, stamp: None }
+    }
+
+    /// The request cannot be understood.
+    pub fn malformed(detail: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    /// One update breaks the rules.
+    pub fn bad_row(row: usize, why: impl std::fmt::Display) -> Self {
+        let detail = format!("row {row}: {why}. Nothing of this batch was applied");
+        Self { row: Some(row), ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail) }
+    }
+
+    /// There is too much to do at the moment.
+    pub fn busy(why: impl std::fmt::Display) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, format!("{why}; try again shortly"))
+    }
+
+    /// Something that the request needs is down.
+    pub fn unavailable(why: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, why)
+    }
+}
+
+impl From<LogError> for Refusal {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Trimmed(_) => Self::new(StatusCode::GONE, error),
+            LogError::Unavailable(_) | LogError::Untrustworthy(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<ReadError> for Refusal {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::UnknownProgram(_) => Self::malformed(format!("{error}; /v1/status lists those that it does")),
+            _ => Self::unavailable(format!("{error}; try again")),
+        }
+    }
+}
+
+impl From<StoreError> for Refusal {
+    fn from(error: StoreError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let problem = Problem {
+            status: self.status.as_u16(),
+            title: self.status.canonical_reason().unwrap_or_default().into(),
+            detail: self.detail,
+            row: self.row,
+            superstep: self.stamp.map(|(superstep, _)| superstep),
+            cutoff: self.stamp.map(|(_, cutoff)| cutoff),
+        };
+        let stamp = self.stamp.map(|(superstep, cutoff)| crate::http::stamp_headers(superstep, cutoff));
+        let mut response = (self.status, stamp, Json(problem)).into_response();
+        let headers = response.headers_mut();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        match self.status {
+            StatusCode::TOO_MANY_REQUESTS => headers.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+            StatusCode::UNAUTHORIZED => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            _ => None,
+        };
+        response
+    }
+}

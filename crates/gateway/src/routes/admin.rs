@@ -1,0 +1,86 @@
+//! Operators' orders. They go to the control log, and coordinators and workers take them from there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
+use tidewater_api::{MigrationCap, Orders, Retirement};
+use tidewater_engine::{ControlState, Steering};
+
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::security::audit::Deed;
+use crate::state::Shared;
+
+const ORDER_LIMIT: Duration = Duration::from_secs(8);
+
+pub fn orders(steering: &Steering) -> Orders {
+    let retired = steering.retired.iter().cloned().collect();
+    Orders { retired, migration_bytes_per_s: steering.migration_bytes_per_second }
+}
+
+/// Retire a worker, or let it back in
+///
+/// The others take over its vertices. It may be switched off once `/v1/status?workers=true` no longer lists it.
+#[utoipa::path(post, path = "/v1/admin/retire", tag = "Administration", request_body = Retirement,
+    responses((status = OK, description = "The orders now in force", body = Orders)),
+)]
+pub async fn retire(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Orders>, Refusal> {
+    let Retirement { worker, retired } = shared.small_bodies.receive_json(&headers, body).await?;
+    if retired {
+        shared.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
+    }
+    shared.audit.record(&caller, vec![Deed::Retire { worker: &worker, retired }]).await?;
+    steer(&shared, |steering| {
+        if retired {
+            steering.retired.insert(worker.clone());
+        } else {
+            steering.retired.remove(&worker);
+        }
+    })
+    .await
+}
+
+fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
+    let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
+    let names = state.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
+    let working: Vec<_> = names.filter(|name| !state.steering.retired.contains(*name)).collect();
+    if state.steering.retired.contains(worker) {
+        Ok(())
+    } else if !working.contains(&worker) {
+        refuse(format!("no worker called {worker} is at work; `tidewater status --workers` lists those that are"))
+    } else if working.len() == 1 {
+        refuse(format!("{worker} is the last worker; add another first"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Pause, cap or free migration
+#[utoipa::path(post, path = "/v1/admin/migration", tag = "Administration", request_body = MigrationCap,
+    responses((status = OK, description = "The orders now in force", body = Orders)),
+)]
+pub async fn migration(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Orders>, Refusal> {
+    let MigrationCap { bytes_per_s } = shared.small_bodies.receive_json(&headers, body).await?;
+    shared.audit.record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
+    steer(&shared, |steering| steering.migration_bytes_per_second = bytes_per_s).await
+}
+
+async fn steer(shared: &Shared, change: impl Fn(&mut Steering)) -> Result<Json<Orders>, Refusal> {
+    let steering = tokio::time::timeout(ORDER_LIMIT, shared.reader(ORDER_LIMIT).await?.control().steer(change)).await;
+    let steering = steering.map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?;
+    Ok(Json(orders(&steering.map_err(Refusal::unavailable)?)))
+}

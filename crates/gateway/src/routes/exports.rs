@@ -1,0 +1,145 @@
+//! Whole tables of one superstep, which the workers hold still while later ones go on.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Version};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
+use tidewater_engine::{Pages, Pin};
+
+use crate::http::{Query, Segment, offload, stamp_headers, stamped};
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::security::audit::Deed;
+use crate::state::Shared;
+use crate::streaming::ensure_framed;
+use crate::table::{Column, Encoder};
+use crate::view::View;
+
+/// Export a table
+///
+/// Rows come in any order, except in the ring list. An export that cannot be finished breaks the connection.
+#[utoipa::path(get, path = "/v1/export/{table}", tag = "Reads",
+    params(("table" = inline(Export), Path), ExportOptions, Wanted),
+    responses((status = OK, description = "The table", content((String = "text/csv"), ("application/vnd.apache.parquet")))),
+)]
+pub async fn export(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    Segment(table): Segment,
+    Query(options): Query<ExportOptions>,
+    Query(wanted): Query<Wanted>,
+    version: Version,
+) -> Result<Response, Refusal> {
+    let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
+    let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
+    ensure_framed(version)?;
+    // Waiting for a superstep takes no slot, so that requests for the far future cannot use them up.
+    if options.pin.is_none() {
+        shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    }
+    let slot = shared.exports.take()?;
+    let pin = match &options.pin {
+        Some(name) => held_pin(&shared, name, wanted)?,
+        None => shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?,
+    };
+    let (columns, mut pages) = cells(&pin, table, &options)?;
+    let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
+    // The first page is fetched while a failure can still be put in words.
+    let mut next_page = pages.try_next().await?;
+    shared.audit.record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }]).await?;
+
+    let body = slot.stream(async move |outlet| {
+        while let Some(page) = next_page {
+            let bytes;
+            (bytes, encoder) = offload(move || (encoder.push(&page), encoder)).await?;
+            outlet.send(bytes.map_err(Refusal::unavailable)?).await?;
+            // A long export keeps its pin alive for the next one.
+            options.pin.as_deref().map(|name| shared.pins.renew(name));
+            next_page = pages.try_next().await?;
+        }
+        outlet.send(offload(move || encoder.finish()).await?.map_err(Refusal::unavailable)?).await
+    });
+    let media_type = match options.format {
+        ExportFormat::Csv => "text/csv",
+        ExportFormat::Parquet => "application/vnd.apache.parquet",
+    };
+    Ok((stamp_headers(pin.stamp().superstep, pin.stamp().cutoff), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+fn held_pin(shared: &Shared, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
+    let pin = shared.pins.renew(name)?;
+    let is_recent = pin.stamp().superstep >= wanted.min_superstep && pin.stamp().cutoff >= wanted.min_cutoff;
+    if is_recent {
+        Ok(pin)
+    } else {
+        Err(Refusal::malformed("this pin is older than min_superstep or min_cutoff allows"))
+    }
+}
+
+/// A table's columns, and pages of its cells, row after row.
+fn cells(pin: &Pin, table: Export, options: &ExportOptions) -> Result<(Vec<Column>, Pages<u64>), Refusal> {
+    let (program, raw) = (options.program.as_deref(), options.raw);
+    let integers = |names: &[&str]| names.iter().map(|name| Column::integer(name)).collect::<Vec<_>>();
+    Ok(match table {
+        Export::Subscribers => {
+            let View { program, columns } = View::of_vertices(pin.layout(), pin.stamp(), program, raw)?;
+            let width = columns.len();
+            let pages = flatten(pin.results(), move |cells, result| {
+                cells.push(result.id);
+                cells.extend(&result.rows[program][..width]);
+                cells.push(result.owner as u64);
+            });
+            ([integers(&["id"]), columns, integers(&["worker"])].concat(), pages)
+        }
+        Export::Edges => (
+            integers(&["src", "dst", "weight", "time"]),
+            flatten(pin.edges(), |cells, edge| {
+                cells.extend([edge.src, edge.dst, edge.weight.into(), edge.time.into()])
+            }),
+        ),
+        Export::Owners => {
+            (integers(&["id", "worker"]), flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])))
+        }
+        Export::Rings => {
+            let View { program, columns } = View::of_groups(pin.layout(), pin.stamp(), program, raw)?;
+            let (width, pin) = (columns.len(), pin.clone());
+            let ranking = stream::once(async move { pin.ranking(program).await }).boxed();
+            (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))
+        }
+    })
+}
+
+fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send + 'static) -> Pages<u64> {
+    let flattened = pages.map_ok(move |page| {
+        let mut cells = Vec::new();
+        page.into_iter().for_each(|item| write(&mut cells, item));
+        cells
+    });
+    flattened.boxed()
+}
+
+/// Pin a superstep
+///
+/// Exports on this gateway that name the pin all come from its superstep. It lapses two minutes after its last use,
+/// and does not survive a recovery.
+#[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Wanted),
+    responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
+)]
+pub async fn pin(State(shared): State<Arc<Shared>>, Query(wanted): Query<Wanted>) -> Result<Response, Refusal> {
+    let pin = shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?;
+    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin)? }))
+}
+
+/// Release a pin
+#[utoipa::path(delete, path = "/v1/pins/{pin}", tag = "Reads", params(("pin" = String, Path)),
+    responses((status = NO_CONTENT, description = "It is gone")),
+)]
+pub async fn release(State(shared): State<Arc<Shared>>, Segment(name): Segment) -> StatusCode {
+    shared.pins.release(&name);
+    StatusCode::NO_CONTENT
+}

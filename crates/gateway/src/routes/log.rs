@@ -1,0 +1,92 @@
+//! The log itself, so that anyone may recompute what the cluster should have said.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::Version;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_api::{BINARY, Wanted};
+use tidewater_host::{Entry, LogReader};
+use tidewater_model::{Position, Record};
+use utoipa::IntoParams;
+
+use crate::http::Query;
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::security::audit::Deed;
+use crate::state::Shared;
+use crate::streaming::{Outlet, ensure_framed};
+
+/// A log's reader waits through any outage, and an export should not.
+const RECORD_LIMIT: Duration = Duration::from_secs(30);
+
+/// How much of the log.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Extent {
+    /// The last position to include. A superstep must have reached it.
+    cutoff: u64,
+}
+
+/// Export the log
+///
+/// For `tidewater verify`. The records from position 1 on, each as its length (four bytes, the lowest first) and its
+/// bytes. A bulk record is followed by its chunk, framed the same way.
+#[utoipa::path(get, path = "/v1/log", tag = "Administration", params(Extent),
+    responses((status = OK, description = "The records", content_type = "application/vnd.tidewater")),
+)]
+pub async fn log(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    Query(Extent { cutoff }): Query<Extent>,
+    version: Version,
+) -> Result<Response, Refusal> {
+    ensure_framed(version)?;
+    shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
+    let slot = shared.exports.take()?;
+    let mut reader = shared.host.updates.read_after(0);
+    // The first record is read while a trimmed log can still be refused in words.
+    let first = if cutoff > 0 { Some(next(&mut *reader).await?) } else { None };
+    shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
+    let body = slot.stream(async move |outlet| match first {
+        Some(first) => send_records(&shared, first, reader, cutoff, &outlet).await,
+        None => Ok(()),
+    });
+    Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
+}
+
+async fn next(reader: &mut dyn LogReader) -> Result<Entry, Refusal> {
+    let entry = tokio::time::timeout(RECORD_LIMIT, reader.next()).await;
+    Ok(entry.map_err(|_| Refusal::unavailable("the log does not answer"))??)
+}
+
+async fn send_records(
+    shared: &Shared,
+    mut entry: Entry,
+    mut reader: Box<dyn LogReader>,
+    cutoff: Position,
+    outlet: &Outlet,
+) -> Result<(), Refusal> {
+    loop {
+        let record = Record::decode(&entry.payload).map_err(Refusal::unavailable)?;
+        send_frame(outlet, entry.payload).await?;
+        if let Record::Bulk(chunk) = record {
+            send_frame(outlet, shared.host.store.get(&chunk.key()).await?).await?;
+        }
+        if entry.position == cutoff {
+            return Ok(());
+        }
+        entry = next(&mut *reader).await?;
+    }
+}
+
+async fn send_frame(outlet: &Outlet, bytes: Bytes) -> Result<(), Refusal> {
+    let length = u32::try_from(bytes.len()).map_err(|_| Refusal::unavailable("a chunk is too large to send"))?;
+    outlet.send(Bytes::copy_from_slice(&length.to_le_bytes())).await?;
+    outlet.send(bytes).await
+}

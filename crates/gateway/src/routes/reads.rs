@@ -1,0 +1,93 @@
+//! Reads of one thing at a time. They take no pin, and go on through the loss of any one machine.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use tidewater_api::{MAIN_PROGRAM, Rings, Stamped, Subscriber, Wanted};
+use tidewater_engine::Answer;
+use tidewater_model::VertexId;
+use utoipa::IntoParams;
+
+use crate::http::{Query, Segment, offload, stamped};
+use crate::limits::INLINE_RINGS_MAX;
+use crate::refusal::Refusal;
+use crate::state::Shared;
+use crate::view::View;
+
+/// Which results.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Choice {
+    /// Whose results. By default the fraud program's, or else those of the cluster's first.
+    program: Option<String>,
+    /// Give every column that the program publishes, as the integer that it computed.
+    #[serde(default)]
+    raw: bool,
+}
+
+#[derive(Serialize)]
+struct Identified<T> {
+    id: VertexId,
+    #[serde(flatten)]
+    results: T,
+}
+
+/// One subscriber's results
+///
+/// With `program`, the fields after `id` are that program's columns. A 404 also names its superstep.
+#[utoipa::path(get, path = "/v1/subscribers/{id}", tag = "Reads", params(("id" = u64, Path), Choice, Wanted),
+    responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
+)]
+pub async fn subscriber(
+    State(shared): State<Arc<Shared>>,
+    Segment(id): Segment,
+    Query(Choice { program, raw }): Query<Choice>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
+    let not_an_id = |_| Refusal::malformed(format!("a subscriber's id is a whole number from 0 to {}", VertexId::MAX));
+    let id = id.parse().map_err(not_an_id)?;
+    let Answer { stamp, layout, value } = shared.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
+    let view = View::of_vertices(&layout, stamp, program.as_deref(), raw)?;
+    let Some(found) = value else {
+        let unknown = Refusal::new(StatusCode::NOT_FOUND, "this subscriber has no calls in the graph, and no flag");
+        return Err(Refusal { stamp: Some((stamp.superstep, stamp.cutoff)), ..unknown });
+    };
+    Ok(stamped(stamp, Identified { id, results: view.object(&found.rows[view.program]) }))
+}
+
+/// How much of the list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Head {
+    /// How many rings, at most.
+    #[param(default = 100)]
+    limit: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct Listed<T> {
+    rings: Vec<T>,
+}
+
+/// The head of the ring list
+#[utoipa::path(get, path = "/v1/rings", tag = "Reads", params(Head, Choice, Wanted),
+    responses((status = OK, description = "The rings", body = Stamped<Rings>)),
+)]
+pub async fn rings(
+    State(shared): State<Arc<Shared>>,
+    Query(Head { limit }): Query<Head>,
+    Query(Choice { program, raw }): Query<Choice>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
+    let (name, limit) = (program.as_deref().unwrap_or(MAIN_PROGRAM), limit.unwrap_or(100));
+    // A very long list is an export in all but name.
+    let slot = (limit > INLINE_RINGS_MAX).then(|| shared.exports.take()).transpose()?;
+    let Answer { stamp, layout, value } =
+        shared.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
+    let view = View::of_groups(&layout, stamp, Some(name), raw)?;
+    let answer = move || stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() });
+    if slot.is_some() { offload(answer).await } else { Ok(answer()) }
+}

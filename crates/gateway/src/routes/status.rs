@@ -1,0 +1,84 @@
+//! The state of the cluster.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use tidewater_api::{ProgramInfo, Stamped, Status, Wanted, WorkerStatus};
+use tidewater_engine::{Answer, ControlState, Layout, Member, Summary, Traffic, WorkerReport};
+use utoipa::IntoParams;
+
+use crate::http::{Query, stamped};
+use crate::refusal::Refusal;
+use crate::state::Shared;
+
+/// How much to say.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Detail {
+    /// Add each worker's figures.
+    #[serde(default)]
+    workers: bool,
+}
+
+/// The state of the cluster
+#[utoipa::path(get, path = "/v1/status", tag = "Reads", params(Detail, Wanted),
+    responses((status = OK, description = "The figures", body = Stamped<Status>)),
+)]
+pub async fn status(
+    State(shared): State<Arc<Shared>>,
+    Query(detail): Query<Detail>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
+    let Answer { stamp, layout, value: summary } = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    let mut status = shared.reader(wanted.wait()).await?.control().read(|state| describe(&summary, &layout, state));
+    if detail.workers {
+        status.workers = layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect();
+    }
+    Ok(stamped(stamp, status))
+}
+
+fn describe(summary: &Summary, layout: &Layout, control: &ControlState) -> Status {
+    let programs = layout.schemas.iter().map(|schema| ProgramInfo {
+        name: schema.name.clone(),
+        rounds: schema.rounds,
+        columns: schema.columns.iter().map(|column| column.name.clone()).collect(),
+    });
+    Status {
+        vertices: summary.stamp.vertices,
+        edges: summary.edges(),
+        cut: summary.cut(),
+        imbalance: summary.imbalance(),
+        moves: summary.moves,
+        bytes_sent: summary.bytes_sent.iter().sum(),
+        bytes_by_kind: Traffic::ALL.iter().map(|kind| kind.name().into()).zip(summary.bytes_sent).collect(),
+        checksum: summary.edge_checksum,
+        epoch: layout.epoch.number,
+        worker_count: summary.workers.len(),
+        resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
+        busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
+        superstep_ms: summary.duration.as_micros() as f64 / 1000.0,
+        placing: summary.is_placing,
+        memory_full: summary.is_memory_full,
+        halted: control.halted.clone(),
+        orders: super::admin::orders(&control.steering),
+        window_s: layout.epoch.settings.window,
+        programs: programs.collect(),
+        workers: Vec::new(),
+    }
+}
+
+fn describe_worker((member, report): (&Member, &WorkerReport)) -> WorkerStatus {
+    WorkerStatus {
+        name: member.name.clone(),
+        machine: member.machine.clone(),
+        vertices: report.standing.vertices,
+        edges: report.standing.edges,
+        cut_edges: report.standing.cut_edges,
+        load: report.standing.load,
+        mirrors: report.standing.mirrors,
+        resident_bytes: report.resident_mebibytes << 20,
+        busy_ms: report.busy_milliseconds,
+    }
+}

@@ -1,0 +1,177 @@
+//! Updates and bulk imports. A write is checked whole, becomes one record, and is acknowledged when the log says so.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
+use tidewater_host::StoreError;
+use tidewater_model::hash::checksum;
+use tidewater_model::{Batch, BulkChunk, Change, Record, Source, Time};
+use utoipa::IntoParams;
+
+use crate::admission::Denial;
+use crate::http::{Query, media_type, offload};
+use crate::limits::INLINE_PARSE_BYTES_MAX;
+use crate::parse::{Clock, Updates, parser_for};
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::security::audit::Deed;
+use crate::state::Shared;
+
+/// Write a batch of updates
+///
+/// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once.
+#[utoipa::path(post, path = "/v1/updates", tag = "Writes",
+    request_body(
+        description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`.",
+        content((Updates = "application/json"), (String = "text/csv")),
+    ),
+    responses((status = OK, description = "Durable", body = Acknowledgement)),
+)]
+pub async fn updates(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let body = shared.batches.receive(body).await?;
+    let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, shared.clock().await?, body.bytes.clone());
+    let prepare = move || parse(&bytes, clock).map(|batch| (Record::Batch(batch.clone()).encode(), batch));
+    let (record, batch) = if body.bytes.len() <= INLINE_PARSE_BYTES_MAX {
+        prepare()?
+    } else {
+        let _turn = shared.parsers.acquire().await;
+        offload(prepare).await??
+    };
+    admit(&shared, clock, latest_insert(&batch)).await?;
+    shared.audit.record(&caller, flags(&batch)).await?;
+    append(&shared, record, batch.updates.len() as u64).await
+}
+
+fn latest_insert(batch: &Batch) -> Option<Time> {
+    let times = batch.updates.iter().filter_map(|update| match update.change {
+        Change::Insert(edge) if edge.src != edge.dst => Some(edge.time),
+        _ => None,
+    });
+    times.max()
+}
+
+fn flags(batch: &Batch) -> Vec<Deed<'_>> {
+    let deeds = batch.updates.iter().filter_map(|update| {
+        let (source, seq) = (&batch.sources[usize::from(update.source)], update.seq);
+        match update.change {
+            Change::Flag(subscriber) => Some(Deed::Flag { subscriber, source, seq }),
+            Change::Unflag(subscriber) => Some(Deed::Unflag { subscriber, source, seq }),
+            Change::Insert(_) | Change::Expire { .. } => None,
+        }
+    });
+    deeds.collect()
+}
+
+async fn admit(shared: &Shared, clock: Clock, latest_insert: Option<Time>) -> Result<(), Refusal> {
+    shared.ensure_running()?;
+    let verdict = shared.admission().admit(latest_insert, Instant::now());
+    if let Err(Denial::MemoryFull { advance: Some(time) }) = verdict
+        && clock.windowed
+    {
+        shared.host.updates.append(Record::Advance(time).encode()).await?;
+    }
+    Ok(verdict?)
+}
+
+async fn append(shared: &Shared, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
+    let position = shared.host.updates.append(record).await?;
+    shared.admission().acknowledged(position, updates, Instant::now());
+    shared.metrics.updates.inc_by(updates);
+    Ok(Json(Acknowledgement { position }))
+}
+
+/// The id of a chunk.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ChunkId {
+    #[param(value_type = String)]
+    source: Source,
+    seq: u64,
+}
+
+/// Store a chunk of a bulk import
+///
+/// For `tidewater import --bulk`. The chunk is checked, stored and read back, but has no effect until it is logged.
+#[utoipa::path(post, path = "/v1/imports/chunks", tag = "Writes", params(ChunkId),
+    request_body(content(("application/vnd.tidewater"))),
+    responses((status = OK, description = "Stored", body = StoredChunk)),
+)]
+pub async fn store_chunk(
+    State(shared): State<Arc<Shared>>,
+    Query(ChunkId { source, seq }): Query<ChunkId>,
+    body: Body,
+) -> Result<Json<StoredChunk>, Refusal> {
+    let body = shared.chunks.receive(body).await?;
+    let _turn = shared.chunk_checks.acquire().await;
+    let (clock, object) = (shared.clock().await?, body.bytes.clone());
+    let (stored, chunk) = offload(move || {
+        let stored = StoredChunk { source, seq, checksum: checksum(0, &object) };
+        describe(&stored, &object, clock).map(|chunk| (stored, chunk))
+    })
+    .await??;
+    shared.host.store.put(&chunk.key(), body.bytes.clone()).await?;
+    if shared.host.store.get(&chunk.key()).await? != body.bytes {
+        return Err(Refusal::unavailable("the store gave back something other than what was put in"));
+    }
+    Ok(Json(stored))
+}
+
+/// Log a stored chunk
+///
+/// This applies the chunk, once. From then on the store holds the only copy of acknowledged data, so it must keep three
+/// synced copies of everything.
+#[utoipa::path(post, path = "/v1/imports", tag = "Writes", request_body = StoredChunk,
+    responses((status = OK, description = "Durable", body = Acknowledgement)),
+)]
+pub async fn log_chunk(
+    State(shared): State<Arc<Shared>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let stored: StoredChunk = shared.small_bodies.receive_json(&headers, body).await?;
+    let _turn = shared.chunk_checks.acquire().await;
+    // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
+    let object = match shared.host.store.get(&unexamined(&stored).key()).await {
+        Err(StoreError::Missing(_)) => {
+            return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk; store it first"));
+        }
+        object => object?,
+    };
+    let clock = shared.clock().await?;
+    let chunk = offload(move || describe(&stored, &object, clock)).await??;
+    admit(&shared, clock, chunk.latest).await?;
+    let rows = chunk.rows;
+    append(&shared, Record::Bulk(chunk).encode(), rows).await
+}
+
+/// Enough of a chunk's record to find its object and unpack it.
+fn unexamined(stored: &StoredChunk) -> BulkChunk {
+    BulkChunk { source: stored.source.clone(), seq: stored.seq, checksum: stored.checksum, rows: 0, latest: None }
+}
+
+/// A chunk's record, worked out from its object and not taken from the client.
+fn describe(stored: &StoredChunk, object: &[u8], clock: Clock) -> Result<BulkChunk, Refusal> {
+    let chunk = unexamined(stored);
+    let edges = chunk.unpack(object).map_err(Refusal::malformed)?;
+    if edges.len() > CHUNK_ROWS_MAX {
+        let detail = format!("a chunk holds at most {CHUNK_ROWS_MAX} inserts; split it");
+        return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
+    }
+    for (row, edge) in (1..).zip(&edges) {
+        clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
+    }
+    let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
+    Ok(BulkChunk { rows: edges.len() as u64, latest, ..chunk })
+}

@@ -1,0 +1,126 @@
+//! What all requests share.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_api::Wanted;
+use tidewater_engine::{self as engine, Answer, ControlError, ReadError, Reader, Summary};
+use tidewater_host::Host;
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::time::timeout;
+
+use crate::admission::Admission;
+use crate::http::Intake;
+use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, SMALL_BODY, WAIT_MAX};
+use crate::metrics::Metrics;
+use crate::parse::Clock;
+use crate::pins::Pins;
+use crate::refusal::Refusal;
+use crate::security::audit::Audit;
+use crate::streaming::Slots;
+
+/// How long a write waits for a cluster that is just starting.
+const START_WAIT: Duration = Duration::from_secs(5);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Shared {
+    pub host: Host,
+    pub audit: Audit,
+    pub metrics: Metrics,
+    pub batches: Intake,
+    pub chunks: Intake,
+    pub small_bodies: Intake,
+    /// Half the cores, so that parsing leaves room for reads.
+    pub parsers: Semaphore,
+    pub chunk_checks: Semaphore,
+    pub exports: Slots,
+    pub pins: Pins,
+    admission: Mutex<Admission>,
+    reader: SetOnce<Reader>,
+}
+
+impl Shared {
+    pub fn new(host: Host, audit: Audit) -> Self {
+        Self {
+            host,
+            audit,
+            metrics: Metrics::new(),
+            batches: Intake::new(BATCH_BODY),
+            chunks: Intake::new(CHUNK_BODY),
+            small_bodies: Intake::new(SMALL_BODY),
+            parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
+            chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
+            exports: Slots::default(),
+            pins: Pins::default(),
+            admission: Mutex::default(),
+            reader: SetOnce::new(),
+        }
+    }
+
+    /// Joins the cluster, and stays with it for as long as the control log can be followed.
+    pub async fn follow_cluster(&self) -> ControlError {
+        let reader = match Reader::connect(self.host.clone()).await {
+            Ok(reader) => reader,
+            Err(error) => return error,
+        };
+        assert!(self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
+        loop {
+            if let Ok(failure) = timeout(SWEEP_EVERY, reader.control().failure()).await {
+                return failure;
+            }
+            self.pins.release_idle(Instant::now());
+        }
+    }
+
+    pub async fn reader(&self, wait: Duration) -> Result<&Reader, Refusal> {
+        let reader = timeout(wait, self.reader.wait()).await;
+        reader.map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+    }
+
+    /// Puts a question to the cluster, and explains any failure.
+    pub async fn read<'a, T, Reading: Future<Output = Result<T, ReadError>>>(
+        &'a self,
+        wanted: Wanted,
+        question: impl FnOnce(&'a Reader, engine::Wanted) -> Reading,
+    ) -> Result<T, Refusal> {
+        let (began, wait) = (Instant::now(), wanted.wait().min(WAIT_MAX));
+        let reader = self.reader(wait).await?;
+        let Wanted { min_superstep, min_cutoff, .. } = wanted;
+        let wanted = engine::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
+        question(reader, wanted).await.map_err(|error| self.ensure_running().err().unwrap_or_else(|| error.into()))
+    }
+
+    /// The newest figures at hand. They are for gauges and back-pressure, never for an answer.
+    pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
+        self.reader.get()?.latest()
+    }
+
+    pub fn halted(&self) -> Option<String> {
+        self.reader.get()?.control().read(|state| state.halted.clone())
+    }
+
+    pub fn ensure_running(&self) -> Result<(), Refusal> {
+        self.halted().map_or(Ok(()), |why| Err(Refusal::unavailable(format!("the cluster has halted: {why}"))))
+    }
+
+    /// No write is taken until it is known whether the cluster has a window, since that decides which times are allowed.
+    pub async fn clock(&self) -> Result<Clock, Refusal> {
+        let control = self.reader(START_WAIT).await?.control();
+        let window = control.until(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window));
+        let window =
+            timeout(START_WAIT, window).await.map_err(|_| Refusal::unavailable("the cluster has not started"))?;
+        Ok(Clock { now: crate::unix_time(), windowed: window.map_err(Refusal::unavailable)?.is_some() })
+    }
+
+    /// The admission of writes, brought up to date.
+    pub fn admission(&self) -> MutexGuard<'_, Admission> {
+        let latest = self.latest();
+        let mut admission = self.admission.lock();
+        if let Some(latest) = latest {
+            admission.completed(latest.stamp.cutoff, latest.value.is_memory_full);
+        }
+        admission
+    }
+}

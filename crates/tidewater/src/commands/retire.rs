@@ -1,0 +1,47 @@
+//! `tidewater retire`: taking a worker out of the cluster, or letting it back in.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidewater_client::{Client, Error, Wanted};
+
+use crate::connection::Connection;
+use crate::output::Output;
+
+const HANDOVER_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The worker's name, as `tidewater status --workers` shows it
+    worker: String,
+    /// Let a retired worker back in
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Arguments { worker, undo, output, connection }: Arguments) -> Result<()> {
+    let client = connection.client()?;
+    let orders = client.retire(&worker, !undo).await?;
+    if undo {
+        return output.print(&orders, |_| format!("{worker} may work again."));
+    }
+    let handover = tokio::time::timeout(HANDOVER_LIMIT, departure(client.with_patience(HANDOVER_LIMIT), &worker)).await;
+    let left = handover.context("the order stands, but the others have not taken over yet; leave the worker on")??;
+    output.print(&orders, |_| format!("{worker} is retired and may be switched off. {left} workers share the graph."))
+}
+
+/// Waits for a superstep that was made without the worker, and says how many workers made it.
+async fn departure(client: Client, worker: &str) -> Result<usize, Error> {
+    let mut wanted = Wanted::LATEST;
+    loop {
+        let status = client.status_by_worker(wanted).await?;
+        if status.value.workers.iter().all(|working| working.name != worker) {
+            return Ok(status.value.worker_count);
+        }
+        wanted = Wanted::after(status.superstep);
+    }
+}

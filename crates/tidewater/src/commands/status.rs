@@ -1,0 +1,69 @@
+//! `tidewater status`: the state of the cluster.
+
+use anyhow::Result;
+use indicatif::{BinaryBytes, HumanCount};
+use itertools::Itertools;
+use tidewater_client::{Stamped, Status, Wanted, WorkerStatus};
+
+use super::migration::describe_cap;
+use crate::connection::Connection;
+use crate::output::{Output, listing, table};
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// Show each worker too
+    #[arg(long)]
+    workers: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result<()> {
+    let client = connection.client()?;
+    let answer =
+        if workers { client.status_by_worker(Wanted::LATEST).await } else { client.status(Wanted::LATEST).await };
+    output.print(&answer?, |answer| match answer.value.workers.as_slice() {
+        [] => overview(answer),
+        workers => format!("{}\n\n{}", overview(answer), by_worker(workers)),
+    })
+}
+
+fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> String {
+    let state = match &status.halted {
+        Some(why) => format!("HALTED: {why}"),
+        None if status.memory_full => "refusing inserts, because memory is full".into(),
+        None => "running".into(),
+    };
+    let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");
+    let window = |seconds: u32| humantime::format_duration(std::time::Duration::from_secs(seconds.into())).to_string();
+    listing([
+        ("state", state),
+        ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms", status.superstep_ms)),
+        ("graph", format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))),
+        ("window", status.window_s.map_or("none".into(), window)),
+        ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
+        ("workers", format!("{} in epoch {}{retired}", status.worker_count, status.epoch)),
+        ("memory", BinaryBytes(status.resident_bytes).to_string()),
+        ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
+        ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
+        ("sent", status.bytes_by_kind.iter().map(|(kind, &bytes)| format!("{kind} {}", BinaryBytes(bytes))).join(", ")),
+    ])
+}
+
+fn by_worker(workers: &[WorkerStatus]) -> String {
+    let rows = workers.iter().enumerate().map(|(number, worker)| {
+        [
+            number.to_string(),
+            worker.name.clone(),
+            worker.machine.clone(),
+            HumanCount(worker.vertices).to_string(),
+            HumanCount(worker.edges).to_string(),
+            format!("{:.1}%", 100.0 * worker.cut_edges as f64 / worker.edges.max(1) as f64),
+            HumanCount(worker.mirrors).to_string(),
+            BinaryBytes(worker.resident_bytes).to_string(),
+        ]
+    });
+    table(["worker", "name", "machine", "vertices", "edges", "cut", "mirrors", "memory"], rows)
+}
