@@ -1,0 +1,100 @@
+//! A run without faults, in which every single superstep is exported and checked.
+//!
+//! A pin is asked for as soon as a superstep is declared. The request reaches the lead before that superstep can end, so
+//! it pins the next, and none slips through. In the end the graph is emptied, to show that nothing stays behind.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidewater_engine::{ControlRecord, Wanted};
+use tidewater_model::Position;
+
+use crate::checks::{Oracle, Verdict, Violation, require};
+use crate::client::Question;
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::history::Seen;
+use crate::plan::{Plan, pick};
+use crate::stream::{Shape, Stream, Write};
+
+const SUPERSTEPS: usize = 40;
+const PATIENCE: Duration = Duration::from_secs(5);
+const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
+
+pub(crate) fn plan(dice: &mut Rng) -> Plan {
+    let (few, many) = (dice.usize(1..=8), dice.usize(9..=30));
+    let workers = pick(dice, [1, 2, few, few, few, few, few, many]);
+    let circles = [4, 24, 200].map(Shape::Circles);
+    let shape = pick(dice, [circles[0], circles[1], circles[1], circles[2], Shape::Busy, Shape::Busy, Shape::Hubs]);
+    Plan::draw(dice, workers, shape)
+}
+
+pub(crate) async fn run(cluster: Arc<Cluster>) -> Verdict {
+    let (world, plan) = (&cluster.world, cluster.plan.lock().clone());
+    let (mut dice, mut stream) = (world.dice(), Stream::new(world.dice(), plan.shape, plan.settings.window));
+    require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
+
+    let mut position = world.control.end();
+    for _ in 0..SUPERSTEPS {
+        let subscriber = Question::Vertex(Stream::subscriber(plan.shape, &mut dice));
+        let export = if dice.u8(..40) == 0 { Question::Audit } else { Question::Export };
+        let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.next()).collect();
+        let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];
+        step(&cluster, &mut position, writes, questions).await?;
+    }
+    drain(&cluster, &mut position).await?;
+    let removal = Stream::removal_of(&Oracle::new(&cluster).as_of(world.updates.end()).graph);
+    step(&cluster, &mut position, vec![removal], vec![Question::Export]).await?;
+    drain(&cluster, &mut position).await?;
+    world.sleep(Duration::from_secs(1)).await;
+    covered(&cluster)
+}
+
+/// Goes on until what was sent has arrived, and some supersteps have had all of it.
+async fn drain(cluster: &Arc<Cluster>, position: &mut Position) -> Verdict {
+    let mut settled_steps = 0;
+    while settled_steps < 5 {
+        let cutoff = step(cluster, position, Vec::new(), vec![Question::Export, Question::Ranking(1)]).await?;
+        settled_steps = if cutoff == cluster.world.updates.end() { settled_steps + 1 } else { 0 };
+    }
+    Ok(())
+}
+
+/// Sets off some writes and reads, and waits for the next superstep to be declared. Returns its cutoff.
+async fn step(
+    cluster: &Arc<Cluster>,
+    position: &mut Position,
+    writes: Vec<Write>,
+    questions: Vec<Question>,
+) -> Result<Position, Violation> {
+    let world = &cluster.world;
+    for write in writes {
+        let cluster = Arc::clone(cluster);
+        world.spawn(async move { _ = cluster.write(&GATEWAYS, &write).await });
+    }
+    for question in questions {
+        let cluster = Arc::clone(cluster);
+        world.spawn(async move { drop(cluster.read(GATEWAYS[0], question, ANY).await) });
+    }
+    loop {
+        *position += 1;
+        let record = world.within(PATIENCE, world.control.record(*position)).await;
+        require!("progress", record.is_some(), "the supersteps have stopped");
+        match record.and_then(|record| ControlRecord::decode(&record).ok()) {
+            Some(ControlRecord::Declare { declaration, .. }) => return Ok(declaration.cutoff),
+            record => require!("one epoch", !matches!(record, Some(ControlRecord::Claim(_))), "nothing had failed"),
+        }
+    }
+}
+
+/// Checks the run itself: that it saw every superstep, and the empty graph at the end.
+fn covered(cluster: &Cluster) -> Verdict {
+    let reads = cluster.history.reads.lock();
+    let exports = reads.iter().filter(|read| matches!(read.answer.value, Seen::Export(_)));
+    let mut stamps: Vec<_> = exports.map(|read| read.answer.stamp).collect();
+    stamps.sort_by_key(|stamp| stamp.superstep);
+    let gap = stamps.windows(2).find(|pair| pair[1].superstep > pair[0].superstep + 1);
+    require!("covered", stamps.len() > SUPERSTEPS && gap.is_none(), "{} exports, with a gap at {gap:?}", stamps.len());
+    require!("covered", stamps[stamps.len() - 1].vertices == 0, "the graph was not emptied");
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! One small check for each promise, judging the clients' history against the logs and a one-machine reference.
+
+mod oracle;
+mod promises;
+
+use std::fmt;
+
+pub(crate) use self::oracle::Oracle;
+use self::promises::{durable, exact, forwards, once, one_owner, tagged, whole};
+use crate::cluster::Cluster;
+
+/// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
+/// only these pass: each is something that a fault outside it can cause.
+const EXCUSES: [(&str, &str); 9] = [
+    ("was lost", "epochs given up: a frame was lost"),
+    ("does not answer", "epochs given up: a peer was silent"),
+    ("a later epoch has been claimed", "epochs given up: superseded"),
+    ("giving up the epoch: the store is unavailable", "epochs given up: an import could not be read"),
+    ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
+    ("the control log is unavailable", "control appends retried"),
+    ("could not save a checkpoint", "checkpoint writes retried"),
+    ("could not cache a checkpoint", "checkpoints not cached"),
+    ("could not", "chores put off"),
+];
+
+/// A check that failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The check's name.
+    pub check: &'static str,
+    /// What it saw.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[{}] {}", self.check, self.detail)
+    }
+}
+
+pub(crate) type Verdict = Result<(), Violation>;
+
+/// Fails the named check unless the condition holds.
+macro_rules! require {
+    ($check:literal, $condition:expr, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::checks::Violation { check: $check, detail: format!($($detail)+) });
+        }
+    };
+}
+pub(crate) use require;
+
+/// Checks the five promises.
+pub(crate) fn judge(cluster: &Cluster) -> Verdict {
+    let (world, reads) = (&cluster.world, cluster.history.reads.lock());
+    durable(&cluster.history.acknowledgements.lock(), &world.updates.records())?;
+    tagged(&reads, &world.control.records())?;
+    forwards(&reads)?;
+    let mut by_cutoff: Vec<_> = reads.iter().map(|read| &read.answer).collect();
+    by_cutoff.sort_by_key(|answer| answer.stamp.superstep);
+    let mut oracle = Oracle::new(cluster);
+    for answer in by_cutoff {
+        let truth = oracle.as_of(answer.stamp.cutoff);
+        let verdict = once(answer, truth).and_then(|()| whole(answer, truth));
+        verdict.and_then(|()| one_owner(answer, truth)).and_then(|()| exact(answer, truth)).map_err(|violation| {
+            Violation { detail: format!("{:?}: {}", answer.stamp, violation.detail), ..violation }
+        })?;
+    }
+    Ok(())
+}
+
+/// Checks that the nodes complained only of what was done to them.
+pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
+    let witness = &cluster.world.witness;
+    let is_store_damaged = witness.coverage.lock().contains_key("fault: damaged checkpoint");
+    for warning in witness.warnings.lock().iter() {
+        let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
+        let is_unexplained_fallback =
+            warning.contains("falling back") && !is_store_damaged && !warning.contains("the store");
+        require!("consistent", excuse.is_some() && !is_unexplained_fallback, "{warning}");
+        excuse.inspect(|(_, what)| witness.count(what, 1_u64));
+    }
+    Ok(())
+}

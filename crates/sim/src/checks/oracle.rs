@@ -1,0 +1,77 @@
+//! What one machine makes of the update log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewater_model::{Position, Record};
+use tidewater_programs::{Row, row};
+use tidewater_reference::{Graph, Program, Snapshot};
+
+use crate::cluster::Cluster;
+use crate::echo::Echo;
+use crate::world::Logged;
+
+/// Goes through the log once, forwards.
+pub(crate) struct Oracle {
+    log: Vec<Logged>,
+    objects: BTreeMap<String, Bytes>,
+    graph: Graph,
+    position: Position,
+    truth: Truth,
+}
+
+/// The graph as of one cutoff, and the results of the programs that have been asked about.
+pub(crate) struct Truth {
+    pub graph: Snapshot,
+    results: BTreeMap<String, Results>,
+}
+
+pub(super) struct Results {
+    /// In the order of the graph's vertices.
+    pub rows: Vec<Row>,
+    pub ranking: Vec<Row>,
+}
+
+impl Oracle {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
+        let graph = Graph::new(cluster.plan.lock().settings.window);
+        let (log, objects) = (cluster.world.updates.records(), cluster.history.objects.lock().clone());
+        Self { log, objects, truth: Truth::of(&graph), graph, position: 0 }
+    }
+
+    pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
+        if cutoff > self.position {
+            for logged in &self.log[self.position as usize..cutoff as usize] {
+                let record = Record::decode(&logged.payload).expect("clients send sound records");
+                let edges = match &record {
+                    Record::Bulk(chunk) => chunk.unpack(&self.objects[&chunk.key()]).expect("and sound chunks"),
+                    _ => Vec::new(),
+                };
+                self.graph.apply(&record, &edges);
+            }
+            (self.position, self.truth) = (cutoff, Truth::of(&self.graph));
+        }
+        &mut self.truth
+    }
+}
+
+impl Truth {
+    fn of(graph: &Graph) -> Self {
+        Self { graph: graph.snapshot(), results: BTreeMap::new() }
+    }
+
+    pub(super) fn results(&mut self, program: &str) -> &Results {
+        self.results.entry(program.into()).or_insert_with(|| match program.parse::<Program>() {
+            Ok(program) => {
+                let results = program.run(&self.graph);
+                let padded = |values: &[u64]| std::array::from_fn(|column| values.get(column).copied().unwrap_or(0));
+                let rows = results.rows().map(|(_, values)| padded(values)).collect();
+                Results { rows, ranking: results.ranking().collect() }
+            }
+            Err(_) => {
+                let rows = Echo::reference(&self.graph).into_iter().map(|echo| row([echo])).collect();
+                Results { rows, ranking: Vec::new() }
+            }
+        })
+    }
+}

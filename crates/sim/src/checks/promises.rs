@@ -1,0 +1,144 @@
+//! The promises, one function each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+
+use tidewater_engine::{Answer, ControlRecord, Stamp};
+use tidewater_graph::edge_checksum;
+use tidewater_model::VertexId;
+
+use super::oracle::Truth;
+use super::{Verdict, require};
+use crate::history::{Acknowledgement, Read, Seen};
+use crate::world::Logged;
+
+/// An acknowledged record is in the log, where the client was told.
+pub(super) fn durable(acknowledgements: &[Acknowledgement], log: &[Logged]) -> Verdict {
+    for Acknowledgement { payload, position } in acknowledgements {
+        let logged = log.get((*position as usize).wrapping_sub(1)).map(|logged| &logged.payload);
+        require!("durable", logged == Some(payload), "the record acknowledged at {position} is not there");
+    }
+    Ok(())
+}
+
+/// The graph has every update up to the cutoff once, however often it was sent.
+pub(super) fn once(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
+    let (summary, edges) = match &answer.value {
+        Seen::Summary(summary) => (summary, truth.graph.edges()),
+        Seen::Export(export) => (&export.summary, &export.edges[..]),
+        _ => return Ok(()),
+    };
+    require!("once", edges == truth.graph.edges(), "edges: {}", difference(edges, truth.graph.edges()));
+    let checksum = edges.iter().copied().map(edge_checksum).fold(0, u64::wrapping_add);
+    let figures = (summary.edges(), summary.edge_checksum);
+    require!("once", figures == (edges.len() as u64, checksum), "the summary's {} edges are wrong", figures.0);
+    Ok(())
+}
+
+/// No answer leaves out a vertex, or has one too many.
+pub(super) fn whole(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
+    let vertices = truth.graph.vertices();
+    require!("whole", answer.stamp.vertices == vertices.len() as u64, "there are {} vertices", vertices.len());
+    match &answer.value {
+        Seen::Vertex(id, result) => {
+            let (found, exists) = (result.as_ref().map(|result| result.id), vertices.binary_search(id).is_ok());
+            require!("whole", found == exists.then_some(*id), "asked for {id}, got {found:?}");
+        }
+        Seen::Export(export) => {
+            let ids: Vec<VertexId> = export.results.iter().map(|result| result.id).collect();
+            require!("whole", ids == vertices, "results: {}", difference(&ids, vertices));
+        }
+        Seen::Summary(_) | Seen::Ranking(..) => {}
+    }
+    Ok(())
+}
+
+/// Each vertex is held by the one worker that its result names, and each worker holds just its vertices' edges and the
+/// mirrors that those need. So when the graph is empty, so is every partition.
+pub(super) fn one_owner(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
+    let Seen::Export(export) = &answer.value else { return Ok(()) };
+    let named: Vec<_> = export.results.iter().map(|result| (result.id, result.owner)).collect();
+    require!("one owner", export.owners == named, "owners: {}", difference(&export.owners, &named));
+    let owner = |id| named[named.partition_point(|&(other, _)| other < id)].1;
+    for (rank, worker) in export.summary.workers.iter().enumerate() {
+        let vertices = named.iter().filter(|&&(_, owner)| owner == rank).count() as u64;
+        let (mut load, mut edges, mut cut_edges, mut mirrors) = (vertices, 0, 0, BTreeSet::new());
+        for edge in truth.graph.edges() {
+            let (is_from_here, is_to_here) = (owner(edge.src) == rank, owner(edge.dst) == rank);
+            load += u64::from(is_from_here) + u64::from(is_to_here);
+            edges += u64::from(is_from_here);
+            cut_edges += u64::from(is_from_here && !is_to_here);
+            mirrors.extend((is_from_here != is_to_here).then_some(if is_to_here { edge.src } else { edge.dst }));
+        }
+        let (held, due) = (worker.standing, [vertices, load, edges, cut_edges, mirrors.len() as u64]);
+        let is_right = [held.vertices, held.load, held.edges, held.cut_edges, held.mirrors] == due;
+        require!("one owner", is_right, "worker {rank} has {held:?}, not {due:?}");
+    }
+    Ok(())
+}
+
+/// Every value is what one machine computes from the log up to the cutoff.
+pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
+    let results = match &answer.value {
+        Seen::Vertex(_, result) => result.as_slice(),
+        Seen::Export(export) => &export.results,
+        Seen::Summary(_) => &[],
+        Seen::Ranking(limit, rows) => {
+            let ranking = &truth.results("fraud").ranking;
+            let head = &ranking[..ranking.len().min(*limit)];
+            require!("exact", rows == head, "ranking: {}", difference(rows, head));
+            &[]
+        }
+    };
+    for result in results {
+        let number = truth.graph.vertices().partition_point(|&id| id < result.id);
+        for (index, program) in answer.layout.epoch.settings.programs.iter().enumerate() {
+            let (got, due) = (result.rows[index], truth.results(program).rows[number]);
+            require!("exact", got == due, "{program} of {} is {got:?}, not {due:?}", result.id);
+        }
+    }
+    Ok(())
+}
+
+/// An answer's superstep had been declared with that cutoff, by the epoch that answered, while that epoch was the
+/// newest. A number never gets a second meaning, nor a later one a lower cutoff.
+pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
+    let (mut newest_epoch, mut declared) = (0, BTreeMap::new());
+    for Logged { at, payload } in control_log {
+        match ControlRecord::decode(payload) {
+            Ok(ControlRecord::Claim(epoch)) => newest_epoch = epoch.number.max(newest_epoch),
+            Ok(ControlRecord::Declare { epoch, declaration }) if epoch == newest_epoch => {
+                declared.entry(declaration.superstep).or_insert((*at, epoch, declaration.cutoff));
+            }
+            _ => {}
+        }
+    }
+    for Read { answer: Answer { stamp, layout, .. }, answered_at, .. } in reads {
+        let declaration = declared.get(&stamp.superstep).filter(|(at, ..)| at <= answered_at);
+        let is_declared =
+            declaration.is_some_and(|&(_, epoch, cutoff)| (epoch, cutoff) == (layout.epoch.number, stamp.cutoff));
+        require!("tagged", is_declared, "{stamp:?} of epoch {} was shown, but not declared", layout.epoch.number);
+    }
+    require!("tagged", declared.values().map(|(.., cutoff)| cutoff).is_sorted(), "the cutoffs go back");
+    Ok(())
+}
+
+/// An answer is as recent as was asked for, and as anything that its gateway had answered before, in any of its runs.
+pub(super) fn forwards(reads: &[Read]) -> Verdict {
+    let mut floors = vec![BTreeMap::<usize, u64>::new()];
+    for Read { gateway, wanted, asked_after, answer, .. } in reads {
+        let Stamp { superstep, cutoff, .. } = answer.stamp;
+        let floor = floors[*asked_after].get(gateway).copied().unwrap_or(0).max(wanted.min_superstep);
+        require!("forwards", superstep >= floor, "node {gateway} went back from superstep {floor} to {superstep}");
+        require!("forwards", cutoff >= wanted.min_cutoff, "{wanted:?} was answered from cutoff {cutoff}");
+        let mut raised = floors[floors.len() - 1].clone();
+        raised.entry(*gateway).and_modify(|floor| *floor = superstep.max(*floor)).or_insert(superstep);
+        floors.push(raised);
+    }
+    Ok(())
+}
+
+fn difference<T: PartialEq + Debug>(got: &[T], due: &[T]) -> String {
+    let first = got.iter().zip(due).take_while(|(got, due)| got == due).count();
+    format!("item {first} is {:?}, not {:?}", got.get(first), due.get(first))
+}

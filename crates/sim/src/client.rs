@@ -1,0 +1,87 @@
+//! What a client does through a gateway, and puts on record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{TryStreamExt, try_join};
+use tidewater_engine::{Answer, ReadError, Reader, Wanted};
+use tidewater_host::Host;
+use tidewater_model::{Position, VertexId};
+
+use crate::cluster::Cluster;
+use crate::history::{Acknowledgement, Export, Read, Seen};
+use crate::stream::Write;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Question {
+    Summary,
+    Vertex(VertexId),
+    Ranking(usize),
+    Export,
+    /// An export of a superstep that is computed from scratch.
+    Audit,
+}
+
+impl Cluster {
+    /// Sends a record, through one gateway after another, until one says that it is durable.
+    pub(crate) async fn write(&self, gateways: &[usize], write: &Write) -> Position {
+        self.history.objects.lock().extend(write.object.clone());
+        let payload = write.record.encode();
+        loop {
+            let gateway = self.node(gateways[self.world.dice().usize(..gateways.len())]);
+            if let Some(process) = gateway.process
+                && let Some(position) = log(&process.host(&gateway.disk), write).await
+            {
+                self.history.acknowledgements.lock().push(Acknowledgement { payload, position });
+                return position;
+            }
+            self.world.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Asks a gateway. The wait is endless if the gateway dies meanwhile.
+    pub(crate) async fn read(
+        &self,
+        gateway: usize,
+        question: Question,
+        wanted: Wanted,
+    ) -> Result<Answer<()>, ReadError> {
+        let reader = self.reader(gateway).await;
+        let asked_after = self.history.reads.lock().len();
+        let answer = ask(&reader, question, wanted).await?;
+        let receipt = Answer { stamp: answer.stamp, layout: Arc::clone(&answer.layout), value: () };
+        self.history.reads.lock().push(Read { gateway, wanted, asked_after, answered_at: self.world.now(), answer });
+        Ok(receipt)
+    }
+}
+
+async fn log(host: &Host, write: &Write) -> Option<Position> {
+    if let Some((key, object)) = &write.object {
+        host.store.put(key, object.clone()).await.ok()?;
+    }
+    host.updates.append(write.record.encode()).await.ok()
+}
+
+async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answer<Seen>, ReadError> {
+    fn seen<T>(answer: Answer<T>, wrap: impl FnOnce(T) -> Seen) -> Result<Answer<Seen>, ReadError> {
+        Ok(Answer { stamp: answer.stamp, layout: answer.layout, value: wrap(answer.value) })
+    }
+    let pin = match question {
+        Question::Summary => return seen(reader.summary(wanted).await?, Seen::Summary),
+        Question::Vertex(id) => return seen(reader.vertex(id, wanted).await?, |result| Seen::Vertex(id, result)),
+        Question::Ranking(limit) => {
+            return seen(reader.ranking("fraud", limit, wanted).await?, |rows| Seen::Ranking(limit, rows));
+        }
+        Question::Export => reader.pin(wanted).await?,
+        Question::Audit => reader.pin_afresh(wanted).await?,
+    };
+    let (mut results, mut edges, mut owners) =
+        try_join!(pin.results().try_concat(), pin.edges().try_concat(), pin.owners().try_concat())?;
+    results.sort_by_key(|result| result.id);
+    edges.sort_unstable();
+    owners.sort_unstable();
+    let export = Export { summary: Arc::clone(pin.summary()), results, edges, owners };
+    Ok(Answer { stamp: pin.stamp(), layout: Arc::clone(pin.layout()), value: Seen::Export(export) })
+}

@@ -1,0 +1,165 @@
+//! The real workers, coordinators and readers, each in a simulated process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_engine::{
+    Catalog, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Member, Reader, Worker, WorkerConfig,
+};
+use tidewater_host::{Address, Host};
+
+use crate::echo::Echo;
+use crate::history::History;
+use crate::plan::Plan;
+use crate::shuffler::Shuffler;
+use crate::world::{Process, Shelves, World};
+
+pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MEMORY_LIMIT: u64 = 1 << 30;
+pub(crate) const COORDINATORS: [usize; 2] = [0, 1];
+pub(crate) const GATEWAYS: [usize; 2] = [2, 3];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Coordinator,
+    Gateway,
+    Worker,
+    Spare,
+}
+
+/// What stays of a node when its process dies.
+#[derive(Clone)]
+pub(crate) struct Node {
+    pub role: Role,
+    pub machine: usize,
+    pub disk: Arc<Shelves>,
+    pub process: Option<Arc<Process>>,
+    /// A gateway's, once it has connected.
+    pub reader: Option<Reader>,
+}
+
+pub(crate) struct Cluster {
+    pub world: Arc<World>,
+    /// Nodes take it as it is when they start.
+    pub plan: Mutex<Plan>,
+    pub history: History,
+    nodes: Mutex<Vec<Node>>,
+}
+
+impl Cluster {
+    pub(crate) fn start(world: &Arc<World>, plan: Plan) -> Arc<Self> {
+        tracing::info!("{plan:?}");
+        let roles =
+            [(Role::Coordinator, 2), (Role::Gateway, 2), (Role::Worker, plan.workers), (Role::Spare, plan.spares)];
+        let (world, history) = (Arc::clone(world), History::default());
+        let cluster = Arc::new(Self { world, plan: Mutex::new(plan), history, nodes: Mutex::default() });
+        for role in roles.into_iter().flat_map(|(role, count)| vec![role; count]) {
+            cluster.boot(cluster.add(role));
+        }
+        cluster
+    }
+
+    /// Returns the number of a new node, which is not running yet.
+    pub(crate) fn add(&self, role: Role) -> usize {
+        let mut nodes = self.nodes.lock();
+        let machine = nodes.len() % self.plan.lock().machines;
+        nodes.push(Node { role, machine, disk: Arc::default(), process: None, reader: None });
+        nodes.len() - 1
+    }
+
+    pub(crate) fn node(&self, number: usize) -> Node {
+        self.nodes.lock()[number].clone()
+    }
+
+    pub(crate) fn nodes_where(&self, test: impl Fn(&Node) -> bool) -> Vec<usize> {
+        self.nodes.lock().iter().enumerate().filter(|(_, node)| test(node)).map(|(number, _)| number).collect()
+    }
+
+    /// Starts a node, unless it is running.
+    pub(crate) fn boot(self: &Arc<Self>, number: usize) {
+        let Node { role, disk, process: None, .. } = self.node(number) else { return };
+        let process = Process::new(&self.world, number);
+        let host = process.host(&disk);
+        match role {
+            Role::Coordinator => self.boot_coordinator(number, &process, host),
+            Role::Gateway => self.boot_gateway(number, &process, host),
+            Role::Worker | Role::Spare => self.boot_worker(number, &process, host),
+        }
+        self.nodes.lock()[number].process = Some(process);
+    }
+
+    pub(crate) fn crash(&self, number: usize) {
+        let node = self.node(number);
+        self.nodes.lock()[number] = Node { process: None, reader: None, ..node.clone() };
+        node.process.inspect(|process| process.kill());
+    }
+
+    /// Waits until a gateway has connected.
+    pub(crate) async fn reader(&self, gateway: usize) -> Reader {
+        loop {
+            match self.node(gateway).reader {
+                Some(reader) => return reader,
+                None => self.world.sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+
+    /// The control log's state, as it truly is.
+    pub(crate) fn control(&self) -> ControlState {
+        let mut state = ControlState::default();
+        for (record, position) in self.world.control.records().into_iter().zip(1..) {
+            state.apply(position, ControlRecord::decode(&record.payload).expect("only the engine writes there"));
+        }
+        state
+    }
+
+    fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
+        let Plan { workers: expected_workers, settings, .. } = self.plan.lock().clone();
+        let (address, seed) = (address(number, 0), self.world.dice().u64(..));
+        let config = CoordinatorConfig { address, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
+        let coordinator = Coordinator::new(host, config.clone());
+        process.listen(&config.address, coordinator.service());
+        process.compute(async move {
+            let Err(error) = coordinator.run().await;
+            tracing::error!("a coordinator has stopped: {error}");
+        });
+    }
+
+    fn boot_gateway(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
+        let cluster = Arc::clone(self);
+        process.compute(async move {
+            match Reader::connect(host).await {
+                Ok(reader) => cluster.nodes.lock()[number].reader = Some(reader),
+                Err(error) => tracing::error!("a gateway has stopped: {error}"),
+            }
+        });
+    }
+
+    fn boot_worker(&self, number: usize, process: &Process, host: Host) {
+        let (node, mut dice) = (self.node(number), self.world.dice());
+        // With two ports to choose from, a worker sometimes gets the frames that were meant for its former self.
+        let address = address(number, dice.u16(..2));
+        let member =
+            Member { name: name(number), machine: node.machine.to_string(), address, incarnation: dice.u64(..) };
+        let config = WorkerConfig {
+            member: member.clone(),
+            coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
+            is_spare: node.role == Role::Spare,
+            memory_limit: Some(MEMORY_LIMIT),
+            catalog: Catalog::default().with(|_| Echo),
+            policy: self.plan.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
+        };
+        let worker = Worker::new(host, config);
+        process.listen(&member.address, worker.service());
+        process.compute(async move { match worker.run().await {} });
+    }
+}
+
+pub(crate) fn name(node: usize) -> String {
+    format!("node-{node}")
+}
+
+pub(crate) fn address(node: usize, port: u16) -> Address {
+    format!("{}:{port}", name(node)).into()
+}

@@ -1,0 +1,63 @@
+//! A program that scans its hubs, as none that ships does, and in which any stale or missing input changes the result.
+
+use tidewater_model::hash::{Map, mix_all};
+use tidewater_model::{Calls, VertexId};
+use tidewater_programs::{Column, Meaning, Program, Row, Schema, Surroundings, Vertex, row};
+use tidewater_reference::Snapshot;
+
+const ROUNDS: usize = 2;
+
+pub(crate) struct Echo;
+
+impl Echo {
+    pub(crate) const NAME: &str = "echo";
+
+    /// The same on one machine, in the order of the graph's vertices.
+    pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
+        let mut ties = Map::<(VertexId, VertexId), Calls>::default();
+        for edge in graph.edges() {
+            ties.entry((edge.src, edge.dst)).or_default().made = edge.weight;
+            ties.entry((edge.dst, edge.src)).or_default().received = edge.weight;
+        }
+        let number = |id| graph.vertices().partition_point(|&other| other < id);
+        let starts = graph.vertices().iter().zip(graph.flagged());
+        let mut values: Vec<u64> = starts.map(|(&id, &is_flagged)| mix_all([id, is_flagged.into()])).collect();
+        for _ in 0..ROUNDS {
+            let before = values.clone();
+            for (&(id, other), &calls) in &ties {
+                values[number(id)] = values[number(id)].wrapping_add(heard(calls, before[number(other)]));
+            }
+        }
+        values
+    }
+}
+
+fn heard(calls: Calls, value: u64) -> u64 {
+    mix_all([calls.made.into(), calls.received.into(), value])
+}
+
+impl Program for Echo {
+    type Value = u64;
+    type Outcome = u64;
+
+    fn schema(&self) -> Schema {
+        let columns = vec![Column::new("echo", Meaning::Number, 8)];
+        Schema { name: Self::NAME.into(), rounds: ROUNDS, columns, group_columns: Vec::new() }
+    }
+
+    fn start(&self, vertex: &impl Vertex) -> u64 {
+        mix_all([vertex.id(), vertex.is_flagged().into()])
+    }
+
+    fn step(&self, _round: usize, vertex: &impl Surroundings<u64>) -> u64 {
+        vertex.neighbours().map(|(calls, value)| heard(calls, value)).fold(vertex.value(), u64::wrapping_add)
+    }
+
+    fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+        self.step(ROUNDS, vertex)
+    }
+
+    fn row(&self, echo: u64, _summary: &Row) -> Row {
+        row([echo])
+    }
+}

@@ -1,0 +1,28 @@
+//! The real workers, coordinators and readers, on one thread and a virtual clock, in a world that a seed decides.
+//!
+//! ```
+//! use tidewater_sim::Scenario;
+//!
+//! let report = Scenario::Calm.run(7, false);
+//! assert_eq!(report.violation, None);
+//! assert_eq!(report, Scenario::Calm.run(7, false));
+//! ```
+
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+#![expect(dead_code, unused_imports, reason = "no scenario injects faults yet")]
+
+mod calm;
+mod checks;
+mod client;
+mod cluster;
+mod echo;
+mod history;
+mod plan;
+mod scenario;
+mod shuffler;
+mod stream;
+mod world;
+
+pub use checks::Violation;
+pub use scenario::{Campaign, Report, Scenario};
+pub use world::Coverage;

@@ -1,0 +1,65 @@
+//! The cluster that a seed calls for.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidewater_engine::{Limits, Route, Settings};
+use tidewater_placement::Strategy;
+
+use crate::echo::Echo;
+use crate::stream::Shape;
+
+/// A cluster's size and settings, and the stream that it gets.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub workers: usize,
+    pub spares: usize,
+    /// Nodes are dealt out among them in turn.
+    pub machines: usize,
+    pub settings: Settings,
+    /// Whether vertices are moved at random, and not by the settings' strategy.
+    pub is_shuffled: bool,
+    pub shape: Shape,
+}
+
+impl Plan {
+    pub(crate) fn draw(dice: &mut Rng, workers: usize, shape: Shape) -> Self {
+        let mut programs = vec![
+            "fraud".into(),
+            format!("cdlp:{}", dice.usize(1..=4)),
+            format!("pagerank:{}", dice.usize(1..=4)),
+            Echo::NAME.into(),
+        ];
+        dice.shuffle(&mut programs);
+        programs.truncate(pick(dice, [1, 2, 4, 4]));
+        let is_shuffled = dice.u8(..5) > 0;
+        let settings = Settings {
+            window: pick(dice, [None, None, Some(1), Some(30), Some(200)]),
+            programs,
+            placement: if is_shuffled { Strategy::default() } else { pick(dice, Strategy::ALL) },
+            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid]),
+            checkpoint_interval: Duration::from_millis(pick(dice, [10, 300, 3000])),
+            trim_after: pick(dice, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
+            limits: limits(dice, shape),
+        };
+        let spares = pick(dice, [0, 0, 1, 2]);
+        Self { workers, spares, machines: dice.usize(2..=workers + 2), settings, is_shuffled, shape }
+    }
+}
+
+/// Each limit is sometimes as it ships, and sometimes small enough for a small graph to reach.
+fn limits(dice: &mut Rng, shape: Shape) -> Limits {
+    let mut limits = Limits::default();
+    limits.wave_updates_max = pick(dice, [1, 50, limits.wave_updates_max]);
+    limits.waves_max = pick(dice, [1, 3, limits.waves_max]);
+    limits.afresh_updates_min = pick(dice, [10, limits.afresh_updates_min, limits.afresh_updates_min]);
+    limits.journal_bytes_min = pick(dice, [0, 1000, limits.journal_bytes_min]);
+    limits.deltas_max = pick(dice, [1, 4, limits.deltas_max]);
+    limits.snapshot_records = pick(dice, [5, limits.snapshot_records]);
+    limits.page_items_max = pick(dice, [if shape == Shape::Hubs { 500 } else { 40 }, limits.page_items_max]);
+    limits
+}
+
+pub(crate) fn pick<T: Copy, const N: usize>(dice: &mut Rng, choices: [T; N]) -> T {
+    choices[dice.usize(..N)]
+}

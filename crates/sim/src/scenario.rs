@@ -1,0 +1,121 @@
+//! Running one seed, or many.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidewater_model::hash::mix_all;
+
+use crate::checks::{Verdict, consistent, judge};
+use crate::cluster::Cluster;
+use crate::history::Seen;
+use crate::world::World;
+use crate::{Coverage, Violation, calm};
+
+/// What happens to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// No faults; every superstep is compared with the reference
+    Calm,
+}
+
+/// The outcome of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first check that failed.
+    pub violation: Option<Violation>,
+    /// What the run reached.
+    pub coverage: Coverage,
+    /// A hash of every step of the run.
+    pub digest: u64,
+}
+
+/// The outcome of many.
+#[derive(Debug, Default)]
+pub struct Campaign {
+    /// By seed.
+    pub violations: BTreeMap<u64, Violation>,
+    /// What the runs reached between them.
+    pub coverage: Coverage,
+    /// The sum of their digests.
+    pub digest: u64,
+}
+
+impl Scenario {
+    /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
+    pub fn run(self, seed: u64, is_traced: bool) -> Report {
+        let world = World::new(mix_all([seed, self as u64]), is_traced);
+        let verdict = catch_unwind(AssertUnwindSafe(|| world.run(self.play(&world)))).unwrap_or_else(|panic| {
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
+        });
+        world.witness.count("seeds", 1_u64);
+        world.witness.count("virtual seconds", world.now().as_secs());
+        Report { violation: verdict.err(), digest: world.end(), coverage: world.witness.coverage.lock().clone() }
+    }
+
+    /// Runs many seeds, on so many threads.
+    pub fn campaign(self, seeds: Range<u64>, threads: usize) -> Campaign {
+        let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+        let work = || {
+            while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+                let report = self.run(seed, false);
+                campaign.lock().add(seed, report);
+            }
+        };
+        std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        campaign.into_inner()
+    }
+
+    async fn play(self, world: &Arc<World>) -> Verdict {
+        let (plan, script) = match self {
+            Self::Calm => (calm::plan(&mut world.dice()), |cluster| calm::run(cluster).boxed()),
+        };
+        let cluster = Cluster::start(world, plan);
+        let outcome = script(Arc::clone(&cluster)).await;
+        count_work(&cluster);
+        // A broken promise says more than the complaint or the stall that came with it.
+        judge(&cluster).and(consistent(&cluster)).and(outcome)
+    }
+}
+
+fn count_work(cluster: &Cluster) {
+    let (witness, control, mut moves) = (&cluster.world.witness, cluster.control(), BTreeMap::new());
+    witness.count("epochs", control.epoch_number());
+    witness.count("supersteps", control.declared.superstep);
+    witness.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
+    for read in cluster.history.reads.lock().iter() {
+        witness.count("reads checked", 1_u64);
+        if let Seen::Export(export) = &read.answer.value {
+            witness.count("exports checked", 1_u64);
+            let most = moves.entry(read.answer.layout.epoch.number).or_default();
+            *most = export.summary.moves.max(*most);
+        }
+    }
+    witness.count("moves", moves.values().sum::<u64>());
+}
+
+impl Campaign {
+    fn add(&mut self, seed: u64, report: Report) {
+        self.violations.extend(report.violation.map(|violation| (seed, violation)));
+        report.coverage.into_iter().for_each(|(what, count)| *self.coverage.entry(what).or_default() += count);
+        self.digest = self.digest.wrapping_add(report.digest);
+    }
+}
+
+impl fmt::Display for Campaign {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (what, count) in &self.coverage {
+            writeln!(formatter, "{count:>12}  {what}")?;
+        }
+        for (seed, violation) in &self.violations {
+            writeln!(formatter, "seed {seed}: {violation}")?;
+        }
+        write!(formatter, "{} failed; digest {:016x}", self.violations.len(), self.digest)
+    }
+}

@@ -1,0 +1,171 @@
+//! Random records that seek out the corners of the contract.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tidewater_model::{Batch, BulkChunk, Change, Edge, Record, Source, Time, Update, VertexId};
+use tidewater_reference::Snapshot;
+
+/// Degrees on both sides of where the fraud program, the lists and the engine each treat a vertex differently.
+const BUSY_DEGREES: [usize; 8] = [0, 1, 63, 64, 65, 66, 128, 130];
+const HUB_DEGREES: [usize; 10] = [0, 65, 1000, 1024, 1025, 1030, 1280, 1281, 1290, 1400];
+const STARS: u64 = 3;
+const FIRST_SPOKE: VertexId = 1 << 32;
+const SOURCES: [&str; 3] = ["a", "b", "c"];
+
+/// What kind of graph a stream builds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shape {
+    /// Small circles among so many subscribers.
+    Circles(u64),
+    /// Circles, and a few stars whose degrees swing across 64.
+    Busy,
+    /// Circles, and a few stars whose degrees swing across 1,024 and 1,280.
+    Hubs,
+}
+
+/// A record, and the object that must be stored before it is logged.
+#[derive(Clone, Debug)]
+pub(crate) struct Write {
+    pub record: Record,
+    pub object: Option<(String, Bytes)>,
+}
+
+pub(crate) struct Stream {
+    dice: Rng,
+    shape: Shape,
+    window: Option<Time>,
+    time: Time,
+    next_seq: u64,
+    /// Pairs that have called, so that most expiries hit something.
+    called: Vec<(VertexId, VertexId)>,
+    spokes: [BTreeSet<VertexId>; STARS as usize],
+    sent: Vec<Write>,
+}
+
+impl Stream {
+    pub(crate) fn new(mut dice: Rng, shape: Shape, window: Option<Time>) -> Self {
+        let time = [0, 1_700_000_000, Time::MAX - 500][dice.usize(..3)];
+        let (called, spokes, sent) = Default::default();
+        Self { dice, shape, window, time, next_seq: 0, called, spokes, sent }
+    }
+
+    pub(crate) fn next(&mut self) -> Write {
+        self.time = self.time.saturating_add(self.dice.u32(..8));
+        let write = match self.dice.u8(..20) {
+            0 if !self.sent.is_empty() => self.sent[self.dice.usize(..self.sent.len())].clone(),
+            1 => Write { record: Record::Advance(self.time.saturating_add(self.dice.u32(..40))), object: None },
+            2 | 3 => self.chunk(),
+            4..10 if !matches!(self.shape, Shape::Circles(_)) => {
+                let changes = self.swing_a_star();
+                self.batch(changes)
+            }
+            _ => {
+                let most = [1, 4, 40][self.dice.usize(..3)];
+                let changes = (0..self.dice.usize(..=most)).map(|_| self.change()).collect();
+                self.batch(changes)
+            }
+        };
+        self.sent.push(write.clone());
+        write
+    }
+
+    /// A record that leaves nothing of this graph.
+    pub(crate) fn removal_of(graph: &Snapshot) -> Write {
+        let expiries = graph.edges().iter().map(|edge| Change::Expire { src: edge.src, dst: edge.dst });
+        let changes = expiries.chain(graph.vertices().iter().map(|&id| Change::Unflag(id)));
+        Write { record: Record::Batch(Batch::numbered(source("removal"), 0, changes)), object: None }
+    }
+
+    /// Some subscriber, who may or may not be in the graph.
+    pub(crate) fn subscriber(shape: Shape, dice: &mut Rng) -> VertexId {
+        match shape {
+            // Subtracting brings in the ids at both ends of the range.
+            Shape::Circles(count) => dice.u64(..count).wrapping_sub(1),
+            _ if dice.bool() => dice.u64(..40),
+            Shape::Busy => FIRST_SPOKE + dice.u64(..150),
+            Shape::Hubs => FIRST_SPOKE + dice.u64(..1500),
+        }
+    }
+
+    fn change(&mut self) -> Change {
+        let someone = Self::subscriber(self.shape, &mut self.dice);
+        match self.dice.u8(..20) {
+            0 | 1 => Change::Flag(someone),
+            2 => Change::Unflag(someone),
+            3 => Change::Expire { src: someone, dst: someone ^ self.dice.u64(..4) },
+            4..9 if !self.called.is_empty() => {
+                let (src, dst) = self.called.swap_remove(self.dice.usize(..self.called.len()));
+                Change::Expire { src, dst }
+            }
+            _ => Change::Insert(self.call()),
+        }
+    }
+
+    fn call(&mut self) -> Edge {
+        let src = Self::subscriber(self.shape, &mut self.dice);
+        let (src, dst) = match self.dice.u8(..8) {
+            0 => (src, Self::subscriber(self.shape, &mut self.dice)),
+            1 | 2 if !self.called.is_empty() => self.called[self.dice.usize(..self.called.len())],
+            // The stars are the lowest ids, so this ties them to each other.
+            3 => (self.dice.u64(..STARS), self.dice.u64(..STARS)),
+            _ => (src, src ^ self.dice.u64(..8)),
+        };
+        self.called.push((src, dst));
+        self.edge(src, dst)
+    }
+
+    fn edge(&mut self, src: VertexId, dst: VertexId) -> Edge {
+        let weight = [1, 1, 1, 1, 2, 3, 7, u32::MAX - 1][self.dice.usize(..8)];
+        let lateness = if self.dice.u8(..8) == 0 { self.dice.u32(..=2 * self.window.unwrap_or(10)) } else { 0 };
+        Edge { src, dst, weight, time: self.time.saturating_sub(lateness) }
+    }
+
+    /// Takes one star to a new degree, counting only its spokes.
+    fn swing_a_star(&mut self) -> Vec<Change> {
+        let degrees: &[usize] = if self.shape == Shape::Hubs { &HUB_DEGREES } else { &BUSY_DEGREES };
+        let (star, degree) = (self.dice.u64(..STARS), degrees[self.dice.usize(..degrees.len())]);
+        let degree = degree.saturating_sub(self.dice.usize(..3));
+        let (mut spokes, mut changes) = (std::mem::take(&mut self.spokes[star as usize]), Vec::new());
+        while spokes.len() != degree {
+            let spoke = FIRST_SPOKE + self.dice.u64(..degrees[degrees.len() - 1] as u64 + 20);
+            if spokes.len() < degree && spokes.insert(spoke) {
+                let (src, dst) = if self.dice.bool() { (star, spoke) } else { (spoke, star) };
+                changes.push(Change::Insert(self.edge(src, dst)));
+            } else if spokes.len() > degree && spokes.remove(&spoke) {
+                changes.extend([(star, spoke), (spoke, star)].map(|(src, dst)| Change::Expire { src, dst }));
+            }
+        }
+        self.spokes[star as usize] = spokes;
+        changes
+    }
+
+    fn batch(&mut self, changes: Vec<Change>) -> Write {
+        // A star must reach the degree that was meant, so its ids are all new.
+        let may_repeat = changes.len() <= 40;
+        let update = |change| Update { source: self.dice.u16(..3), seq: self.seq(may_repeat), change };
+        let batch = Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
+        Write { record: Record::Batch(batch), object: None }
+    }
+
+    fn chunk(&mut self) -> Write {
+        let edges: Vec<Edge> = (0..self.dice.usize(..60)).map(|_| self.call()).collect();
+        let (chunk, object) = BulkChunk::pack(source(SOURCES[0]), self.seq(true), &edges);
+        Write { object: Some((chunk.key(), object)), record: Record::Bulk(chunk) }
+    }
+
+    /// Mostly the next number, but also ones that may have been used for something else, and ones far away.
+    fn seq(&mut self, may_repeat: bool) -> u64 {
+        self.next_seq += 1;
+        match self.dice.u8(..16) {
+            0 | 1 if may_repeat => self.dice.u64(..self.next_seq),
+            2 if may_repeat => u64::MAX - self.dice.u64(..8),
+            _ => self.next_seq,
+        }
+    }
+}
+
+fn source(name: &str) -> Source {
+    Source::new(name).expect("it is a valid name")
+}

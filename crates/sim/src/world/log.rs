@@ -1,0 +1,158 @@
+//! A log whose failed appends may land late or twice, and whose end may seem to go back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use event_listener::Event;
+use parking_lot::Mutex;
+use tidewater_host::{Entry, Log, LogError, LogReader};
+use tidewater_model::Position;
+
+use super::{Parties, World};
+
+/// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
+const FETCH_TIME: Duration = Duration::from_millis(2);
+const GHOST_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
+
+/// A record, and when it became durable.
+#[derive(Clone, Debug)]
+pub(crate) struct Logged {
+    pub at: Duration,
+    pub payload: Bytes,
+}
+
+/// The log itself. Trimming only hides records, so that the checks can still read them.
+pub(crate) struct Ledger {
+    party: Parties,
+    records: Mutex<Vec<Logged>>,
+    trimmed_before: Mutex<Position>,
+    grown: Event,
+}
+
+impl Ledger {
+    pub(super) fn new(party: Parties) -> Self {
+        Self { party, records: Mutex::default(), trimmed_before: Mutex::default(), grown: Event::new() }
+    }
+
+    pub(crate) fn end(&self) -> Position {
+        self.records.lock().len() as Position
+    }
+
+    pub(crate) fn records(&self) -> Vec<Logged> {
+        self.records.lock().clone()
+    }
+
+    /// Waits for a record, as only the simulator can: with no delay and through any partition.
+    pub(crate) async fn record(&self, position: Position) -> Bytes {
+        loop {
+            if let Some(record) = self.records.lock().get(position as usize - 1) {
+                return record.payload.clone();
+            }
+            self.grown.listen().await;
+        }
+    }
+
+    /// Does what no log should.
+    pub(crate) fn tamper(&self, change: impl FnOnce(&mut Vec<Logged>)) {
+        change(&mut self.records.lock());
+    }
+
+    fn push(&self, world: &World, payload: Bytes) -> Position {
+        self.records.lock().push(Logged { at: world.now(), payload });
+        self.grown.notify(usize::MAX);
+        world.activity.notify(usize::MAX);
+        self.end()
+    }
+}
+
+/// One node's way to a log.
+#[derive(Clone)]
+pub(super) struct LogClient {
+    pub world: Arc<World>,
+    pub party: Parties,
+    pub ledger: Arc<Ledger>,
+}
+
+impl LogClient {
+    async fn request<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&Ledger, &World) -> T + Send + 'static,
+    ) -> Result<T, LogError> {
+        let ledger = Arc::clone(&self.ledger);
+        let outcome = self.world.request((self.party, ledger.party), move |world| act(&ledger, world)).await;
+        outcome.ok_or_else(|| LogError::Unavailable("no answer".into()))
+    }
+
+    /// A real client's own retry, which outlives the failure that it reported.
+    fn haunt(&self, payload: Bytes) {
+        let Self { world, party, ledger } = self.clone();
+        self.world.spawn(async move {
+            world.sleep_between(GHOST_DELAYS.0, GHOST_DELAYS.1).await;
+            if world.travel(party, ledger.party).await {
+                world.witness.count("failed appends that landed later", 1_u64);
+                ledger.push(&world, payload);
+            }
+        });
+    }
+}
+
+#[async_trait]
+impl Log for LogClient {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        let copy = payload.clone();
+        let outcome = self.request(move |ledger, world| ledger.push(world, copy)).await;
+        if outcome.is_err() && self.world.dice().u8(..3) == 0 {
+            self.haunt(payload);
+        }
+        outcome
+    }
+
+    async fn end(&self) -> Result<Position, LogError> {
+        let mut dice = self.world.dice();
+        self.request(move |ledger, _| if dice.u8(..3) == 0 { dice.u64(..=ledger.end()) } else { ledger.end() }).await
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        Box::new(Cursor { client: self.clone(), position, fetched: position })
+    }
+
+    async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        let trim = move |ledger: &Ledger, world: &World| {
+            let mut trimmed_before = ledger.trimmed_before.lock();
+            world.witness.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
+            *trimmed_before = position.max(*trimmed_before);
+        };
+        self.request(trim).await
+    }
+}
+
+struct Cursor {
+    client: LogClient,
+    position: Position,
+    /// The records up to here have crossed the network.
+    fetched: Position,
+}
+
+#[async_trait]
+impl LogReader for Cursor {
+    async fn next(&mut self) -> Result<Entry, LogError> {
+        let (LogClient { world, party, ledger }, position) = (&self.client, self.position + 1);
+        let payload = ledger.record(position).await;
+        while self.fetched < position {
+            let end = ledger.end();
+            world.sleep(FETCH_TIME).await;
+            if world.travel(*party, ledger.party).await && world.travel(ledger.party, *party).await {
+                if position < *ledger.trimmed_before.lock() {
+                    return Err(LogError::Trimmed(position));
+                }
+                self.fetched = world.dice().u64(position..=end);
+            } else {
+                world.sleep(FETCH_TIME * 50).await;
+            }
+        }
+        self.position = position;
+        Ok(Entry { position, payload })
+    }
+}

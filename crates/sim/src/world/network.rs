@@ -1,0 +1,122 @@
+//! Messages that keep their order but may be lost, and calls that may be carried out long after their caller gave up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::channel::{mpsc, oneshot};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tidewater_host::{Address, Network, Service, Unreachable};
+
+use super::scheduler::Thread;
+use super::{Parties, World};
+
+/// Who listens where.
+#[derive(Default)]
+pub(super) struct Switchboard(Mutex<BTreeMap<Address, Socket>>);
+
+#[derive(Clone)]
+struct Socket {
+    party: Parties,
+    /// `None` once its process has died.
+    listener: Option<Listener>,
+}
+
+#[derive(Clone)]
+struct Listener {
+    thread: Thread,
+    service: Arc<dyn Service>,
+    inbox: mpsc::UnboundedSender<Bytes>,
+}
+
+impl Switchboard {
+    pub(super) fn listen(&self, world: &World, address: &Address, at: (Parties, Thread), service: Arc<dyn Service>) {
+        let ((party, thread), (inbox, messages), receiver) = (at, mpsc::unbounded(), Arc::clone(&service));
+        let receive = move |message| std::future::ready(receiver.receive(message));
+        world.scheduler.spawn(thread, messages.for_each(receive).boxed());
+        let listener = Some(Listener { thread, service, inbox });
+        self.0.lock().insert(address.clone(), Socket { party, listener });
+    }
+
+    pub(super) fn hang_up(&self, party: Parties) {
+        self.0.lock().values_mut().filter(|socket| socket.party == party).for_each(|socket| socket.listener = None);
+    }
+
+    pub(super) fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    fn party(&self, address: &Address) -> Parties {
+        self.0.lock().get(address).map_or(Parties::NONE, |socket| socket.party)
+    }
+
+    fn listener(&self, address: &Address) -> Option<Listener> {
+        self.0.lock().get(address)?.listener.clone()
+    }
+}
+
+/// A connection: messages, each with the time before which it cannot arrive.
+type Connection = mpsc::UnboundedSender<(Duration, Bytes)>;
+
+/// One process's connections.
+pub(super) struct Wires {
+    world: Arc<World>,
+    party: Parties,
+    connections: Mutex<BTreeMap<Address, (Parties, Connection)>>,
+}
+
+impl Wires {
+    pub(super) fn new(world: &Arc<World>, party: Parties) -> Self {
+        Self { world: Arc::clone(world), party, connections: Mutex::default() }
+    }
+
+    fn connect(&self, address: &Address) -> (Parties, Connection) {
+        let (world, address, from) = (Arc::clone(&self.world), address.clone(), self.party);
+        let (to, (connection, mut messages)) = (world.switchboard.party(&address), mpsc::unbounded::<(Duration, _)>());
+        self.world.spawn(async move {
+            while let Some((arrival, message)) = messages.next().await {
+                world.sleep(arrival.saturating_sub(world.now())).await;
+                if world.weather.passage(from, to, world.dice()).await
+                    && let Some(listener) = world.switchboard.listener(&address)
+                {
+                    drop(listener.inbox.unbounded_send(message));
+                }
+            }
+        });
+        (to, connection)
+    }
+}
+
+#[async_trait]
+impl Network for Wires {
+    fn send(&self, address: &Address, message: Bytes) {
+        let (world, mut connections) = (&self.world, self.connections.lock());
+        let (to, connection) = connections.entry(address.clone()).or_insert_with(|| self.connect(address));
+        let arrival = world.now() + world.weather.latency(self.party, *to, &mut world.dice());
+        drop(connection.unbounded_send((arrival, message)));
+        world.activity.notify(usize::MAX);
+    }
+
+    async fn call(&self, address: &Address, request: Bytes) -> Result<Bytes, Unreachable> {
+        let (reply, response) = oneshot::channel();
+        let calling = carry_call(Arc::clone(&self.world), self.party, address.clone(), request);
+        self.world.spawn(calling.map(|response| drop(reply.send(response))));
+        let response = response.await.ok().flatten();
+        response.ok_or_else(|| Unreachable { address: address.clone(), reason: String::new() })
+    }
+}
+
+async fn carry_call(world: Arc<World>, from: Parties, address: Address, request: Bytes) -> Option<Bytes> {
+    let to = world.switchboard.party(&address);
+    world.travel(from, to).await.then_some(())?;
+    let (reply, response) = oneshot::channel();
+    let answering = world.switchboard.listener(&address).map(|Listener { thread, service, .. }| {
+        world.scheduler.spawn(thread, async move { drop(reply.send(service.answer(request).await)) }.boxed());
+        response
+    });
+    let response = answering?.await.ok();
+    world.travel(to, from).await.then_some(response?)
+}

@@ -1,0 +1,115 @@
+//! One run of one node: a [`Host`], and the means to freeze and kill what runs on it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use tidewater_host::{Address, Host, Runtime, Service};
+
+use super::log::LogClient;
+use super::network::Wires;
+use super::scheduler::Thread;
+use super::store::StoreClient;
+use super::{Ledger, Parties, Shelves, World};
+
+const BLOCKING_TIMES: (Duration, Duration) = (Duration::from_micros(10), Duration::from_millis(2));
+
+pub(crate) struct Process {
+    world: Arc<World>,
+    node: usize,
+    /// As in a real worker, computing and networking go on independently.
+    computing: Thread,
+    networking: Thread,
+    /// No two processes' clocks agree.
+    clock_offset: Duration,
+    pub resident_bytes: AtomicU64,
+}
+
+impl Process {
+    pub(crate) fn new(world: &Arc<World>, node: usize) -> Arc<Self> {
+        Arc::new(Self {
+            world: Arc::clone(world),
+            node,
+            computing: world.scheduler.new_thread(),
+            networking: world.scheduler.new_thread(),
+            clock_offset: Duration::from_millis(world.dice().u64(..10_000_000) * u64::from(world.dice().bool())),
+            resident_bytes: AtomicU64::new(0),
+        })
+    }
+
+    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Shelves>) -> Host {
+        let (world, party) = (&self.world, Parties::node(self.node));
+        let log = |ledger: &Arc<Ledger>| Arc::new(LogClient { world: world.clone(), party, ledger: ledger.clone() });
+        let store = |remote_for, shelves| Arc::new(StoreClient { world: world.clone(), remote_for, shelves });
+        Host {
+            runtime: Arc::clone(self) as Arc<dyn Runtime>,
+            network: Arc::new(Wires::new(world, party)),
+            updates: log(&world.updates),
+            control: log(&world.control),
+            store: store(Some(party), Arc::clone(&world.store)),
+            cache: store(None, Arc::clone(disk)),
+        }
+    }
+
+    pub(crate) fn listen(&self, address: &Address, service: Arc<dyn Service>) {
+        self.world.switchboard.listen(&self.world, address, (Parties::node(self.node), self.networking), service);
+    }
+
+    pub(crate) fn compute(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.run_on(self.computing, work.boxed());
+    }
+
+    /// Stops the computing thread, and the network's too if `is_total`, until the guard is dropped.
+    pub(crate) fn freeze(&self, is_total: bool) -> Frost {
+        let threads: Vec<Thread> = [self.computing].into_iter().chain(is_total.then_some(self.networking)).collect();
+        threads.iter().for_each(|&thread| self.world.scheduler.pause(thread));
+        Frost { world: Arc::clone(&self.world), threads }
+    }
+
+    pub(crate) fn kill(&self) {
+        self.world.switchboard.hang_up(Parties::node(self.node));
+        self.world.scheduler.kill(&[self.computing, self.networking]);
+    }
+
+    fn run_on(&self, thread: Thread, mut task: BoxFuture<'static, ()>) {
+        let (witness, node) = (Arc::clone(&self.world.witness), self.node);
+        let attributed = poll_fn(move |context| witness.attributing_to(node, || task.poll_unpin(context)));
+        self.world.scheduler.spawn(thread, attributed.boxed());
+    }
+}
+
+impl Runtime for Process {
+    fn now(&self) -> Duration {
+        self.world.now() + self.clock_offset
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.world.sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.run_on(self.networking, task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(self.world.sleep_between(BLOCKING_TIMES.0, BLOCKING_TIMES.1).map(|()| work()).boxed());
+    }
+
+    fn resident_bytes(&self) -> u64 {
+        self.resident_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// Keeps some threads from running.
+pub(crate) struct Frost {
+    world: Arc<World>,
+    threads: Vec<Thread>,
+}
+
+impl Drop for Frost {
+    fn drop(&mut self) {
+        self.threads.iter().for_each(|&thread| self.world.scheduler.resume(thread));
+    }
+}

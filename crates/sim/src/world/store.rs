@@ -1,0 +1,77 @@
+//! The shared store, which is across the network, and a node's own disk, which is not.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_host::{Store, StoreError};
+
+use super::{Parties, World};
+
+const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(10));
+
+/// The objects themselves.
+#[derive(Default)]
+pub(crate) struct Shelves {
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// While there are any, everything fails.
+    pub outages: AtomicUsize,
+}
+
+/// One node's way to some shelves.
+pub(super) struct StoreClient {
+    pub world: Arc<World>,
+    /// The node, unless the shelves are its own disk.
+    pub remote_for: Option<Parties>,
+    pub shelves: Arc<Shelves>,
+}
+
+impl StoreClient {
+    async fn request<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let shelves = Arc::clone(&self.shelves);
+        let act = move |world: &World| {
+            world.activity.notify(usize::MAX);
+            (shelves.outages.load(Ordering::Relaxed) == 0).then(|| act(&mut shelves.objects.lock()))
+        };
+        self.world.sleep_between(DISK_TIMES.0, DISK_TIMES.1).await;
+        let outcome = match self.remote_for {
+            Some(party) => self.world.request((party, Parties::STORE), act).await.flatten(),
+            None => act(&self.world),
+        };
+        outcome.ok_or_else(|| StoreError::Unavailable("no answer".into()))
+    }
+}
+
+#[async_trait]
+impl Store for StoreClient {
+    async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        let key = key.to_owned();
+        self.request(move |objects| drop(objects.insert(key, object))).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+        let key = key.to_owned();
+        self.request(move |objects| objects.get(&key).cloned().ok_or(StoreError::Missing(key))).await?
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let prefix = format!("{folder}/");
+        let mut keys: Vec<String> = self
+            .request(move |objects| objects.keys().filter(|key| key.starts_with(&prefix)).cloned().collect())
+            .await?;
+        self.world.dice().shuffle(&mut keys);
+        Ok(keys)
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), StoreError> {
+        let key = key.to_owned();
+        self.request(move |objects| drop(objects.remove(&key))).await
+    }
+}
