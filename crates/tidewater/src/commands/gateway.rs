@@ -31,7 +31,7 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     tokio::select! {
-        never = gateway.serve(listener) => match never {},
+        error = gateway.serve(listener) => Err(fatal(error)),
         () = stop => Ok(()),
     }
 }

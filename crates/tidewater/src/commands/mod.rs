@@ -5,6 +5,7 @@ mod completions;
 mod coordinator;
 mod export;
 mod flag;
+mod gateway;
 mod get;
 mod import;
 mod kafka;
@@ -53,6 +54,8 @@ pub enum Command {
     Worker(Box<worker::Arguments>),
     /// Run a coordinator, which decides which workers make up the cluster
     Coordinator(Box<coordinator::Arguments>),
+    /// Run a gateway, which serves the HTTP API
+    Gateway(Box<gateway::Arguments>),
     /// Run Kafka on several machines
     #[command(subcommand)]
     Kafka(kafka::Arguments),
@@ -82,6 +85,7 @@ impl Command {
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
+            Self::Gateway(arguments) => block_on(gateway::run(*arguments)),
             Self::Kafka(arguments) => kafka::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::Token(arguments) => token::run(arguments),

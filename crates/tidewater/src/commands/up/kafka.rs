@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::folder::Folder;
 
 /// Its ports start this far above the first gateway's.
-const PORT_OFFSET: u16 = 900;
+const PORT_OFFSET: u16 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Founds or resumes the cluster, and waits until it takes writes.
