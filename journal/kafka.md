@@ -1,0 +1,64 @@
+# The log on Kafka, and a Kafka that mends itself
+
+## Latency
+
+Append-to-reader time is on the freshness path twice, once for each log. It was measured with
+`cargo run --release -p tidewater-storage --example log_speed -- kafka://HOST:PORT/PREFIX` against four brokers that shared
+one disk and 32 cores with other work. The best run:
+
+| Writers | Updates a record | Updates/s | Acknowledged, p50 / p99 ms | Read, p50 / p99 ms |
+|---|---|---|---|---|
+| 1 | 1 | 153 | 2.69 / 39.6 | 2.67 / 38.6 |
+| 1 | 1,000 | 292,000 | 3.30 / 6.3 | 3.29 / 6.3 |
+| 8 | 1,000 | 876,000 | 9.39 / 15.4 | 9.40 / 15.3 |
+| 8 | 10,000 | 3.3M | 24.2 / 41.2 | 24.4 / 41.4 |
+
+The same run took 25 to 67 ms at the median when the machine was at its busiest, so these say more about the disk than
+about the client. What held in every run is that the reader has a record when the writer has its acknowledgement: the
+medians were never 0.7 ms apart. There is nothing left to win on the reading side.
+
+| Tried | Result | Kept |
+|---|---|---|
+| `fetch.wait.max.ms` 10 against 250 | Reading adds at most 0.4 against 0.6 ms; a waiting fetch is answered at once | 250: an idle reader asks 4 times a second, not 100 |
+| `index.interval.bytes` 128 KiB, so that most appends dirty one file, not three | 2.66 against 3.30 ms in one pair and 28.5 against 32.2 in another, within the noise | No; worth trying on a quiet disk |
+
+In the fault tests, writes and reads resumed 3.8 and 4.7 s after the leader was killed, 4.2 s after it was frozen, and
+2.6 s after its disk was wiped.
+
+## Telling a lost record from old news
+
+A deposed leader can say that the log is shorter than it is, and a log can be cut and regrown to its old length. So a
+reader whose place is denied connects afresh and rereads its last record. Different bytes end it at once; a short log does
+only after ten seconds of denials. The clock can cause a needless stop there, never a wrong answer.
+
+## Knowing that a disk is not what it was
+
+| Option | Empty disk | Old copy |
+|---|---|---|
+| Kafka's own refusal to start unformatted | Caught | Missed |
+| A counter raised at each start | Caught | Missed if copied since the last start, the usual case |
+| The folder's inode | Caught | Missed if restored in place; and moving the whole cluster looks like losing every disk |
+| **A stamp raised each second, on the disk and then in a ledger** | Caught, even while the node runs | Caught unless from the last second |
+
+Repairs keep no state of their own. A lost broker is any id that the ledger no longer lists, and each step is worked out
+from what Kafka reports, so a crash halfway changes nothing. They use Kafka's protocol directly, through `kafka-protocol`,
+because librdkafka lacks these calls and each command-line tool starts a JVM. A wiped controller had its vote back in under
+6 s, and a wiped leader's replicas were whole again in 6 s, with small logs and writers running.
+
+## When Kafka has no leader that it trusts
+
+After a crash of all brokers Kafka waits for the last leader, and if that disk is lost it waits for ever. A forced election
+takes the first live replica, however far behind. The first plan was to force it with only the longest log running, and the
+second with only the log of the latest epoch, as Raft votes. Both are wrong. A deposed leader can hold a long tail that
+nobody followed; and Kafka, unlike Raft, commits an old epoch's records without writing a new one, so the latest epoch can
+be on a replica that missed them. The rule that holds counts copies: see `crates/kafka/src/history.rs`, whose tests are
+those two cases. In the test of this, with the first replica in line left behind on purpose, the cluster was whole 22 to
+25 s after it was started, against 8.5 s for a crash in which Kafka found its own leader.
+
+## Wrong guesses
+
+- That only our two topics exist. A reader that never joins its group still makes Kafka create `__consumer_offsets`, and
+  with its three replicas the cluster never counted as whole. The fault tests hung on it.
+- That a wrong password would come back as an error. Calls just time out; only a client that is polled hears the reason.
+- That building OpenSSL is cheap. With librdkafka it took 8.7 CPU-minutes, so development builds leave it unoptimised.
+  It stays in the default build, because a production Kafka without TLS is rare.
