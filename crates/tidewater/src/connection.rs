@@ -25,6 +25,11 @@ pub struct Connection {
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(8);
 
 impl Connection {
+    /// False only for a command that takes the default away.
+    pub fn has_url(&self) -> bool {
+        !self.url.is_empty()
+    }
+
     /// A client for these gateways.
     pub fn client(&self) -> Result<Client> {
         let read = |file: &PathBuf| std::fs::read(file).with_context(|| format!("cannot read {}", file.display()));

@@ -7,6 +7,7 @@ mod fatal;
 mod logging;
 mod node;
 mod output;
+mod scratch;
 mod settings;
 mod supervisor;
 mod workload;

@@ -60,8 +60,10 @@ impl Options {
         Ok(World::new(Model { subscribers, seed, sparse, repeats, movers, joiners, ring_weeks: ring_life })?)
     }
 
-    pub fn traffic(&self) -> Traffic {
+    pub fn traffic(&self) -> Result<Traffic> {
         let Self { rate, bursts, retries, late, surge, flash_crowd, relocation, .. } = *self;
-        Traffic { rate, bursts, retries, late, surge, flash_crowd, relocation }
+        let traffic = Traffic { rate, bursts, retries, late, surge, flash_crowd, relocation };
+        traffic.check()?;
+        Ok(traffic)
     }
 }

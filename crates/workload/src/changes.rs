@@ -194,7 +194,8 @@ impl Delayed {
     }
 
     fn advance(&mut self) -> Vec<Change> {
-        self.queues.push_back(Vec::new());
-        self.queues.pop_front().unwrap_or_default()
+        let due = self.queues.pop_front().unwrap_or_default();
+        self.queues.push_back(Vec::with_capacity(due.len() * 5 / 4));
+        due
     }
 }

@@ -49,7 +49,6 @@ impl Geography {
         let dice = self.dice.of(town as u64);
         let desks = Shuffle::new(size.into(), dice);
         Address {
-            seat,
             town: first..first + size,
             home: self.homes.around(seat - first, size, dice.of(0)),
             work: self.works.around(desks.forward((seat - first).into()) as u32, size, dice.of(1)),
@@ -61,7 +60,6 @@ impl Geography {
 
 /// The surroundings of one seat.
 pub(crate) struct Address {
-    pub seat: Seat,
     town: Range<Seat>,
     /// Counted from the town's first seat.
     home: Range<u32>,

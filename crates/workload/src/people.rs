@@ -69,10 +69,16 @@ impl People {
         }
     }
 
-    pub fn seat(&self, person: Person, moment: Moment) -> Seat {
-        self.seats.forward(self.relocate(self.swap(person, moment.day), moment.relocated).into()) as Seat
+    /// Whose first seat a person is in.
+    pub fn host(&self, person: Person, moment: Moment) -> Person {
+        self.relocate(self.swap(person, moment.day), moment.relocated)
     }
 
+    pub fn first_seat(&self, person: Person) -> Seat {
+        self.seats.forward(person.into()) as Seat
+    }
+
+    #[inline]
     pub fn occupant(&self, seat: Seat, moment: Moment) -> Person {
         self.swap(self.relocate(self.seats.back(seat.into()) as Person, moment.relocated), moment.day)
     }

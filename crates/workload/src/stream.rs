@@ -41,7 +41,8 @@ impl Traffic {
         Self { rate, bursts: 0.05, retries: 0.01, late: 0.01, surge: None, flash_crowd: None, relocation: None }
     }
 
-    fn check(&self) -> Result<(), InvalidWorkload> {
+    /// Says what is out of range, if anything is.
+    pub fn check(&self) -> Result<(), InvalidWorkload> {
         let size = |episode: Option<Episode>| episode.map_or(1.0, |episode| episode.size);
         within("the rate", self.rate, 0.01..=1e9)?;
         within("the share of time in bursts", self.bursts, 0.0..=0.4)?;
@@ -141,6 +142,12 @@ impl Stream {
             bursts: Dice::new(model.seed, Purpose::Bursts),
             dice: Dice::new(model.seed, Purpose::Traffic).of(lane.index().into()),
         })
+    }
+
+    /// Changes the mean rate from here on.
+    pub fn set_rate(&mut self, rate: f64) {
+        assert!(rate > 0.0);
+        self.traffic.rate = rate;
     }
 
     /// Updates a second in all lanes, just now.

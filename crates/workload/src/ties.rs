@@ -84,8 +84,8 @@ pub(crate) struct Caller {
     slots: u32,
     first_weekday: Day,
     dice: Dice,
-    /// The last address looked up, which is nearly always the next one wanted.
-    address: Option<Address>,
+    /// The last host and address looked up, which are nearly always the next wanted.
+    address: Option<(Person, Address)>,
 }
 
 impl Caller {
@@ -159,9 +159,10 @@ impl Ties {
             return is_new(hub, earlier).then(|| tie(hub, None, false));
         };
 
-        let (person, seat) = (caller.person, self.people.seat(caller.person, then));
-        caller.address.take_if(|address| address.seat != seat);
-        let address = caller.address.get_or_insert_with(|| self.geography.address(seat));
+        let (person, host) = (caller.person, self.people.host(caller.person, then));
+        caller.address.take_if(|(last_host, _)| *last_host != host);
+        let (_, address) =
+            caller.address.get_or_insert_with(|| (host, self.geography.address(self.people.first_seat(host))));
         let mut is_contested = false;
         for &kind in &KINDS[first..] {
             // By then, earlier slots have nearly always taken the half of the circle that may be drawn.

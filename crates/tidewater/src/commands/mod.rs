@@ -1,8 +1,10 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
+mod bench;
 mod certificates;
 mod completions;
 mod coordinator;
+mod demo;
 mod export;
 mod flag;
 mod gateway;
@@ -15,7 +17,7 @@ mod rings;
 mod simulate;
 mod status;
 mod token;
-mod up;
+pub mod up;
 mod verify;
 mod worker;
 
@@ -26,6 +28,8 @@ use tidewater_model::Change;
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Watch a cluster score a simulated stream of calls
+    Demo(Box<demo::Arguments>),
     /// Load calls from CSV or Parquet files, each row once
     Import(import::Arguments),
     /// Show the state of a cluster
@@ -46,6 +50,8 @@ pub enum Command {
     Retire(retire::Arguments),
     /// Pause, cap or resume the movement of vertices
     Migration(migration::Arguments),
+    /// Measure a cluster under a simulated load, and verify its answers
+    Bench(Box<bench::Arguments>),
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
     /// Run a whole cluster on this machine
@@ -81,6 +87,8 @@ impl Command {
             Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
+            Self::Demo(arguments) => block_on(demo::run(*arguments)),
+            Self::Bench(arguments) => block_on(bench::run(*arguments)),
             Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),

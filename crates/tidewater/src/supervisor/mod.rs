@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 use futures::future::BoxFuture;
-pub use process::{Ourselves, stop_requested};
+pub use process::{Ourselves, spawn, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

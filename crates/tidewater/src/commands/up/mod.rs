@@ -31,7 +31,7 @@ use crate::settings::{self, Settings, Written};
 use crate::supervisor::{Roster, Supervisor, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
-const REPORT_FILE: &str = "cluster.json";
+pub const REPORT_FILE: &str = "cluster.json";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WORKERS_PER_CORE_UNNOTICED: usize = 8;
 

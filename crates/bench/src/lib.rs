@@ -1,0 +1,53 @@
+//! Puts a cluster under open-loop load, and measures it from outside.
+//!
+//! Every update and every read has a time at which it is *due*, fixed before the run. Latencies count from then, so a
+//! stall counts in full for everything that it held up. What never got an answer is a *miss*, and ranks above every
+//! latency in a percentile.
+//!
+//! A [`Session`] watches a cluster second by second while it is loaded, left to settle, and then run to a [`Plan`].
+//! Afterwards, [`Expected`] checks the cluster's graph and a sample of its answers against the generator.
+
+mod disturb;
+mod expected;
+mod latency;
+mod load;
+mod plan;
+mod processes;
+mod readers;
+mod recorder;
+mod report;
+mod sampled;
+mod session;
+mod table;
+mod writers;
+
+pub use expected::Expected;
+pub use latency::Latency;
+pub use plan::{Fault, Plan, Stage};
+pub use recorder::Second;
+pub use report::{Exported, Recovery, Report, Usage};
+pub use sampled::Sample;
+pub use session::Session;
+
+/// Why a benchmark could not be carried out, or its answers were wrong.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] tidewater_client::Error),
+    #[error(transparent)]
+    Workload(#[from] tidewater_workload::InvalidWorkload),
+    #[error("the cluster has no {0} to disturb")]
+    NoSuchNode(String),
+    #[error(
+        "the stream changed nothing, so the cluster had seen it before; name the earlier runs, or use a new cluster"
+    )]
+    Replayed,
+    #[error("the cluster is wrong: {0}")]
+    Wrong(String),
+}
+
+/// Waits for a task. None is ever cancelled while it is waited for, so it can only have panicked.
+async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,59 @@
+//! The base graph, straight from the generator into the cluster. Loading a slice again changes nothing.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidewater_client::{CHUNK_ROWS_MAX, Client};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Position, Source};
+use tidewater_workload::{Share, World};
+use tokio::task::spawn_blocking;
+
+use crate::{Error, joined};
+
+/// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3_600);
+/// The ids depend on it, so it does not depend on the machine.
+const PARTS: u32 = 8;
+
+/// Returns the position by which all of the slice is durable.
+pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: bool) -> Result<Position, Error> {
+    let client = client.with_patience(PATIENCE);
+    let parts = slice.split(PARTS).map(|part| load_part(&client, world, part, bulk));
+    Ok(try_join_all(parts).await?.into_iter().max().unwrap_or_default())
+}
+
+async fn load_part(client: &Client, world: &World, part: Share, bulk: bool) -> Result<Position, Error> {
+    let source = |kind| {
+        let name = format!("bench-{}-{kind}-{}-of-{}", world.model().seed, part.index(), part.count());
+        Source::new(name).expect("the name is short and plain")
+    };
+    let (sender, mut blocks) = tokio::sync::mpsc::channel::<Vec<Edge>>(1);
+    let (world, rows) = (world.clone(), if bulk { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX });
+    let generator = spawn_blocking(move || {
+        let mut edges = world.base(part);
+        loop {
+            let block: Vec<_> = edges.by_ref().take(rows).collect();
+            if block.is_empty() || sender.blocking_send(block).is_err() {
+                return world.flags(part);
+            }
+        }
+    });
+
+    let (mut position, mut first_row) = (0, 0);
+    while let Some(edges) = blocks.recv().await {
+        position = if bulk {
+            let source = source("chunks");
+            let (chunk, object) =
+                joined(spawn_blocking(move || BulkChunk::pack(source, first_row / rows as u64, &edges))).await;
+            client.log_chunk(&client.store_chunk(&chunk, object).await?).await?
+        } else {
+            client.write(&Batch::numbered(source("edges"), first_row, edges.into_iter().map(Change::Insert))).await?
+        };
+        first_row += rows as u64;
+    }
+    for (flags, first) in joined(generator).await.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX)) {
+        position =
+            client.write(&Batch::numbered(source("flags"), first, flags.iter().copied().map(Change::Flag))).await?;
+    }
+    Ok(position)
+}

@@ -1,0 +1,146 @@
+//! What a run does, and when.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use tidewater_workload::{Episode, InvalidWorkload, Sent, Share, Traffic, World};
+
+/// One run of the stream.
+#[derive(Clone)]
+pub struct Plan {
+    /// The graph, which must have been loaded.
+    pub world: World,
+    /// Its episodes count from the start of this run.
+    pub traffic: Traffic,
+    /// How long updates and reads keep falling due.
+    pub duration: Duration,
+    /// The runs that the cluster has had already, so that a large graph need be loaded only once.
+    pub earlier: Vec<Stage>,
+    /// How many lanes the stream has. Each waits for one batch's acknowledgement before it sends the next.
+    pub writers: u32,
+    /// Reads a second.
+    pub reads: f64,
+    /// When to start downloading every edge.
+    pub export_at: Option<Duration>,
+    /// What to do to the cluster's processes.
+    pub faults: Vec<Fault>,
+}
+
+impl Plan {
+    /// When this run starts, on the stream's own clock.
+    pub(crate) fn offset(&self) -> Duration {
+        self.earlier.iter().map(|stage| stage.duration).sum()
+    }
+
+    /// One lane, from the start of the first run to the end of this one.
+    pub(crate) fn history(&self, lane: Share) -> Result<impl Iterator<Item = Sent> + Send + use<>, InvalidWorkload> {
+        let offset_s = self.offset().as_secs_f64();
+        let shift = |episode: Option<Episode>| episode.map(|it| Episode { start_s: it.start_s + offset_s, ..it });
+        let Traffic { rate, surge, flash_crowd, relocation, .. } = self.traffic;
+        let traffic = Traffic {
+            surge: shift(surge),
+            flash_crowd: shift(flash_crowd),
+            relocation: shift(relocation),
+            ..self.traffic
+        };
+        let mut stream = self.world.stream(traffic, lane)?;
+        let mut stages = self.earlier.clone().into_iter().chain([Stage { rate, duration: self.duration }]);
+        let (mut next, mut stage_end) = (None::<Sent>, Duration::ZERO);
+        Ok(std::iter::from_fn(move || {
+            while next.is_none_or(|sent| sent.at >= stage_end) {
+                let stage = stages.next()?;
+                stream.set_rate(stage.rate);
+                stage_end += stage.duration;
+                next = next.or_else(|| stream.next());
+            }
+            std::mem::replace(&mut next, stream.next())
+        }))
+    }
+}
+
+/// An earlier run with the same workload and writers, and no episodes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub struct Stage {
+    pub rate: f64,
+    pub duration: Duration,
+}
+
+impl FromStr for Stage {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (rate, duration) = text.split_once('x')?;
+            Some(Self {
+                rate: rate.parse().ok().filter(|rate| (0.01..=1e9).contains(rate))?,
+                duration: seconds(duration)?,
+            })
+        };
+        parse().ok_or("write an earlier run as RATExSECONDS, as in 200000x60")
+    }
+}
+
+/// Something done to one process of a cluster on this machine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// A node's name, or a role for the last node that has it.
+    pub target: String,
+    /// From the start of the run.
+    pub at: Duration,
+    /// How long the node is frozen. Without this, it is killed.
+    pub frozen_for: Option<Duration>,
+}
+
+impl FromStr for Fault {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (action, rest) = text.split_once(':')?;
+            let (target, times) = rest.split_once('@')?;
+            let (at, frozen_for) = match (action, times.split_once('+')) {
+                ("kill", None) => (times, None),
+                ("freeze", Some((at, length))) => (at, Some(seconds(length)?)),
+                _ => return None,
+            };
+            Some(Self { target: target.into(), at: seconds(at)?, frozen_for })
+        };
+        parse().ok_or("write a fault as kill:NODE@START or freeze:NODE@START+LENGTH, as in freeze:worker@20+8")
+    }
+}
+
+fn seconds(text: &str) -> Option<Duration> {
+    text.parse().ok().filter(|seconds| (0.0..1e9).contains(seconds)).map(Duration::from_secs_f64)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tidewater_workload::Model;
+
+    use super::*;
+
+    pub fn plan(model: Model, rate: f64, seconds: u64) -> Plan {
+        Plan {
+            world: World::new(model).unwrap(),
+            traffic: Traffic::new(rate),
+            duration: Duration::from_secs(seconds),
+            earlier: Vec::new(),
+            writers: 3,
+            reads: 0.0,
+            export_at: None,
+            faults: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_later_run_carries_on_exactly_where_the_earlier_stopped() {
+        let model = Model::new(5_000, 1);
+        let first: Vec<_> = plan(model, 1_000.0, 5).history(Share::WHOLE).unwrap().collect();
+        let later = Plan { earlier: vec!["1000x5".parse().unwrap()], ..plan(model, 10_000.0, 2) };
+        let (past, rest): (Vec<_>, Vec<_>) =
+            later.history(Share::WHOLE).unwrap().partition(|sent| sent.at < later.offset());
+        assert!(past == first);
+        assert!((15_000..30_000).contains(&rest.len()));
+    }
+}

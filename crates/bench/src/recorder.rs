@@ -1,0 +1,153 @@
+//! Everything that was observed, reduced as it comes in, so that a long run needs little memory.
+//!
+//! An update is fresh at the first *sighting*, by any read, of a cutoff at or past its batch's position. The sighting
+//! can come before the acknowledgement that tells the position, so either may be recorded first.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_model::Position;
+
+use crate::latency::Latencies;
+
+/// Results that lag by more than this are stale.
+const FRESH_LIMIT: Duration = Duration::from_secs(1);
+
+/// One second of a session. Updates and reads count in the second in which they were due.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct Second {
+    /// From the start of the stream in a report, so that loading and settling come before 0.
+    pub second: i64,
+    pub updates: u64,
+    pub freshness_max_ms: Option<f64>,
+    pub refused_writes: u64,
+    pub reads: u64,
+    pub refused_reads: u64,
+    /// This and the next four are as of the second's start, and absent if the cluster did not answer.
+    pub superstep: Option<u64>,
+    pub edges: Option<u64>,
+    pub cut: Option<f64>,
+    pub imbalance: Option<f64>,
+    pub moves: Option<u64>,
+    /// The workers' resident memory.
+    pub memory_bytes: Option<u64>,
+}
+
+/// When a batch's updates were due, in order, each time with a count.
+pub(crate) type Dues = Vec<(Duration, u64)>;
+
+/// All times count from the start of the session.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub freshness: Latencies,
+    pub acknowledgement: Latencies,
+    pub reads: Latencies,
+    pub timeline: Vec<Second>,
+    /// Both rise.
+    sightings: Vec<(Position, Duration)>,
+    unseen: Vec<(Position, Dues)>,
+    /// From when a batch was due until it was seen, where that was too long.
+    stale: Vec<Range<Duration>>,
+}
+
+impl Recorder {
+    pub fn second(&mut self, at: Duration) -> &mut Second {
+        let index = at.as_secs() as usize;
+        let missing = self.timeline.len()..=index;
+        self.timeline.extend(missing.map(|second| Second { second: second as i64, ..Second::default() }));
+        &mut self.timeline[index]
+    }
+
+    pub fn acknowledged(&mut self, position: Position, dues: Dues, at: Duration) {
+        for &(due, count) in &dues {
+            self.acknowledgement.record(at.saturating_sub(due), count);
+            self.second(due).updates += count;
+        }
+        match self.sightings.get(self.sightings.partition_point(|&(cutoff, _)| cutoff < position)) {
+            Some(&(_, seen)) => self.fresh(&dues, seen),
+            None => self.unseen.push((position, dues)),
+        }
+    }
+
+    pub fn sighted(&mut self, cutoff: Position, at: Duration) {
+        if self.sightings.last().is_none_or(|&(latest, _)| latest < cutoff) {
+            self.sightings.push((cutoff, at));
+            let shown: Vec<_> = self.unseen.extract_if(.., |(position, _)| *position <= cutoff).collect();
+            shown.iter().for_each(|(_, dues)| self.fresh(dues, at));
+        }
+    }
+
+    pub fn read(&mut self, due: Duration, answered: Option<Duration>) {
+        match answered {
+            Some(at) => self.reads.record(at.saturating_sub(due), 1),
+            None => self.reads.miss(1),
+        }
+        let second = self.second(due);
+        second.reads += 1;
+        second.refused_reads += u64::from(answered.is_none());
+    }
+
+    pub fn has_seen_everything(&self) -> bool {
+        self.unseen.is_empty()
+    }
+
+    /// Counts as misses all of `planned` updates that have not been acknowledged, or not seen.
+    pub fn give_up(&mut self, planned: u64) {
+        self.acknowledgement.miss(planned - self.acknowledgement.summary().count);
+        self.freshness.miss(planned - self.freshness.summary().count);
+    }
+
+    /// How long after a fault results were fresh again, counting every stale spell that began before `until`.
+    pub fn recovery(&self, fault: Duration, until: Duration) -> Duration {
+        let spells = self.stale.iter().filter(|spell| spell.end > fault && spell.start + FRESH_LIMIT < until);
+        spells.map(|spell| spell.end - fault).max().unwrap_or_default()
+    }
+
+    fn fresh(&mut self, dues: &Dues, seen: Duration) {
+        for &(due, count) in dues {
+            let lag = seen.saturating_sub(due);
+            self.freshness.record(lag, count);
+            let worst = &mut self.second(due).freshness_max_ms;
+            *worst = Some(worst.unwrap_or_default().max(lag.as_micros() as f64 / 1e3));
+        }
+        self.stale.extend(dues.first().map(|&(due, _)| due..seen).filter(|spell| spell.start + FRESH_LIMIT < seen));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    #[test]
+    fn freshness_runs_from_when_due_to_the_first_sighting_in_either_order() {
+        let mut recorder = Recorder::default();
+        recorder.sighted(4, ms(999));
+        recorder.sighted(5, ms(1_002));
+        recorder.sighted(6, ms(1_050));
+        recorder.acknowledged(5, vec![(ms(1_000), 1)], ms(1_060));
+        assert_eq!(recorder.timeline[1].freshness_max_ms, Some(2.0));
+
+        recorder.acknowledged(9, vec![(ms(2_000), 3), (ms(3_000), 1)], ms(3_001));
+        recorder.sighted(8, ms(3_100));
+        assert!(!recorder.has_seen_everything());
+        recorder.sighted(12, ms(4_500));
+        let worst: Vec<_> = recorder.timeline.iter().map(|second| second.freshness_max_ms).collect();
+        assert_eq!(worst, [None, Some(2.0), Some(2_500.0), Some(1_500.0)]);
+        assert_eq!(recorder.recovery(ms(2_000), ms(60_000)), ms(2_500));
+        assert_eq!(recorder.recovery(ms(5_000), ms(60_000)), ms(0));
+    }
+
+    #[test]
+    fn what_is_never_sent_or_never_seen_is_missed() {
+        let mut recorder = Recorder::default();
+        recorder.acknowledged(1, vec![(ms(0), 7)], ms(1));
+        recorder.give_up(10);
+        assert_eq!((recorder.acknowledgement.summary().misses, recorder.freshness.summary().misses), (3, 10));
+    }
+}

@@ -1,0 +1,183 @@
+//! A benchmark from start to end: load, settle, run.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, try_join_all};
+use parking_lot::Mutex;
+use tidewater_client::{Client, Stamped, Status, Wanted};
+use tidewater_workload::{Share, World};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::processes::Processes;
+use crate::recorder::Recorder;
+use crate::report::Reading;
+use crate::writers::Writer;
+use crate::{Error, Plan, Recovery, Report, Second, Usage, disturb, joined, load, readers};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// How long after the end of a run the cluster may take to catch up. What it has not shown by then is missed.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Two, so that one that waits on a frozen gateway hides nothing.
+const WATCHERS: u32 = 2;
+/// Placement has settled when it says so, and over this many seconds no more than this share of the vertices moved.
+const SETTLED_SECONDS: usize = 2;
+const SETTLED_SHARE: f64 = 0.001;
+
+/// A cluster under observation.
+pub struct Session {
+    shared: Arc<Shared>,
+    _sampler: JoinSet<()>,
+}
+
+pub(crate) struct Shared {
+    pub client: Client,
+    pub recorder: Mutex<Recorder>,
+    pub processes: Mutex<Processes>,
+    began: Instant,
+}
+
+impl Session {
+    /// Starts the timeline. With the path of a `cluster.json`, it also sees that cluster's processes.
+    pub fn new(client: Client, listing: Option<PathBuf>) -> Self {
+        let processes = Mutex::new(Processes::new(listing));
+        let shared = Arc::new(Shared { client, recorder: Mutex::default(), processes, began: Instant::now() });
+        let mut sampler = JoinSet::new();
+        sampler.spawn(shared.clone().sample_every_second());
+        Self { shared, _sampler: sampler }
+    }
+
+    /// The last few seconds, the one under way included.
+    pub fn latest(&self, seconds: usize) -> Vec<Second> {
+        let timeline = &self.shared.recorder.lock().timeline;
+        timeline[timeline.len().saturating_sub(seconds)..].to_vec()
+    }
+
+    /// Sends a slice of the base graph, through the log or as bulk chunks, and waits until reads show it.
+    pub async fn load(&self, world: &World, slice: Share, bulk: bool) -> Result<Status, Error> {
+        let client = self.shared.client.with_patience(load::PATIENCE);
+        let position = load::load(&client, world, slice, bulk).await?;
+        Ok(client.status(Wanted::including(position)).await?.value)
+    }
+
+    /// Waits until vertices have all but stopped moving, and says how long that took, unless it is over `limit`.
+    pub async fn settle(&self, limit: Duration) -> Result<Option<Duration>, Error> {
+        let (began, mut moves) = (Instant::now(), Vec::new());
+        while began.elapsed() < limit {
+            let status = self.shared.client.status(Wanted::LATEST).await?.value;
+            moves.push(status.moves);
+            let moved = moves.iter().nth_back(SETTLED_SECONDS).map(|&earlier| status.moves.abs_diff(earlier));
+            if !status.placing && moved.is_some_and(|moved| moved as f64 <= SETTLED_SHARE * status.vertices as f64) {
+                return Ok(Some(began.elapsed().saturating_sub(SECOND * SETTLED_SECONDS as u32)));
+            }
+            sleep(SECOND).await;
+        }
+        Ok(None)
+    }
+
+    /// Carries the plan out, and waits for the cluster to catch up.
+    pub async fn run(&self, plan: &Plan) -> Result<Report, Error> {
+        let shared = &self.shared;
+        if let Some(fault) = plan.faults.iter().find(|fault| shared.processes.lock().find(&fault.target).is_none()) {
+            return Err(Error::NoSuchNode(fault.target.clone()));
+        }
+        let writers = try_join_all(Share::WHOLE.split(plan.writers).map(|lane| Writer::prepare(plan, lane))).await?;
+        let mut watchers = JoinSet::new();
+        for watcher in 1..=WATCHERS {
+            watchers.spawn(readers::watch(shared.clone(), plan.world.reads(watcher)));
+        }
+        let before = shared.reading().await?;
+        // The run starts on a whole second, so that the timeline's seconds are its own.
+        let start = Duration::from_secs(shared.now().as_secs() + 1);
+
+        let measured = async {
+            let (writers, ()) =
+                tokio::join!(self.write(writers, start, plan.duration), readers::read(shared.clone(), plan, start));
+            Ok::<_, Error>((writers?, shared.reading().await?, shared.now() - start))
+        };
+        let faults = try_join_all(plan.faults.iter().map(|fault| disturb::inject(shared, fault, start)));
+        let export =
+            async { Ok(OptionFuture::from(plan.export_at.map(|at| disturb::export(shared, start + at))).await) };
+        let ((writers, after, elapsed), faults, export) = tokio::try_join!(measured, faults, export)?;
+        drop(watchers);
+
+        let starved = writers.iter().map(|writer| writer.starved).max().unwrap_or_default();
+        let planned = futures::future::join_all(writers.into_iter().map(Writer::planned)).await.into_iter().sum();
+        let mut recorder = shared.recorder.lock();
+        recorder.give_up(planned);
+        let report = Report::new(plan, &recorder, start, elapsed, &before, &after);
+        if report.is_complete() && planned > 0 && before.status.value.checksum == after.status.value.checksum {
+            return Err(Error::Replayed);
+        }
+        let recoveries = faults.into_iter().zip(&plan.faults).map(|(what, fault)| {
+            let next = plan.faults.iter().map(|other| other.at).filter(|&at| at > fault.at).min();
+            let recovery = recorder.recovery(start + fault.at, next.map_or(Duration::MAX, |next| start + next));
+            let fresh_again_s = (report.is_complete() || next.is_some()).then_some(recovery.as_secs_f64());
+            Recovery { what, at_s: fault.at.as_secs_f64(), fresh_again_s }
+        });
+        Ok(Report { faults: recoveries.collect(), export, generator_late_s: starved.as_secs_f64(), ..report })
+    }
+
+    /// Runs the writers until reads show all that they sent, or time is up.
+    async fn write(&self, writers: Vec<Writer>, start: Duration, duration: Duration) -> Result<Vec<Writer>, Error> {
+        let deadline = self.shared.began + start + duration + CATCH_UP_LIMIT;
+        let mut running = JoinSet::new();
+        for mut writer in writers {
+            let shared = self.shared.clone();
+            running.spawn(async move {
+                let outcome = timeout_at(deadline, writer.run(&shared, start)).await;
+                outcome.unwrap_or(Ok(())).map(|()| writer)
+            });
+        }
+        let writers = running.join_all().await.into_iter().collect::<Result<_, _>>()?;
+        while !self.shared.recorder.lock().has_seen_everything() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(writers)
+    }
+}
+
+impl Shared {
+    /// The time since the session began.
+    pub fn now(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub async fn sleep_until(&self, at: Duration) {
+        tokio::time::sleep_until(self.began + at).await;
+    }
+
+    async fn usage(self: &Arc<Self>) -> BTreeMap<String, Usage> {
+        let shared = self.clone();
+        joined(spawn_blocking(move || shared.processes.lock().usage())).await
+    }
+
+    async fn reading(self: &Arc<Self>) -> Result<Reading, Error> {
+        Ok(Reading {
+            status: self.client.with_patience(CATCH_UP_LIMIT).status(Wanted::LATEST).await?,
+            usage: self.usage().await,
+        })
+    }
+
+    async fn sample_every_second(self: Arc<Self>) {
+        let client = self.client.with_patience(Duration::ZERO);
+        for at in (0..).map(Duration::from_secs) {
+            self.sleep_until(at).await;
+            let (status, usage) =
+                tokio::join!(timeout_at(self.began + at + SECOND, client.status(Wanted::LATEST)), self.usage());
+            let mut recorder = self.recorder.lock();
+            let second = recorder.second(at);
+            second.memory_bytes = usage.get("worker").map(|workers| workers.memory_bytes);
+            if let Ok(Ok(Stamped { superstep, value, .. })) = status {
+                (second.superstep, second.edges, second.moves) =
+                    (Some(superstep), Some(value.edges), Some(value.moves));
+                (second.cut, second.imbalance) = (Some(value.cut), Some(value.imbalance));
+                second.memory_bytes.get_or_insert(value.resident_bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! One lane's way to the cluster: a thread that generates ahead, and a task that sends whatever has fallen due.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_client::Client;
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Position, Source, Update};
+use tidewater_workload::{Sent, Share};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::recorder::Dues;
+use crate::session::Shared;
+use crate::{Error, Plan};
+
+/// A lane sends no more often than this, unless it is behind. The wait counts against the cluster.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// Due times are rounded down to this, so that there are few to keep.
+const DUE_STEP_MICROS: u64 = 100;
+const PARCEL_UPDATES: usize = 1_024;
+const PARCELS_AHEAD: usize = 128;
+
+pub(crate) struct Writer {
+    source: Source,
+    parcels: mpsc::Receiver<Vec<Sent>>,
+    ready: VecDeque<Sent>,
+    generator: JoinHandle<()>,
+    /// The updates taken from the generator, not counting retries.
+    taken: u64,
+    /// How long the generator kept the cluster waiting.
+    pub starved: Duration,
+}
+
+impl Writer {
+    /// Returns once the generator is as far ahead as it goes.
+    pub async fn prepare(plan: &Plan, lane: Share) -> Result<Self, Error> {
+        let (offset, (sender, parcels)) = (plan.offset(), mpsc::channel(PARCELS_AHEAD));
+        let mut updates =
+            plan.history(lane)?.filter_map(move |sent| Some(Sent { at: sent.at.checked_sub(offset)?, ..sent })).fuse();
+        let generator = tokio::task::spawn_blocking(move || {
+            loop {
+                let parcel: Vec<_> = updates.by_ref().take(PARCEL_UPDATES).collect();
+                if parcel.is_empty() || sender.blocking_send(parcel).is_err() {
+                    return;
+                }
+            }
+        });
+        while parcels.capacity() > 0 && !generator.is_finished() {
+            sleep(RETRY_PAUSE).await;
+        }
+        let name = format!("bench-{}-lane-{}-of-{}", plan.world.model().seed, lane.index(), lane.count());
+        let source = Source::new(name).expect("the name is short and plain");
+        Ok(Self { source, parcels, ready: VecDeque::new(), generator, taken: 0, starved: Duration::ZERO })
+    }
+
+    /// Sends the whole lane, with its first moment at `start`.
+    pub async fn run(&mut self, shared: &Arc<Shared>, start: Duration) -> Result<(), Error> {
+        let (client, mut earliest) = (shared.client.with_patience(Duration::ZERO), start);
+        while let Some(first) = self.peek(shared, start).await {
+            shared.sleep_until(earliest.max(start + first.at)).await;
+            let now = shared.now();
+            let (mut updates, mut dues) = (Vec::new(), Dues::new());
+            while updates.len() < BATCH_UPDATES_MAX
+                && let Some(sent) = self.peek(shared, start).await.filter(|sent| start + sent.at <= now)
+            {
+                self.ready.pop_front();
+                updates.push(Update { source: 0, seq: sent.seq, change: sent.change });
+                if !sent.is_retry {
+                    self.taken += 1;
+                    let due =
+                        start + Duration::from_micros(sent.at.as_micros() as u64 / DUE_STEP_MICROS * DUE_STEP_MICROS);
+                    match dues.last_mut() {
+                        Some((last, count)) if *last == due => *count += 1,
+                        _ => dues.push((due, 1)),
+                    }
+                }
+            }
+            earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
+            let position = insist(&client, &Batch { sources: vec![self.source.clone()], updates }, shared).await?;
+            let at = shared.now();
+            shared.recorder.lock().acknowledged(position, dues, at);
+        }
+        Ok(())
+    }
+
+    /// How many updates the lane had in all, sent or not.
+    pub async fn planned(mut self) -> u64 {
+        let count = |sent: &Sent| u64::from(!sent.is_retry);
+        let mut planned = self.taken + self.ready.iter().map(count).sum::<u64>();
+        while let Some(parcel) = self.parcels.recv().await {
+            planned += parcel.iter().map(count).sum::<u64>();
+        }
+        crate::joined(self.generator).await;
+        planned
+    }
+
+    async fn peek(&mut self, shared: &Shared, start: Duration) -> Option<Sent> {
+        if self.ready.is_empty() {
+            let waiting_since = self.parcels.is_empty().then(|| shared.now());
+            self.ready = self.parcels.recv().await?.into();
+            if let Some(since) = waiting_since {
+                self.starved += shared.now().saturating_sub(since.max(start + self.ready[0].at));
+            }
+        }
+        self.ready.front().copied()
+    }
+}
+
+/// Retries here rather than in the client, to count the refusals.
+async fn insist(client: &Client, batch: &Batch, shared: &Shared) -> Result<Position, Error> {
+    loop {
+        match client.write(batch).await {
+            Err(error) if error.is_temporary() => shared.recorder.lock().second(shared.now()).refused_writes += 1,
+            outcome => return Ok(outcome?),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

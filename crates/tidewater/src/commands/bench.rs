@@ -1,0 +1,214 @@
+//! `tidewater bench`: the synthetic workload against a cluster, measured and then verified.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use tidewater_bench::{Expected, Fault, Plan, Report, Session, Stage};
+use tidewater_client::{Client, Wanted};
+use tidewater_workload::Share;
+use tokio::task::spawn_blocking;
+
+use super::{up, verify};
+use crate::connection::Connection;
+use crate::output::Output;
+use crate::scratch::{self, Scratch};
+use crate::supervisor::stop_requested;
+use crate::workload;
+
+const SAMPLED_SUBSCRIBERS: usize = 16;
+
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+#[command(mut_arg("url", |url| url.env(None).default_value(None).help(
+    "Use this running cluster, and fill it with synthetic data, instead of starting one. Give several gateways, \
+     separated by commas. If it runs on this machine, give its --dir too, to see its CPU and memory"
+)))]
+pub struct Arguments {
+    /// How long the stream lasts
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    duration: u32,
+    /// Reads a second, of subscribers chosen by Zipf's law
+    #[arg(long, default_value_t = 1_000)]
+    reads: u32,
+    /// How many lanes the stream has. Each has a thread, and one batch on its way at a time
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=256))]
+    writers: u32,
+    /// Load the graph as chunks in the object store, not through the log
+    #[arg(long)]
+    bulk: bool,
+    /// Load one slice of the graph, such as 3/16, and stop. Many machines can load their slices at once
+    #[arg(long, value_name = "INDEX/COUNT", conflicts_with = "loaded")]
+    load_only: Option<Share>,
+    /// The cluster has the graph already
+    #[arg(long)]
+    loaded: bool,
+    /// It has had these runs too, with the same workload and writers. This one carries on where they stopped
+    #[arg(long, value_name = "RATExSECONDS,...", value_delimiter = ',', requires = "loaded")]
+    after: Vec<Stage>,
+    /// Before the stream, wait up to this long for vertices to stop moving
+    #[arg(long, value_name = "SECONDS")]
+    settle: Option<u32>,
+    /// Download every edge, starting at this second
+    #[arg(long, value_name = "SECOND")]
+    export_at: Option<u32>,
+    /// Harm a node of the cluster that was started, by role or name: kill:worker@20, freeze:gateway-0@30+8
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',', conflicts_with = "url")]
+    faults: Vec<Fault>,
+    /// How to check the answers at the end
+    #[arg(long, value_name = "HOW", default_value = "full")]
+    verify: Verification,
+    /// Also write the report here as JSON, with a line of figures for every second
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    workload: workload::Options,
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    cluster: scratch::Options,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Verification {
+    /// Recompute everything from the log, and compare the graph's checksum with the generator's
+    Full,
+    /// For graphs too big for one machine: the checksum, and some subscribers' communities and risks
+    Sampled,
+    /// Not at all
+    None,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    load_s: f64,
+    /// Absent if there was no wait, or if vertices were still moving when it ended.
+    settled_s: Option<f64>,
+    /// What was checked and found right.
+    verified: Vec<String>,
+    /// Why the run does not count.
+    failure: Option<String>,
+    #[serde(flatten)]
+    report: Report,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let plan = arguments.plan()?;
+    let stop = stop_requested()?;
+    let mut scratch = None;
+    let work = async {
+        if arguments.connection.has_url() {
+            ensure!(
+                arguments.cluster.flags.is_empty(),
+                "--url names a cluster that is running, so options for starting one do not apply"
+            );
+            let listing = arguments.cluster.dir.as_ref().map(|dir| dir.join(up::REPORT_FILE));
+            return measure(&arguments, &plan, arguments.connection.client()?, listing).await;
+        }
+        let scratch = scratch.insert(Scratch::start(&arguments.cluster)?);
+        let ((_, client), listing) = (scratch.ready().await?, scratch.listing());
+        scratch.during(measure(&arguments, &plan, client, Some(listing))).await
+    };
+    let outcome = tokio::select! {
+        biased;
+        () = stop => Err(anyhow::anyhow!("interrupted")),
+        outcome = work => outcome,
+    };
+    if let Some(scratch) = scratch {
+        scratch.stop().await;
+    }
+    outcome
+}
+
+impl Arguments {
+    fn plan(&self) -> Result<Plan> {
+        let seconds = |count: u32| Duration::from_secs(count.into());
+        let plan = Plan {
+            world: self.workload.world()?,
+            traffic: self.workload.traffic()?,
+            duration: seconds(self.duration),
+            earlier: self.after.clone(),
+            writers: self.writers,
+            reads: self.reads.into(),
+            export_at: self.export_at.map(seconds),
+            faults: self.faults.clone(),
+        };
+        let mut starts = plan.faults.iter().map(|fault| fault.at).chain(plan.export_at);
+        ensure!(starts.all(|at| at < plan.duration), "faults and exports must start within --duration");
+        Ok(plan)
+    }
+}
+
+async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Option<PathBuf>) -> Result<()> {
+    let status = client.status(Wanted::LATEST).await?.value;
+    ensure!(
+        status.window_s.is_none() || arguments.verify != Verification::Sampled,
+        "the generator does not know what a window drops, so --verify sampled needs a cluster without one"
+    );
+    ensure!(
+        status.vertices == 0 || arguments.loaded || arguments.load_only.is_some(),
+        "the cluster is not empty; if it holds this very graph, give --loaded"
+    );
+    let (session, began) = (Session::new(client.clone(), listing), Instant::now());
+    if !arguments.loaded {
+        let loaded = session.load(&plan.world, arguments.load_only.unwrap_or(Share::WHOLE), arguments.bulk).await?;
+        eprintln!("Loaded in {:.1} s; the cluster has {} edges.", began.elapsed().as_secs_f64(), loaded.edges);
+    }
+    if arguments.load_only.is_some() {
+        return Ok(());
+    }
+    let (load_s, mut settled_s) = (began.elapsed().as_secs_f64(), None);
+    if let Some(limit) = arguments.settle {
+        settled_s = session.settle(Duration::from_secs(limit.into())).await?.map(|took| took.as_secs_f64());
+        eprintln!(
+            "{}",
+            settled_s.map_or("Vertices are still moving.".into(), |took| format!("Settled in {took:.0} s."))
+        );
+    }
+    eprintln!("Streaming for {} s.", arguments.duration);
+    let report = session.run(plan).await?;
+    drop(session);
+
+    let mut outcome = Outcome { load_s, settled_s, verified: Vec::new(), failure: None, report };
+    let checked = check(arguments.verify, plan, &client, &mut outcome).await;
+    outcome.failure = checked.as_ref().err().map(|error| format!("{error:#}"));
+    arguments.output.print(&outcome, |it| format!("{}\n{}", it.report, it.verified.join("\n")).trim_end().into())?;
+    if let Some(path) = &arguments.out {
+        std::fs::write(path, serde_json::to_vec(&outcome)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    checked
+}
+
+async fn check(how: Verification, plan: &Plan, client: &Client, outcome: &mut Outcome) -> Result<()> {
+    ensure!(outcome.report.is_complete(), "the cluster never caught up with the stream");
+    if how == Verification::None {
+        return Ok(());
+    }
+    eprintln!("Verifying.");
+    let status = client.status(Wanted::LATEST).await?.value;
+    if status.window_s.is_none() {
+        let (plan, runs_fraud) = (plan.clone(), status.programs.iter().any(|program| program.name == "fraud"));
+        let graph = move || Expected::after(&plan).and_then(|it| it.check_graph(&status).map(|()| it));
+        let expected = spawn_blocking(graph).await??;
+        outcome.verified.push("The graph's checksum is the generator's.".into());
+        if how == Verification::Sampled && runs_fraud {
+            let samples = spawn_blocking(move || expected.sample(SAMPLED_SUBSCRIBERS)).await?;
+            for sample in &samples {
+                sample.check(client).await?;
+            }
+            outcome.verified.push(format!("The communities and risks of {} subscribers are exact.", samples.len()));
+        }
+    }
+    if how == Verification::Full {
+        let verdict = verify::verify(client, Wanted::LATEST).await?;
+        if !verdict.is_exact() {
+            bail!("{verdict}");
+        }
+        outcome.verified.push(verdict.to_string());
+    }
+    Ok(())
+}

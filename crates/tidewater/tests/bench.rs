@@ -1,0 +1,83 @@
+//! `tidewater bench` and `tidewater demo`, on real clusters.
+
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_harness::{Cluster, Ports, Process, wait_for};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+
+fn tidewater(arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split(' '));
+    command
+}
+
+/// The report, or what was said instead.
+fn bench(arguments: &str) -> Result<Value, String> {
+    let output = tidewater(&format!("bench --json --subscribers 5000 {arguments}")).output().expect("the binary runs");
+    if output.status.success() {
+        Ok(serde_json::from_slice(&output.stdout).unwrap_or_default())
+    } else {
+        Err(String::from_utf8_lossy(&output.stderr).into())
+    }
+}
+
+#[test]
+fn a_run_on_its_own_cluster_accounts_for_everything_through_a_fault() {
+    let ports = Ports::reserve();
+    let episodes = "--surge 5@1+1 --flash-crowd 0.5@2+1 --export-at 1 --faults kill:worker@2";
+    let report = bench(&format!("--port {} --workers 3 --duration 4 --reads 200 {episodes}", ports.at(0))).unwrap();
+
+    let total =
+        |figure: &str| report["timeline"].as_array().unwrap().iter().filter_map(|it| it[figure].as_u64()).sum::<u64>();
+    assert!(total("updates") > 15_000, "{report}");
+    assert_eq!(report["freshness"]["count"], total("updates"));
+    assert_eq!(report["read"]["count"], 800);
+    assert_eq!(report["read"]["misses"], total("refused_reads"));
+    assert_eq!(report["faults"][0]["what"], "killed worker-2");
+    assert!(report["faults"][0]["fresh_again_s"].is_number() && report["moves"].is_null());
+    assert!(report["processes"]["worker"]["memory_bytes"].as_u64() > Some(0));
+    assert_eq!(report["verified"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
+    let cluster = Cluster::start(BINARY, &["--workers", "2"]);
+    let on_it = |arguments: &str| bench(&format!("--url {} --duration 1 {arguments}", cluster.gateways().join(",")));
+    for slice in ["0/2 --bulk", "1/2", "1/2"] {
+        on_it(&format!("--load-only {slice}")).unwrap();
+    }
+    assert!(on_it("--reads 0").unwrap_err().contains("not empty"));
+    let report = on_it("--loaded --verify sampled").unwrap();
+    assert!(report["verified"][1].as_str().unwrap().contains("16 subscribers"));
+
+    assert!(on_it("--loaded").unwrap_err().contains("had seen it before"));
+    on_it("--loaded --after 2000x1 --rate 5000").unwrap();
+    // The updates of one second are left out, which only the generator can know.
+    assert!(on_it("--loaded --after 2000x1,5000x2").unwrap_err().contains("checksum"));
+}
+
+#[test]
+fn a_cluster_that_cannot_start_says_why() {
+    let ports = Ports::reserve();
+    let _taken = std::net::TcpListener::bind(("127.0.0.1", ports.at(0))).unwrap();
+    assert!(bench(&format!("--port {}", ports.at(0))).unwrap_err().contains("cannot listen"));
+}
+
+#[test]
+fn the_demo_shows_rings_and_leaves_nothing_behind() {
+    let (ports, temporary) = (Ports::reserve(), TempDir::new().unwrap());
+    let arguments = format!("demo --subscribers 10000 --workers 2 --port {}", ports.at(0));
+    let mut demo = Process::spawn(tidewater(&arguments).env("TMPDIR", temporary.path()));
+    wait_for("a fresh score", || {
+        assert_eq!(demo.ended(), None);
+        demo.output().contains(" ms, top ring ").then_some(())
+    });
+    assert!(demo.output().contains(&format!("curl http://127.0.0.1:{}/v1/subscribers/", ports.at(0))));
+
+    assert!(demo.stop().success());
+    assert_eq!(temporary.path().read_dir().unwrap().count(), 0);
+    assert!(std::net::TcpStream::connect(("127.0.0.1", ports.at(0))).is_err());
+}
