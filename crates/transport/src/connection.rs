@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidewater_model::format::Format;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
@@ -116,11 +116,14 @@ impl Connection {
     }
 
     async fn hear<T: DeserializeOwned>(&mut self, format: Format) -> Result<T, Failure> {
+        // In TLS 1.3 a client hears that its certificate was refused only when it next reads.
+        if self.reader.fill_buf().await.map_err(crate::tls::classify)?.is_empty() {
+            return Err(Failure::Closed);
+        }
         match Frame::read(&mut self.reader, HANDSHAKE_BYTES).await {
             Ok(frame) => Ok(format.decode(&frame.payload)?),
-            Err(Failure::Oversized { .. }) => Err(Failure::Foreign),
-            // In TLS 1.3 a client hears that its certificate was refused only when it next reads.
-            Err(Failure::Io(error)) => Err(crate::tls::classify(error)),
+            // It said something, and that was no frame. A TLS alert is shorter than a header.
+            Err(Failure::Oversized { .. } | Failure::Closed) => Err(Failure::Foreign),
             Err(failure) => Err(failure),
         }
     }

@@ -155,6 +155,7 @@ async fn only_a_node_certificate_from_the_same_authority_is_accepted() {
     let outsider = secure(&ours, theirs.node().unwrap());
     let gateway = secure(&ours, ours.gateway(vec!["localhost".into()]).unwrap());
 
+    assert!(Peer::start(member()).refusal(plain()).await.contains("only one end uses TLS"));
     for impostor in [plain(), outsider, gateway] {
         Peer::start(member()).refusal(impostor.clone()).await;
         let reason = Peer::start(impostor).refusal(member()).await;
