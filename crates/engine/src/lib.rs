@@ -8,6 +8,8 @@
 //!
 //! All three agree through the *control log*, whose rules are in `control/state.rs`.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod checkpoint;
 mod computation;
 mod control;

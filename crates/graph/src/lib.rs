@@ -7,6 +7,8 @@
 //! - [`Partition`] changes a graph, and keeps what follows from it up to date: who watches each mirror, the counts and
 //!   checksums, what changed in this superstep, and the journal for the next checkpoint.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod column;
 mod counts;
 mod graph;

@@ -4,6 +4,8 @@
 //! A *round* of placement happens between two supersteps: workers offer groups of their vertices, each destination
 //! grants what it has room for, and the engine moves what was granted. No decision here can change a result.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod classic;
 mod dice;
 mod partition;

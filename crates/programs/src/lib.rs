@@ -3,6 +3,8 @@
 //! A program says what one vertex computes in each round from its neighbours' previous values. It knows nothing of
 //! placement, of transport, or of what changed: the engine works that out, once, for all programs.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod cdlp;
 mod fraud;
 mod pagerank;
