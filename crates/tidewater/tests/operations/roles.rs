@@ -1,0 +1,134 @@
+//! Each role on its own, from one settings file.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::TempDir;
+use tidewater_client::Client;
+use tidewater_harness::{Node, PATIENCE, Ports, Process, wait_for};
+
+use crate::{assert_refused, extend_and_check, tidewater};
+
+/// A settings file, and the folder and ports that it names.
+pub struct Site {
+    pub folder: TempDir,
+    pub ports: Ports,
+}
+
+impl Site {
+    /// `more` is appended to the file, inside its `[gateway]` section.
+    pub fn new(more: &str) -> Self {
+        let site = Self { folder: tempfile::tempdir().unwrap(), ports: Ports::reserve() };
+        let (folder, gateway, coordinator) = (site.folder.path().display(), site.ports.at(0), site.ports.at(1));
+        let settings = format!(
+            "[cluster]
+            name = 'kestrel'
+            coordinators = ['localhost:{coordinator}']
+            log = '{folder}/log'
+            store = '{folder}/store'
+            [worker]
+            dir = '{folder}/worker'
+            [coordinator]
+            listen = '127.0.0.1:{coordinator}'
+            [gateway]
+            listen = '127.0.0.1:{gateway}'
+            audit = '{folder}/audit'
+            {more}"
+        );
+        std::fs::write(site.file(), settings).unwrap();
+        site
+    }
+
+    pub fn file(&self) -> PathBuf {
+        self.folder.path().join("tidewater.toml")
+    }
+
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = tidewater(arguments);
+        command.arg("--config").arg(self.file());
+        command
+    }
+
+    pub fn start(&self, arguments: &[&str]) -> Process {
+        Process::spawn(&mut self.command(arguments))
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new([format!("http://127.0.0.1:{}", self.ports.at(0))]).unwrap().with_patience(PATIENCE)
+    }
+}
+
+#[track_caller]
+pub fn await_output(process: &Process, expected: &str) {
+    wait_for(expected, || process.output().contains(expected).then_some(()));
+}
+
+#[tokio::test]
+async fn roles_started_in_any_order_make_a_cluster_that_survives_losing_a_worker() {
+    let site = Site::new("");
+    let _gateway = site.start(&["gateway"]);
+    let mut first = site.start(&["worker"]);
+    let _coordinator = site.start(&["coordinator"]);
+    extend_and_check(&site.client(), 0).await;
+
+    let elsewhere = site.folder.path().join("elsewhere");
+    let _second = site.start(&["worker", "--advertise", "localhost", "--dir", elsewhere.to_str().unwrap()]);
+    assert!(first.stop().success());
+    extend_and_check(&site.client(), 1).await;
+}
+
+#[tokio::test]
+async fn one_command_keeps_several_workers_running() {
+    let site = Site::new("");
+    let _others = [site.start(&["gateway"]), site.start(&["coordinator"])];
+    let workers = site.start(&["worker", "--processes", "3"]);
+    let children = || {
+        let pid = workers.pid().as_raw_nonzero();
+        let listed = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+        Some(listed.split_whitespace().map(|pid| pid.parse().unwrap()).collect::<Vec<i32>>())
+            .filter(|all| all.len() == 3)
+    };
+    extend_and_check(&site.client(), 0).await;
+
+    let victims = wait_for("three workers", children);
+    for &pid in &victims {
+        Node { name: "a worker".into(), role: "worker".into(), pid, dir: PathBuf::new() }.kill();
+    }
+    wait_for("three others", || children().filter(|now| now.iter().all(|pid| !victims.contains(pid))));
+    extend_and_check(&site.client(), 1).await;
+    assert_eq!(std::fs::read_dir(site.folder.path().join("worker")).unwrap().count(), 3);
+}
+
+#[test]
+fn a_flag_overrides_the_environment_which_overrides_the_file() {
+    let site = Site::new("");
+    let [in_file, in_environment, in_flag] = [1, 2, 3].map(|offset| format!("127.0.0.1:{}", site.ports.at(offset)));
+    let mut command = site.command(&["coordinator"]);
+    await_output(&Process::spawn(&mut command), &in_file);
+    await_output(&Process::spawn(command.env("TIDEWATER_LISTEN", &in_environment)), &in_environment);
+    await_output(&Process::spawn(command.args(["--listen", &in_flag])), &in_flag);
+}
+
+#[test]
+fn bad_settings_are_said_in_one_line() {
+    assert_refused(&mut Site::new("lisen = 1").command(&["worker"]), "line 13: unknown field `lisen`");
+    assert_refused(&mut tidewater(&["gateway"]), "give --log, or `log` under [cluster]");
+    assert_refused(&mut tidewater(&["worker", "--config", "/no/such.toml"]), "cannot read /no/such.toml");
+}
+
+#[test]
+fn logs_can_be_json() {
+    let site = Site::new("");
+    let mut coordinator = site.start(&["coordinator", "--json-logs"]);
+    await_output(&coordinator, "listening");
+    coordinator.stop();
+    for line in coordinator.output().lines() {
+        assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["level"].is_string());
+    }
+}
+
+#[test]
+fn completions_know_the_commands() {
+    let script = tidewater(&["completions", "bash"]).output().unwrap().stdout;
+    assert!(String::from_utf8(script).unwrap().contains("--workers"));
+}

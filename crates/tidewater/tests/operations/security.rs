@@ -1,0 +1,59 @@
+//! Certificates, and who is refused for want of them.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tidewater_harness::Process;
+
+use crate::roles::{Site, await_output};
+use crate::{assert_refused, extend_and_check, tidewater};
+
+/// Makes certificates, and returns the settings that name them.
+fn certificates(out: &Path) -> String {
+    let output = tidewater(&["certificates", "--out"]).arg(out).output().unwrap();
+    assert!(output.status.success());
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn keys_are_private_and_never_overwritten() {
+    let out = tempfile::tempdir().unwrap();
+    certificates(out.path());
+    for key in ["node.key", "gateway.key"] {
+        assert_eq!(out.path().join(key).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    assert_refused(tidewater(&["certificates", "--out"]).arg(out.path()), "exists already");
+}
+
+#[tokio::test]
+async fn a_cluster_runs_on_mutual_tls_and_admits_no_stranger() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let site = Site::new(&certificates(ours.path()));
+    let _nodes = [site.start(&["coordinator"]), site.start(&["gateway"]), site.start(&["worker", "--processes", "3"])];
+    extend_and_check(&site.client(), 0).await;
+
+    certificates(theirs.path());
+    let mut forged = site.command(&["worker"]);
+    forged.arg("--node-certificate").arg(theirs.path().join("node.pem"));
+    forged.arg("--node-key").arg(theirs.path().join("node.key"));
+    await_output(&Process::spawn(&mut forged), "TLS failed");
+
+    let coordinator = format!("127.0.0.1:{}", site.ports.at(1));
+    await_output(&Site::new("").start(&["worker", "--coordinators", &coordinator]), "only one end uses TLS");
+    await_output(&site.start(&["worker", "--cluster", "other"]), "cluster `other` dialled a node of cluster `kestrel`");
+    extend_and_check(&site.client(), 1).await;
+}
+
+#[test]
+fn an_open_address_needs_security_or_insistence() {
+    let site = Site::new("");
+    for role in ["worker", "coordinator", "gateway"] {
+        assert_refused(&mut site.command(&[role, "--listen", "0.0.0.0:0"]), "--insecure");
+    }
+
+    let open = ["worker", "--listen", "0.0.0.0:0", "--advertise", "localhost"];
+    await_output(&Process::spawn(site.command(&open).arg("--insecure")), "is listening on");
+    let secured = Site::new(&certificates(&site.folder.path().join("certificates")));
+    await_output(&secured.start(&open), "is listening on");
+    assert_refused(&mut site.command(&["worker", "--node-key", "node.key"]), "all three");
+}
