@@ -95,6 +95,12 @@ mod tests {
     }
 
     #[test]
+    fn the_examples_are_valid() {
+        Settings::parse(include_str!("../../../../deploy/tidewater.toml")).unwrap();
+        Settings::parse(include_str!("../../../../deploy/kubernetes/tidewater.toml")).unwrap();
+    }
+
+    #[test]
     fn a_mistake_is_named_in_one_line() {
         for (text, expected) in [
             ("[engine]\nwindwo = '7d'", "line 2: unknown field `windwo`, expected one of `programs`, `window`"),

@@ -1,0 +1,11 @@
+# NOT TRIED on a Kubernetes cluster. See ../README.md.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [coordinators.yaml, workers.yaml, gateways.yaml]
+configMapGenerator:
+  - name: tidewater
+    files: [tidewater.toml]
+images:
+  - name: tidewater
+    newName: registry.example.net/tidewater
+    newTag: 0.1.0
