@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use futures::FutureExt;
 use tidewater_engine::{Catalog, Member, Worker, WorkerConfig};
 use tidewater_model::hash::checksum;
 use tokio::sync::oneshot;
@@ -41,7 +40,7 @@ async fn supervise(count: u16, dir: &Path) -> Result<()> {
         let launch = move || {
             let mut command = ourselves.command();
             command.args(std::env::args_os().skip(1)).arg(format!("--ordinal={ordinal}"));
-            std::future::ready(Ok(command)).boxed()
+            command
         };
         let (name, dir) = (format!("worker {ordinal}"), dir.join(ordinal.to_string()));
         supervisor.keep(Node { name, role: "worker", dir, output: None, launch: Box::new(launch) });

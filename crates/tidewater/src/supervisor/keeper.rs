@@ -64,7 +64,7 @@ impl Keeper {
 
     /// Runs the node once. Being killed from outside is no error of the node's.
     async fn live(&mut self, child: &mut Option<Child>) -> Result<ExitStatus> {
-        let started = self.start().await.with_context(|| format!("cannot start {}", self.node.name))?;
+        let started = self.start().with_context(|| format!("cannot start {}", self.node.name))?;
         let status = child.insert(started).wait().await?;
         if status.success() || process::was_killed(status) {
             return Ok(status);
@@ -77,10 +77,10 @@ impl Keeper {
         Err(if status.code() == Some(fatal::EXIT_CODE.into()) { fatal(error) } else { error })
     }
 
-    async fn start(&mut self) -> Result<Child> {
-        let Node { name, role, dir, output, launch } = &mut self.node;
-        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let mut command = launch().await?;
+    fn start(&self) -> Result<Child> {
+        let Node { name, role, dir, output, launch } = &self.node;
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let mut command = launch();
         command.stdin(self.lock.as_ref().map_or(Ok(Stdio::null()), |lock| lock.try_clone().map(Stdio::from))?);
         if let Some(output) = output {
             output.parent().map(fs::create_dir_all).transpose()?;

@@ -10,7 +10,6 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
-use futures::future::BoxFuture;
 pub use process::{Ourselves, spawn, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -26,8 +25,8 @@ pub struct Node {
     pub dir: PathBuf,
     /// The file that its output is appended to. With none it shares the supervisor's.
     pub output: Option<PathBuf>,
-    /// Called before each start, to prepare the disk if need be and say what to run.
-    pub launch: Box<dyn FnMut() -> BoxFuture<'static, Result<Command>> + Send>,
+    /// What to run.
+    pub launch: Box<dyn Fn() -> Command + Send>,
 }
 
 /// The latest process of a [`Node`].

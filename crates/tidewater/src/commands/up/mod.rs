@@ -11,7 +11,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use tidewater_engine::{Catalog, Control, ControlState};
@@ -73,6 +73,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     let settings = given.over_file(arguments.config.as_deref())?;
     settings.engine.resolve(catalog)?;
+    ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
     let (folder, lock) = Folder::claim(&arguments.dir).await?;
     folder.remove(REPORT_FILE)?;
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use clap::CommandFactory;
-use futures::FutureExt;
 
 use super::SETTINGS_FILE;
 use super::folder::Folder;
@@ -78,7 +77,7 @@ impl Planner<'_> {
             for variable in shadowing.iter() {
                 command.env_remove(variable);
             }
-            std::future::ready(Ok(command)).boxed()
+            command
         };
         let (dir, output) = (self.folder.join("nodes").join(&name), self.folder.join(format!("logs/{name}.log")));
         Node { name, role, dir, output: Some(output), launch: Box::new(launch) }
