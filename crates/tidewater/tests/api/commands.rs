@@ -1,0 +1,114 @@
+//! The commands, run as a user runs them.
+
+use std::fmt::Write;
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use tidewater_harness::{Ports, Process};
+
+use super::*;
+
+fn calls(rows: impl Iterator<Item = [u64; 4]>) -> String {
+    rows.fold("src,dst,weight,time\n".into(), |mut text, [src, dst, weight, time]| {
+        writeln!(text, "{src},{dst},{weight},{time}").unwrap();
+        text
+    })
+}
+
+fn json(cluster: &Cluster, arguments: &[&str]) -> Value {
+    run(cluster, &[arguments, &["--json"]].concat()).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
+    for (mode, rows) in [(&[][..], 35_000), (&["--bulk"], 1_100_000)] {
+        let cluster = start(&["--workers", "3", "--window", "10s"]).await;
+        let import = |files: &[&str]| run(&cluster, &[&["import"], mode, files].concat());
+        // The one edge is renewed just in time by every row, so its weight counts the rows only if they keep their order.
+        let chain = |times: std::ops::Range<u64>| calls(times.map(|time| [1, 2, 1, 10 * time]));
+        fs::write(cluster.dir().join("first"), chain(0..rows)).unwrap();
+        fs::write(cluster.dir().join("second"), chain(rows..rows + 5)).unwrap();
+        fs::write(cluster.dir().join("bad"), chain(0..rows) + "1,2,-1,0\n").unwrap();
+
+        let error = import(&["first", "bad"]).unwrap_err();
+        assert!(error.contains(&format!("bad: line {}", rows + 2)) && error.contains("--ignore-weights"), "{error}");
+        assert!(edges(&cluster).await.is_empty());
+        import(&["first"]).unwrap();
+        for _ in 0..2 {
+            import(&["first", "second"]).unwrap();
+            assert_eq!(edges(&cluster).await, [[1, 2, rows + 5, 10 * (rows + 4)]]);
+        }
+        run(&cluster, &["verify"]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_analyst_flags_looks_and_exports() {
+    let (cluster, copy) = (start(&["--workers", "3"]).await, start(&["--workers", "2"]).await);
+    let cutoff = apply(&cluster, "a", &test_vector()[..10]).await.to_string();
+    assert!(run(&cluster, &["rings"]).unwrap().contains("No rings"));
+    await_position(&cluster, json(&cluster, &["flag", "1", "6", "9"])["position"].as_u64().unwrap()).await;
+    assert_eq!(json(&cluster, &["get", "2"])["score"], 217);
+    assert!(run(&cluster, &["get", "2"]).unwrap().contains("217"));
+    assert!(run(&cluster, &["get", "8"]).unwrap_err().contains("no subscriber 8"));
+    assert!(run(&cluster, &["rings"]).unwrap().lines().nth(2).unwrap().split_whitespace().eq(["1", "153", "4", "1"]));
+    await_position(&cluster, json(&cluster, &["unflag", "1"])["position"].as_u64().unwrap()).await;
+    assert_eq!(json(&cluster, &["rings"])["rings"][0]["label"], 5);
+    assert!(run(&cluster, &["status", "--workers"]).unwrap().contains("8 vertices, 10 edges"));
+
+    run(&cluster, &["verify", "--cutoff", &cutoff, "--out", "past.csv"]).unwrap();
+    let past = fs::read_to_string(cluster.dir().join("past.csv")).unwrap();
+    assert!(past.starts_with("id,community,risk,score,flagged\n1,1,0,0,0\n") && past.lines().count() == 8);
+
+    let file = cluster.dir().join("edges.parquet");
+    run(&cluster, &["export", "edges", "--out", "edges.parquet"]).unwrap();
+    run(&copy, &["import", file.to_str().unwrap()]).unwrap();
+    assert_eq!(edges(&copy).await, edges(&cluster).await);
+}
+
+#[tokio::test]
+async fn an_operator_steers_migration_and_retires_a_worker() {
+    let cluster = start(&["--workers", "2"]).await;
+    assert_eq!(json(&cluster, &["migration", "pause"])["migration_bytes_per_s"], 0);
+    // Each member first calls someone in another group, so it starts out on the wrong worker.
+    let strays = (0..2000).map(|id| insert(id, (id * 37 + 11) % 2000, 1, 0));
+    let groups = (0..2000).flat_map(|id| (1..8).map(move |step| insert(id, id / 20 * 20 + (id + step) % 20, 3, 0)));
+    apply(&cluster, "a", &Vec::from_iter(strays.chain(groups))).await;
+    run(&cluster, &["verify"]).unwrap();
+    assert_eq!(json(&cluster, &["status"])["moves"], 0);
+    assert!(run(&cluster, &["migration", "2MiB"]).unwrap().contains("capped at 2.0 MiB"));
+    assert!(run(&cluster, &["migration", "resume"]).unwrap().contains("not capped"));
+    tidewater_harness::wait_for("a move", || (json(&cluster, &["status"])["moves"] != 0).then_some(()));
+
+    assert!(run(&cluster, &["retire", "worker-7"]).unwrap_err().contains("no worker called"));
+    assert!(run(&cluster, &["retire", "worker-0"]).unwrap().contains("may be switched off"));
+    assert!(run(&cluster, &["retire", "worker-1"]).unwrap_err().contains("the last worker"));
+    run(&cluster, &["verify"]).unwrap();
+    run(&cluster, &["retire", "worker-0", "--undo"]).unwrap();
+    tidewater_harness::wait_for("its return", || (json(&cluster, &["status"])["worker_count"] == 2).then_some(()));
+}
+
+#[tokio::test]
+async fn verify_fails_when_the_results_are_not_those_of_the_log() {
+    let options = ["--workers", "3", "--programs", "fraud,cdlp:3,pagerank:4"];
+    let (cluster, other) = (start(&options).await, start(&["--workers", "1"]).await);
+    apply(&cluster, "a", &test_vector()).await;
+    apply(&other, "a", &test_vector()[1..]).await;
+    assert_eq!(json(&cluster, &["verify"])["checked"], serde_json::json!(["fraud", "cdlp", "pagerank"]));
+
+    // A gateway that reads one cluster's workers and the other's updates, which lack one call.
+    let (logs, ports) = (cluster.dir().join("crossed"), Ports::reserve());
+    fs::create_dir(&logs).unwrap();
+    symlink(cluster.dir().join("data/log/control"), logs.join("control")).unwrap();
+    symlink(other.dir().join("data/log/updates"), logs.join("updates")).unwrap();
+    let address = format!("127.0.0.1:{}", ports.at(0));
+    let arguments = ["gateway", "--config", "tidewater.toml", "--log", "crossed", "--listen", &address];
+    let _gateway = Process::spawn(Command::new(BINARY).args(arguments).current_dir(cluster.dir()));
+    let url = format!("http://{address}");
+    Client::new([&url]).unwrap().with_patience(PATIENCE).status(Wanted::including(1)).await.unwrap();
+
+    let report = run(&cluster, &["verify", "--url", &url]).unwrap_err();
+    for expected in ["WRONG", "edges (weight, time): 1 wrong; (1, 2)", "of fraud", "of pagerank", "ring list"] {
+        assert!(report.contains(expected), "{expected} is not in {report}");
+    }
+}

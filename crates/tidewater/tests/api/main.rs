@@ -1,0 +1,128 @@
+//! The HTTP API and the commands that use it, against real clusters.
+#![cfg(test)]
+
+mod commands;
+mod graphalytics;
+mod pressure;
+mod reads;
+mod security;
+mod writes;
+
+use std::process::Command;
+
+use reqwest::header::HeaderMap;
+use reqwest::{Method, RequestBuilder};
+use serde_json::Value;
+use tidewater_client::{Client, Export, ExportOptions, Wanted};
+use tidewater_harness::{Cluster, PATIENCE};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Position, Source};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+const CSV_HEADER: &str = "source,seq,op,src,dst,weight,time\n";
+
+/// A cluster whose gateways both answer.
+async fn start(options: &[&str]) -> Cluster {
+    let cluster = Cluster::start(BINARY, options);
+    await_position(&cluster, 0).await;
+    cluster
+}
+
+async fn await_position(cluster: &Cluster, position: Position) {
+    for url in cluster.gateways() {
+        Client::new([url]).unwrap().with_patience(PATIENCE).status(Wanted::including(position)).await.unwrap();
+    }
+}
+
+fn insert(src: u64, dst: u64, weight: u32, time: u32) -> Change {
+    Change::Insert(Edge { src, dst, weight, time })
+}
+
+/// Writes changes under a source that has not been used yet, and waits until reads show them.
+async fn apply(cluster: &Cluster, source: &str, changes: &[Change]) -> Position {
+    let (client, mut position) = (cluster.client(), 0);
+    for (number, changes) in changes.chunks(BATCH_UPDATES_MAX).enumerate() {
+        let first = (number * BATCH_UPDATES_MAX) as u64;
+        position = client.write(&Batch::numbered(Source::new(source).unwrap(), first, changes.to_vec())).await.unwrap();
+    }
+    await_position(cluster, position).await;
+    position
+}
+
+/// The graph of the scoring's published test vector.
+fn test_vector() -> Vec<Change> {
+    let first_ring = [(1, 2, 4), (2, 1, 1), (2, 3, 2), (3, 1, 1), (1, 4, 3), (3, 4, 1)];
+    let edges = first_ring.into_iter().chain([(4, 5, 1), (5, 6, 9), (6, 7, 2), (7, 5, 1)]);
+    edges.map(|(src, dst, weight)| insert(src, dst, weight, 50)).chain([1, 6, 9].map(Change::Flag)).collect()
+}
+
+/// All edges, sorted, once every write so far shows.
+async fn edges(cluster: &Cluster) -> Vec<Vec<u64>> {
+    let (client, mut rows) = (cluster.client(), Vec::new());
+    let wanted = Wanted::including(client.write(&Batch::default()).await.unwrap());
+    let download = client.export(Export::Edges, &ExportOptions::default(), wanted).await.unwrap();
+    download.for_each_row(|row| rows.push(row.to_vec())).await.unwrap();
+    rows.sort();
+    rows
+}
+
+/// Runs a command against a cluster. It gives what was printed: as an error if the command failed.
+fn run(cluster: &Cluster, arguments: &[&str]) -> Result<String, String> {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).current_dir(cluster.dir()).env("TIDEWATER_URL", cluster.gateways().join(","));
+    let output = command.output().unwrap();
+    let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(out) } else { Err(out + &errors) }
+}
+
+/// An answer as it came, with no client in between.
+#[derive(Debug)]
+struct Reply {
+    status: u16,
+    headers: HeaderMap,
+    body: Vec<u8>,
+}
+
+impl Reply {
+    async fn to(request: RequestBuilder) -> Self {
+        let response = request.send().await.unwrap();
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        Self { status, headers, body: response.bytes().await.unwrap().into() }
+    }
+
+    fn text(&self) -> &str {
+        str::from_utf8(&self.body).unwrap()
+    }
+
+    fn json(&self) -> Value {
+        serde_json::from_slice(&self.body).unwrap()
+    }
+
+    fn number(&self, header: &str) -> u64 {
+        self.headers[header].to_str().unwrap().parse().unwrap()
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, status: u16, words: &str) {
+        assert_eq!(self.status, status, "{}", self.text());
+        assert_eq!(self.headers["content-type"], "application/problem+json");
+        assert!(self.json()["detail"].as_str().unwrap().contains(words), "{}", self.text());
+    }
+}
+
+/// A request to the first gateway, on a connection of its own.
+fn request(cluster: &Cluster, method: Method, path: &str) -> RequestBuilder {
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    http.request(method, format!("{}{path}", cluster.gateways()[0]))
+}
+
+async fn get(cluster: &Cluster, path: &str) -> Reply {
+    Reply::to(request(cluster, Method::GET, path)).await
+}
+
+async fn post(cluster: &Cluster, path: &str, media_type: &str, body: impl Into<reqwest::Body>) -> Reply {
+    Reply::to(request(cluster, Method::POST, path).header("content-type", media_type).body(body)).await
+}
+
+async fn post_rows(cluster: &Cluster, rows: &str) -> Reply {
+    post(cluster, "/v1/updates", "text/csv; charset=utf-8", format!("{CSV_HEADER}{rows}")).await
+}

@@ -1,0 +1,103 @@
+//! A cluster that cannot keep up says so, and no client can starve the others.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use tempfile::NamedTempFile;
+use tidewater_client::CHUNK_ROWS_MAX;
+use tidewater_engine::ControlRecord;
+use tidewater_model::{BulkChunk, Record};
+use tidewater_storage::{LogSpec, open_log};
+
+use super::*;
+
+#[tokio::test]
+async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
+    let cluster = start(&["--workers", "1"]).await;
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(Duration::ZERO);
+    let self_calls = vec![Edge { src: 1, dst: 1, weight: 1, time: 0 }; CHUNK_ROWS_MAX];
+    let (chunk, object) = BulkChunk::pack(Source::new("bulk").unwrap(), 0, &self_calls);
+    let stored = client.store_chunk(&chunk, object).await.unwrap();
+
+    cluster.node("worker-0").freeze();
+    for _ in 0..16 {
+        client.log_chunk(&stored).await.unwrap();
+    }
+    let refused = post_rows(&cluster, "a,1,flag,1,,,").await;
+    refused.assert_refused(429, "behind");
+    assert_eq!(refused.number("retry-after"), 1);
+    cluster.node("worker-0").thaw();
+    client.with_patience(PATIENCE).write(&Batch::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
+    let mut cluster = start(&["--workers", "2", "--window", "100s"]).await;
+    apply(&cluster, "a", &[insert(1, 2, 1, 10), insert(3, 4, 1, 20), insert(5, 6, 1, 90)]).await;
+    cluster.crash();
+    let mut settings = NamedTempFile::new().unwrap();
+    writeln!(settings, "[worker]\nmemory_limit = \"1MiB\"").unwrap();
+    cluster.resume(&["--workers", "2", "--window", "100s", "--config", settings.path().to_str().unwrap()]);
+    await_position(&cluster, 1).await;
+
+    assert_eq!(post_rows(&cluster, "b,1,expire,3,4,,").await.status, 200);
+    post_rows(&cluster, "b,2,insert,7,8,1,110").await.assert_refused(429, "memory is full");
+    assert_eq!(edges(&cluster).await, [[5, 6, 1, 90]]);
+    let mut log = cluster.client().log(3).await.unwrap();
+    for is_advance in [false, false, true] {
+        assert_eq!(log.next_record().await.unwrap().unwrap().0 == Record::Advance(110), is_advance);
+    }
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_halted_cluster_says_why() {
+    let cluster = start(&["--workers", "1"]).await;
+    let logs = LogSpec::Folder(cluster.dir().join("data/log"));
+    let control = open_log(&logs, "control", &tokio::runtime::Handle::current()).unwrap();
+    loop {
+        let status = get(&cluster, "/v1/status").await.json();
+        if status["halted"] == "the log has changed" {
+            break;
+        }
+        let halt = ControlRecord::Halt { epoch: status["epoch"].as_u64().unwrap(), reason: "the log has changed".into() };
+        control.append(halt.encode()).await.unwrap();
+    }
+    post_rows(&cluster, "a,1,flag,1,,,").await.assert_refused(503, "halted: the log has changed");
+    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=0").await.assert_refused(503, "halted: the log has changed");
+    get(&cluster, "/readyz").await.assert_refused(503, "halted");
+}
+
+fn send_raw(cluster: &Cluster, bytes: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(cluster.gateways()[0].trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.write_all(bytes.as_bytes()).unwrap();
+    stream
+}
+
+fn status_line(stream: &mut TcpStream) -> String {
+    let mut start = [0; 12];
+    stream.read_exact(&mut start).unwrap();
+    String::from_utf8_lossy(&start).into()
+}
+
+#[tokio::test]
+async fn slow_and_huge_requests_starve_nobody_and_are_dropped() {
+    let cluster = start(&["--workers", "1"]).await;
+    let promise = |bytes: u64| format!("POST /v1/updates HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {bytes}\r\n\r\n");
+    let hundred = |bytes: &str| Vec::from_iter((0..100).map(|_| send_raw(&cluster, bytes)));
+    let mut slow_heads = hundred("GET /v1/sta");
+    let mut slow_bodies = hundred(&(promise(4_000_000) + CSV_HEADER));
+    let _far_future = hundred("GET /v1/export/edges?min_cutoff=999&wait_ms=600000 HTTP/1.1\r\n\r\n");
+    let mut endless = send_raw(&cluster, &promise(1 << 40));
+    let sent = std::iter::repeat_with(|| endless.write_all(&[b'1'; 1 << 20])).take(1000).take_while(Result::is_ok);
+    assert!(sent.count() < 100, "the gateway went on reading a body that is far too large");
+
+    assert_eq!(post_rows(&cluster, "a,1,insert,1,2,1,0").await.status, 200);
+    assert_eq!(get(&cluster, "/v1/subscribers/1?min_cutoff=1&wait_ms=180000").await.status, 200);
+    assert_eq!(get(&cluster, "/v1/export/edges").await.status, 200);
+
+    assert!(slow_bodies.iter_mut().all(|stream| status_line(stream) == "HTTP/1.1 408"));
+    assert!(slow_heads.iter_mut().all(|stream| stream.read_to_end(&mut Vec::new()).is_ok()));
+}
