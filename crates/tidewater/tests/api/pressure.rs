@@ -61,7 +61,8 @@ async fn a_halted_cluster_says_why() {
         if status["halted"] == "the log has changed" {
             break;
         }
-        let halt = ControlRecord::Halt { epoch: status["epoch"].as_u64().unwrap(), reason: "the log has changed".into() };
+        let halt =
+            ControlRecord::Halt { epoch: status["epoch"].as_u64().unwrap(), reason: "the log has changed".into() };
         control.append(halt.encode()).await.unwrap();
     }
     post_rows(&cluster, "a,1,flag,1,,,").await.assert_refused(503, "halted: the log has changed");
@@ -85,7 +86,8 @@ fn status_line(stream: &mut TcpStream) -> String {
 #[tokio::test]
 async fn slow_and_huge_requests_starve_nobody_and_are_dropped() {
     let cluster = start(&["--workers", "1"]).await;
-    let promise = |bytes: u64| format!("POST /v1/updates HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {bytes}\r\n\r\n");
+    let promise =
+        |bytes: u64| format!("POST /v1/updates HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {bytes}\r\n\r\n");
     let hundred = |bytes: &str| Vec::from_iter((0..100).map(|_| send_raw(&cluster, bytes)));
     let mut slow_heads = hundred("GET /v1/sta");
     let mut slow_bodies = hundred(&(promise(4_000_000) + CSV_HEADER));

@@ -32,7 +32,10 @@ async fn answers_have_the_documented_shapes() {
     let rank = read("/v1/subscribers/9?program=pagerank").await["rank"].as_f64().unwrap();
     assert!((rank - (0.15 + 0.85 / 8.0) / 8.0).abs() < 1e-7);
     assert_eq!(read("/v1/subscribers/8").await["status"], 404);
-    assert_eq!(read("/v1/rings?limit=1").await, json!({"rings": [{"label": 1, "score": 153, "size": 4, "flagged": 1}]}));
+    assert_eq!(
+        read("/v1/rings?limit=1").await,
+        json!({"rings": [{"label": 1, "score": 153, "size": 4, "flagged": 1}]})
+    );
     assert_eq!(read("/v1/rings?limit=100000").await["rings"][1]["score"], 97);
     let status = read("/v1/status?workers=true").await;
     assert_eq!([&status["vertices"], &status["edges"], &status["workers"][0]["load"]], [8, 10, 28]);

@@ -35,7 +35,8 @@ impl Guarded {
         let [certificate, key, file] = ["gateway.pem", "gateway.key", "tokens"].map(|name| folder.join(name));
         let settings = format!("[gateway]\ncertificate = {certificate:?}\nkey = {key:?}\ntokens = {file:?}");
         fs::write(folder.join("settings"), settings).unwrap();
-        let cluster = Cluster::start(BINARY, &["--workers", "2", "--config", folder.join("settings").to_str().unwrap()]);
+        let cluster =
+            Cluster::start(BINARY, &["--workers", "2", "--config", folder.join("settings").to_str().unwrap()]);
         let guarded = Self { cluster, secrets, tokens };
         guarded.client(Some(&guarded.tokens[0])).status(Wanted::LATEST).await.unwrap();
         guarded
@@ -139,7 +140,8 @@ async fn only_the_audit_trail_names_a_subscriber() {
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
 
     let metrics = Reply::to(guarded.http().get(format!("{}/metrics", cluster.gateways()[0]))).await;
-    let everything_else = cluster.nodes().iter().map(|node| cluster.log(&node.name)).collect::<String>() + metrics.text();
+    let everything_else =
+        cluster.nodes().iter().map(|node| cluster.log(&node.name)).collect::<String>() + metrics.text();
     assert!([&number, reader, writer].iter().all(|secret| !everything_else.contains(*secret)));
 
     fs::remove_file(&audit).unwrap();

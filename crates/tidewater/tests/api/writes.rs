@@ -96,7 +96,8 @@ fn muddled_request() -> impl Strategy<Value = (String, &'static str, Vec<u8>)> {
 #[tokio::test]
 async fn no_request_harms_a_gateway_or_the_graph() {
     let cluster = start(&["--workers", "2", "--programs", "fraud,cdlp"]).await;
-    let (pids, mut runner) = (|| Vec::from_iter(cluster.nodes().iter().map(|node| node.pid)), TestRunner::deterministic());
+    let (pids, mut runner) =
+        (|| Vec::from_iter(cluster.nodes().iter().map(|node| node.pid)), TestRunner::deterministic());
     let (before, requests) = (pids(), muddled_request());
     for _ in 0..1500 {
         let (path, media_type, body) = requests.new_tree(&mut runner).unwrap().current();
