@@ -7,6 +7,7 @@ use std::time::Duration;
 use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_engine::ControlRecord;
+use tidewater_harness::Process;
 use tidewater_model::{BulkChunk, Record};
 use tidewater_storage::{LogSpec, open_log};
 
@@ -53,7 +54,21 @@ async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
 
 #[tokio::test]
 async fn a_halted_cluster_says_why() {
-    let cluster = start(&["--workers", "1"]).await;
+    // `up` ends when its cluster halts, so the nodes are started by hand, as they are on separate machines.
+    let mut cluster = Cluster::start(BINARY, &["--workers", "1"]);
+    cluster.supervisor().stop();
+    let coordinator =
+        format!("127.0.0.1:{}", cluster.gateways()[0].rsplit(':').next().unwrap().parse::<u16>().unwrap() + 2);
+    let [first, second] = [0, 1].map(|number| cluster.gateways()[number].trim_start_matches("http://"));
+    let roles = [["coordinator", "--listen", &coordinator], ["worker", "--dir", "disk"]];
+    let _nodes =
+        Vec::from_iter(roles.into_iter().chain([first, second].map(|at| ["gateway", "--listen", at])).map(|role| {
+            Process::spawn(
+                Command::new(BINARY).args(role).args(["--config", "tidewater.toml"]).current_dir(cluster.dir()),
+            )
+        }));
+    await_position(&cluster, 0).await;
+
     let logs = LogSpec::Folder(cluster.dir().join("data/log"));
     let control = open_log(&logs, "control", &tokio::runtime::Handle::current()).unwrap();
     loop {
