@@ -26,6 +26,8 @@ pub(crate) enum Role {
     Gateway,
     Worker,
     Spare,
+    /// It has left the cluster for good.
+    Removed,
 }
 
 /// What stays of a node when its process dies.
@@ -76,6 +78,16 @@ impl Cluster {
         self.nodes.lock().iter().enumerate().filter(|(_, node)| test(node)).map(|(number, _)| number).collect()
     }
 
+    /// The workers that are not spares, running or not.
+    pub(crate) fn workers(&self) -> Vec<usize> {
+        self.nodes_where(|node| node.role == Role::Worker)
+    }
+
+    /// Makes sure that a node which is down never starts again.
+    pub(crate) fn remove(&self, number: usize) {
+        self.nodes.lock()[number].role = Role::Removed;
+    }
+
     /// Starts a node, unless it is running.
     pub(crate) fn boot(self: &Arc<Self>, number: usize) {
         let Node { role, disk, process: None, .. } = self.node(number) else { return };
@@ -85,6 +97,7 @@ impl Cluster {
             Role::Coordinator => self.boot_coordinator(number, &process, host),
             Role::Gateway => self.boot_gateway(number, &process, host),
             Role::Worker | Role::Spare => self.boot_worker(number, &process, host),
+            Role::Removed => {}
         }
         self.nodes.lock()[number].process = Some(process);
     }

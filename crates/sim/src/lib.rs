@@ -9,20 +9,22 @@
 //! ```
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
-#![expect(dead_code, unused_imports, reason = "no scenario injects faults yet")]
 
-mod calm;
+mod campaign;
 mod checks;
 mod client;
 mod cluster;
 mod echo;
+mod faults;
 mod history;
+mod load;
 mod plan;
 mod scenario;
 mod shuffler;
 mod stream;
 mod world;
 
+pub use campaign::{Campaign, Report};
 pub use checks::Violation;
-pub use scenario::{Campaign, Report, Scenario};
+pub use scenario::Scenario;
 pub use world::Coverage;

@@ -33,6 +33,7 @@ pub(crate) struct Write {
 }
 
 pub(crate) struct Stream {
+    pub has_imports: bool,
     dice: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -48,15 +49,15 @@ impl Stream {
     pub(crate) fn new(mut dice: Rng, shape: Shape, window: Option<Time>) -> Self {
         let time = [0, 1_700_000_000, Time::MAX - 500][dice.usize(..3)];
         let (called, spokes, sent) = Default::default();
-        Self { dice, shape, window, time, next_seq: 0, called, spokes, sent }
+        Self { has_imports: true, dice, shape, window, time, next_seq: 0, called, spokes, sent }
     }
 
     pub(crate) fn next(&mut self) -> Write {
         self.time = self.time.saturating_add(self.dice.u32(..8));
         let write = match self.dice.u8(..20) {
-            0 if !self.sent.is_empty() => self.sent[self.dice.usize(..self.sent.len())].clone(),
+            0 if !self.sent.is_empty() && self.has_imports => self.sent[self.dice.usize(..self.sent.len())].clone(),
             1 => Write { record: Record::Advance(self.time.saturating_add(self.dice.u32(..40))), object: None },
-            2 | 3 => self.chunk(),
+            2 | 3 if self.has_imports => self.chunk(),
             4..10 if !matches!(self.shape, Shape::Circles(_)) => {
                 let changes = self.swing_a_star();
                 self.batch(changes)

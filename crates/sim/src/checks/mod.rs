@@ -1,13 +1,16 @@
 //! One small check for each promise, judging the clients' history against the logs and a one-machine reference.
 
+mod liveness;
 mod oracle;
 mod promises;
 
 use std::fmt;
 
+pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
 use self::promises::{durable, exact, forwards, once, one_owner, tagged, whole};
 use crate::cluster::Cluster;
+use crate::faults::DAMAGED_CHECKPOINTS;
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
@@ -72,11 +75,11 @@ pub(crate) fn judge(cluster: &Cluster) -> Verdict {
 /// Checks that the nodes complained only of what was done to them.
 pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
     let witness = &cluster.world.witness;
-    let is_store_damaged = witness.coverage.lock().contains_key("fault: damaged checkpoint");
+    let is_store_damaged = witness.coverage.lock().contains_key(DAMAGED_CHECKPOINTS);
     for warning in witness.warnings.lock().iter() {
         let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
         let is_unexplained_fallback =
-            warning.contains("falling back") && !is_store_damaged && !warning.contains("the store");
+            warning.contains("falling back") && !is_store_damaged && !warning.contains("the store is unavailable");
         require!("consistent", excuse.is_some() && !is_unexplained_fallback, "{warning}");
         excuse.inspect(|(_, what)| witness.count(what, 1_u64));
     }

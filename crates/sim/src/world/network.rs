@@ -35,8 +35,8 @@ struct Listener {
 impl Switchboard {
     pub(super) fn listen(&self, world: &World, address: &Address, at: (Parties, Thread), service: Arc<dyn Service>) {
         let ((party, thread), (inbox, messages), receiver) = (at, mpsc::unbounded(), Arc::clone(&service));
-        let receive = move |message| std::future::ready(receiver.receive(message));
-        world.scheduler.spawn(thread, messages.for_each(receive).boxed());
+        let receive = move |message| receiver.receive(message);
+        world.scheduler.spawn(thread, messages.map(receive).collect().boxed());
         let listener = Some(Listener { thread, service, inbox });
         self.0.lock().insert(address.clone(), Socket { party, listener });
     }

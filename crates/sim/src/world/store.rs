@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 
@@ -20,6 +21,16 @@ pub(crate) struct Shelves {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// While there are any, everything fails.
     pub outages: AtomicUsize,
+    /// Everything that was ever put, in order.
+    past: Mutex<Vec<(String, Bytes)>>,
+}
+
+impl Shelves {
+    /// Goes back to some earlier moment, and brings back what had been deleted by then too.
+    pub(crate) fn roll_back(&self, dice: &mut Rng) {
+        let past = self.past.lock();
+        *self.objects.lock() = past[..dice.usize(..=past.len())].iter().cloned().collect();
+    }
 }
 
 /// One node's way to some shelves.
@@ -53,6 +64,7 @@ impl StoreClient {
 impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         let key = key.to_owned();
+        self.shelves.past.lock().push((key.clone(), object.clone()));
         self.request(move |objects| drop(objects.insert(key, object))).await
     }
 

@@ -70,8 +70,8 @@ pub(crate) enum Effect {
     Hold,
     /// So many percent of it are lost, as they are when connections break.
     Lose(u8),
-    /// It takes up to this much longer.
-    Delay(Duration),
+    /// It takes up to so many milliseconds longer.
+    Delay(u64),
 }
 
 /// An effect on the traffic in one direction.
@@ -106,7 +106,7 @@ impl Weather {
     pub(super) fn latency(&self, from: Parties, to: Parties, dice: &mut Rng) -> Duration {
         let usual = Duration::from_micros(dice.u64(LATENCY_MICROSECONDS));
         self.effects(from, to).into_iter().fold(usual, |latency, effect| match effect {
-            Effect::Delay(most) => latency + most.mul_f64(dice.f64()),
+            Effect::Delay(most) => latency + Duration::from_micros(dice.u64(..most * 1000)),
             _ => latency,
         })
     }

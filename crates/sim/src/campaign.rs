@@ -4,25 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewater_model::hash::mix_all;
 
-use crate::checks::{Verdict, consistent, judge};
-use crate::cluster::Cluster;
-use crate::history::Seen;
 use crate::world::World;
-use crate::{Coverage, Violation, calm};
-
-/// What happens to the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Scenario {
-    /// No faults; every superstep is compared with the reference
-    Calm,
-}
+use crate::{Coverage, Scenario, Violation};
 
 /// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,33 +59,6 @@ impl Scenario {
         std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
         campaign.into_inner()
     }
-
-    async fn play(self, world: &Arc<World>) -> Verdict {
-        let (plan, script) = match self {
-            Self::Calm => (calm::plan(&mut world.dice()), |cluster| calm::run(cluster).boxed()),
-        };
-        let cluster = Cluster::start(world, plan);
-        let outcome = script(Arc::clone(&cluster)).await;
-        count_work(&cluster);
-        // A broken promise says more than the complaint or the stall that came with it.
-        judge(&cluster).and(consistent(&cluster)).and(outcome)
-    }
-}
-
-fn count_work(cluster: &Cluster) {
-    let (witness, control, mut moves) = (&cluster.world.witness, cluster.control(), BTreeMap::new());
-    witness.count("epochs", control.epoch_number());
-    witness.count("supersteps", control.declared.superstep);
-    witness.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
-    for read in cluster.history.reads.lock().iter() {
-        witness.count("reads checked", 1_u64);
-        if let Seen::Export(export) = &read.answer.value {
-            witness.count("exports checked", 1_u64);
-            let most = moves.entry(read.answer.layout.epoch.number).or_default();
-            *most = export.summary.moves.max(*most);
-        }
-    }
-    witness.count("moves", moves.values().sum::<u64>());
 }
 
 impl Campaign {

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fastrand::Rng;
 use tidewater_engine::{ControlRecord, Wanted};
 use tidewater_model::Position;
 
@@ -14,40 +13,34 @@ use crate::checks::{Oracle, Verdict, Violation, require};
 use crate::client::Question;
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::history::Seen;
-use crate::plan::{Plan, pick};
-use crate::stream::{Shape, Stream, Write};
+use crate::load::Load;
+use crate::plan::pick;
+use crate::stream::{Stream, Write};
 
 const SUPERSTEPS: usize = 40;
 const PATIENCE: Duration = Duration::from_secs(5);
 const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
 
-pub(crate) fn plan(dice: &mut Rng) -> Plan {
-    let (few, many) = (dice.usize(1..=8), dice.usize(9..=30));
-    let workers = pick(dice, [1, 2, few, few, few, few, few, many]);
-    let circles = [4, 24, 200].map(Shape::Circles);
-    let shape = pick(dice, [circles[0], circles[1], circles[1], circles[2], Shape::Busy, Shape::Busy, Shape::Hubs]);
-    Plan::draw(dice, workers, shape)
-}
-
-pub(crate) async fn run(cluster: Arc<Cluster>) -> Verdict {
+pub(super) async fn run(load: &Load) -> Verdict {
+    let Load { cluster, stream } = load;
     let (world, plan) = (&cluster.world, cluster.plan.lock().clone());
-    let (mut dice, mut stream) = (world.dice(), Stream::new(world.dice(), plan.shape, plan.settings.window));
+    let mut dice = world.dice();
     require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
 
     let mut position = world.control.end();
     for _ in 0..SUPERSTEPS {
         let subscriber = Question::Vertex(Stream::subscriber(plan.shape, &mut dice));
         let export = if dice.u8(..40) == 0 { Question::Audit } else { Question::Export };
-        let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.next()).collect();
+        let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
         let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];
-        step(&cluster, &mut position, writes, questions).await?;
+        step(cluster, &mut position, writes, questions).await?;
     }
-    drain(&cluster, &mut position).await?;
-    let removal = Stream::removal_of(&Oracle::new(&cluster).as_of(world.updates.end()).graph);
-    step(&cluster, &mut position, vec![removal], vec![Question::Export]).await?;
-    drain(&cluster, &mut position).await?;
+    drain(cluster, &mut position).await?;
+    let removal = Stream::removal_of(&Oracle::new(cluster).as_of(world.updates.end()).graph);
+    step(cluster, &mut position, vec![removal], vec![Question::Export]).await?;
+    drain(cluster, &mut position).await?;
     world.sleep(Duration::from_secs(1)).await;
-    covered(&cluster)
+    covered(cluster)
 }
 
 /// Goes on until what was sent has arrived, and some supersteps have had all of it.

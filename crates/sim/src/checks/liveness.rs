@@ -1,0 +1,73 @@
+//! What must happen in the end: fresh answers, a membership that holds still, and a store with nothing needless in it.
+
+use std::time::Duration;
+
+use tidewater_engine::{Answer, Checkpoint, Wanted};
+
+use super::{Verdict, Violation, require};
+use crate::client::Question;
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::load::Load;
+
+/// In virtual time, so it bounds the engine's own timeouts and nothing else.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
+/// Longer than two of the janitor's sweeps.
+const QUIET: Duration = Duration::from_secs(11);
+/// Workers come back one by one, and late reports of old trouble may still end an epoch or two.
+const EPOCHS_AFTER_HEALING_MAX: u64 = 6;
+
+/// A new record is acknowledged, and then exported through this gateway.
+pub(crate) async fn progress(load: &Load, gateway: usize) -> Result<Answer<()>, Violation> {
+    let (cluster, write) = (&load.cluster, load.stream.lock().next());
+    let exporting = async {
+        let min_cutoff = cluster.write(&[gateway], &write).await;
+        let wanted = Wanted { min_superstep: 0, min_cutoff, wait: Duration::from_secs(1) };
+        loop {
+            if let Ok(answer) = cluster.read(gateway, Question::Export, wanted).await {
+                return answer;
+            }
+        }
+    };
+    let detail =
+        || format!("no fresh export by {:?}, in epoch {}", cluster.world.now(), cluster.control().epoch_number());
+    cluster.world.within(PATIENCE, exporting).await.ok_or_else(|| Violation { check: "progress", detail: detail() })
+}
+
+/// A cluster with no fault in force gets back all its workers, stops changing epochs, and clears up.
+pub(crate) async fn recovery(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (deadline, healed_in) = (world.now() + PATIENCE, cluster.control().epoch_number());
+    loop {
+        progress(load, GATEWAYS[1]).await?;
+        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        world.sleep(QUIET).await;
+        let number = cluster.control().epoch_number();
+        require!(
+            "steady",
+            number <= healed_in + EPOCHS_AFTER_HEALING_MAX,
+            "epochs {healed_in} to {number} since healing"
+        );
+        // A spare keeps the place that it took, since giving it back would cost an epoch.
+        let (members, due, litter) = (epoch.members.len(), cluster.workers().len(), litter(cluster));
+        if number == epoch.number && members == due && litter.is_none() {
+            return Ok(());
+        }
+        require!("collected", world.now() < deadline || litter.is_none(), "{litter:?}");
+        require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
+    }
+}
+
+/// Why the store is not as it should be once the cluster is idle: with a checkpoint of the newest epoch, and no object
+/// that is outside the kept ones.
+fn litter(cluster: &Cluster) -> Option<String> {
+    let control = cluster.control();
+    if control.checkpoints.first().is_none_or(|newest| newest.epoch.number < control.epoch_number()) {
+        return Some("this epoch has no checkpoint".into());
+    }
+    let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
+        (base..=head).map(move |cut| format!("checkpoints/{}-{:016x}/{cut}.", epoch.number, epoch.nonce))
+    };
+    let kept: Vec<String> = control.checkpoints.into_iter().flat_map(prefixes).chain(["imports/".into()]).collect();
+    let objects = cluster.world.store.objects.lock();
+    objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
+}

@@ -1,0 +1,249 @@
+//! Everything that can be done to a cluster. Each fault lasts for as long as it is told to, and then heals itself.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tidewater_engine::{Control, Epoch, Route, Steering};
+
+use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, address, name};
+use crate::plan::pick;
+use crate::world::{Condition, Effect, Parties, Process, Shelves};
+
+/// The number of the machine from which an operator gives orders.
+const OPERATOR: usize = 60;
+pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
+
+#[derive(Clone, Debug)]
+pub(crate) enum Fault {
+    Crash(Vec<usize>, Disk),
+    Freeze(Vec<usize>),
+    /// Only the computing threads stop, as they seem to in a long superstep.
+    Stall(Vec<usize>),
+    Network(Vec<Condition>),
+    DeadStore,
+    FullDisk(usize),
+    DamagedCheckpoints,
+    FullMemory(usize),
+    Retirement(usize),
+    MigrationCap(u64),
+    /// This one and the next are for good.
+    NewWorker,
+    Resize(usize),
+}
+
+/// What a crashed node finds when it comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disk {
+    Intact,
+    Lost,
+    Stale,
+    Corrupt,
+}
+
+impl Fault {
+    pub(crate) fn draw(cluster: &Cluster, dice: &mut Rng) -> Self {
+        let (victims, worker) = (victims(cluster, dice), any(&cluster.workers(), dice));
+        let (side, cut) = (Parties::nodes(victims.iter().copied()), pick(dice, [Effect::Hold, Effect::Lose(100)]));
+        let service =
+            pick(dice, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL, Parties::STORE]);
+        let others =
+            pick(dice, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
+        let (slow, lossy) = (Effect::Delay(1 << dice.u32(2..12)), Effect::Lose(pick(dice, [2, 20, 60])));
+        match dice.u8(..26) {
+            0..7 => Self::Crash(victims, pick(dice, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
+            7..10 => Self::Freeze(victims),
+            10 => Self::Stall(victims),
+            11..13 => Self::between(side, others, cut),
+            13 => Self::Network(vec![Condition { from: side, to: others, effect: cut }]),
+            14 => Self::Network(vec![Condition { from: others, to: side, effect: cut }]),
+            15 | 16 => Self::between(side, others, pick(dice, [slow, lossy])),
+            17 | 18 => Self::between(!service, service, pick(dice, [slow, lossy, cut])),
+            19 => pick(dice, [|_| Self::DeadStore, Self::FullDisk])(worker),
+            20 | 21 => Self::DamagedCheckpoints,
+            22 => Self::Retirement(worker),
+            23 if dice.bool() => Self::FullMemory(worker),
+            23 => Self::MigrationCap(pick(dice, [0, 1000])),
+            24 => Self::NewWorker,
+            _ => Self::Resize(dice.usize(1..=6)),
+        }
+    }
+
+    /// An effect on the traffic both ways.
+    pub(crate) fn between(one: Parties, other: Parties, effect: Effect) -> Self {
+        Self::Network([(one, other), (other, one)].map(|(from, to)| Condition { from, to, effect }).into())
+    }
+
+    /// Holds the fault in force while `meanwhile` runs.
+    pub(crate) async fn during<T>(self, cluster: &Arc<Cluster>, meanwhile: impl Future<Output = T>) -> T {
+        tracing::info!("FAULT  {self:?}");
+        cluster.world.witness.count(self.kind(), 1_u64);
+        let processes =
+            |nodes: &[usize]| nodes.iter().filter_map(|&node| cluster.node(node).process).collect::<Vec<_>>();
+        let output = match self.clone() {
+            Self::Crash(nodes, disk) => {
+                nodes.iter().for_each(|&node| crash(cluster, node, disk));
+                let output = meanwhile.await;
+                nodes.iter().for_each(|&node| cluster.boot(node));
+                output
+            }
+            Self::Freeze(nodes) | Self::Stall(nodes) => {
+                let is_total = matches!(self, Self::Freeze(_));
+                let _frosts: Vec<_> = processes(&nodes).iter().map(|process| process.freeze(is_total)).collect();
+                meanwhile.await
+            }
+            Self::Network(conditions) => {
+                let weather = &cluster.world.weather;
+                let numbers: Vec<usize> = conditions.into_iter().map(|condition| weather.impose(condition)).collect();
+                let output = meanwhile.await;
+                numbers.into_iter().for_each(|number| weather.lift(number));
+                output
+            }
+            Self::DeadStore => outage(&cluster.world.store, meanwhile).await,
+            Self::FullDisk(node) => outage(&cluster.node(node).disk, meanwhile).await,
+            Self::DamagedCheckpoints => {
+                damage_checkpoints(cluster);
+                meanwhile.await
+            }
+            Self::FullMemory(node) => {
+                let process = cluster.node(node).process;
+                process.iter().for_each(|process| process.resident_bytes.store(MEMORY_LIMIT, Ordering::Relaxed));
+                let output = meanwhile.await;
+                process.iter().for_each(|process| process.resident_bytes.store(0, Ordering::Relaxed));
+                output
+            }
+            Self::Retirement(node) => {
+                steer(cluster, |orders| _ = orders.retired.insert(name(node))).await;
+                let output = meanwhile.await;
+                steer(cluster, |orders| _ = orders.retired.remove(&name(node))).await;
+                output
+            }
+            Self::MigrationCap(rate) => {
+                steer(cluster, |orders| orders.migration_bytes_per_second = Some(rate)).await;
+                let output = meanwhile.await;
+                steer(cluster, |orders| orders.migration_bytes_per_second = None).await;
+                output
+            }
+            Self::NewWorker => {
+                cluster.boot(cluster.add(Role::Worker));
+                meanwhile.await
+            }
+            Self::Resize(workers) => {
+                resize(cluster, workers);
+                meanwhile.await
+            }
+        };
+        tracing::info!("HEALED {self:?}");
+        output
+    }
+
+    fn kind(&self) -> &'static str {
+        match self {
+            Self::Crash(_, Disk::Intact) => "fault: crash",
+            Self::Crash(_, Disk::Lost) => "fault: crash, disk lost",
+            Self::Crash(_, Disk::Stale) => "fault: crash, disk stale",
+            Self::Crash(_, Disk::Corrupt) => "fault: crash, disk corrupt",
+            Self::Freeze(_) => "fault: freeze",
+            Self::Stall(_) => "fault: computing stalled",
+            Self::Network(conditions) => match conditions[0].effect {
+                Effect::Hold | Effect::Lose(100) if conditions.len() == 1 => "fault: partition, one way",
+                Effect::Hold | Effect::Lose(100) => "fault: partition",
+                Effect::Lose(_) => "fault: broken connections",
+                Effect::Delay(_) => "fault: delays",
+            },
+            Self::DeadStore => "fault: dead store",
+            Self::FullDisk(_) => "fault: full disk",
+            Self::DamagedCheckpoints => DAMAGED_CHECKPOINTS,
+            Self::FullMemory(_) => "fault: full memory",
+            Self::Retirement(_) => "fault: worker retired",
+            Self::MigrationCap(_) => "fault: migration paused or capped",
+            Self::NewWorker => "fault: worker added",
+            Self::Resize(_) => "fault: restart on other workers",
+        }
+    }
+}
+
+/// One node, favouring those with a special job; or a machine, or everything.
+fn victims(cluster: &Cluster, dice: &mut Rng) -> Vec<usize> {
+    let (all, control) = (cluster.nodes_where(|_| true), cluster.control());
+    let lead = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEAD].name);
+    let machine = cluster.node(any(&all, dice)).machine;
+    match dice.u8(..12) {
+        0..3 => vec![any(&cluster.workers(), dice)],
+        3..5 => all.into_iter().filter(|&node| lead.is_none_or(|lead| *lead == name(node))).take(1).collect(),
+        5 => vec![COORDINATORS[usize::from(control.coordinator != Some(address(COORDINATORS[0], 0)))]],
+        6 | 7 => vec![any(&all, dice)],
+        8 | 9 => cluster.nodes_where(|node| node.machine == machine),
+        10 => all.into_iter().filter(|_| dice.bool()).collect(),
+        _ => all,
+    }
+}
+
+pub(crate) fn any(nodes: &[usize], dice: &mut Rng) -> usize {
+    nodes[dice.usize(..nodes.len())]
+}
+
+fn crash(cluster: &Cluster, node: usize, fate: Disk) {
+    cluster.crash(node);
+    let (disk, mut dice) = (cluster.node(node).disk, cluster.world.dice());
+    match fate {
+        Disk::Intact => {}
+        Disk::Lost => disk.objects.lock().clear(),
+        Disk::Stale => disk.roll_back(&mut dice),
+        Disk::Corrupt => (0..dice.usize(1..10)).for_each(|_| damage_one(&disk, &mut dice)),
+    }
+}
+
+/// Once the log is trimmed, checkpoints are the only copy. All that is promised then is to outlive one bad object.
+fn damage_checkpoints(cluster: &Cluster) {
+    let (world, mut dice) = (&cluster.world, cluster.world.dice());
+    let is_first = world.witness.coverage.lock()[DAMAGED_CHECKPOINTS] == 1;
+    let count = if cluster.plan.lock().settings.trim_after.is_some() { is_first.into() } else { dice.usize(1..20) };
+    (0..count).for_each(|_| damage_one(&world.store, &mut dice));
+    // Otherwise the workers' own copies would nearly always hide the damage.
+    cluster.workers().into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
+}
+
+/// Removes a checkpoint object, flips one of its bits, cuts it short, or puts another in its place.
+fn damage_one(shelves: &Shelves, dice: &mut Rng) {
+    let mut objects = shelves.objects.lock();
+    let keys: Vec<String> = objects.keys().filter(|key| key.starts_with("checkpoints/")).cloned().collect();
+    let (Some(key), Some(other)) = (dice.choice(&keys), dice.choice(&keys)) else { return };
+    let mut bytes = objects[key].to_vec();
+    let place = dice.usize(..=bytes.len());
+    match dice.u8(..4) {
+        0 => return drop(objects.remove(key)),
+        1 => bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1 << dice.u8(..8)),
+        2 => bytes.truncate(place),
+        _ => bytes = objects[other].to_vec(),
+    }
+    objects.insert(key.clone(), Bytes::from(bytes));
+}
+
+async fn outage<T>(shelves: &Shelves, meanwhile: impl Future<Output = T>) -> T {
+    shelves.outages.fetch_add(1, Ordering::Relaxed);
+    let output = meanwhile.await;
+    shelves.outages.fetch_sub(1, Ordering::Relaxed);
+    output
+}
+
+async fn steer(cluster: &Cluster, change: impl Fn(&mut Steering)) {
+    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
+    let steering = async { Control::connect(&host).await?.steer(change).await };
+    steering.await.expect("the control log is sound");
+}
+
+/// Stops everything, and starts again with another number of workers and other settings.
+fn resize(cluster: &Arc<Cluster>, count: usize) {
+    let (mut dice, mut workers) = (cluster.world.dice(), cluster.workers());
+    cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
+    dice.shuffle(&mut workers);
+    workers.iter().skip(count).for_each(|&node| cluster.remove(node));
+    (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
+    let mut plan = cluster.plan.lock();
+    (plan.workers, plan.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid]));
+    dice.shuffle(&mut plan.settings.programs);
+    drop(plan);
+    cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));
+}

@@ -1,0 +1,74 @@
+//! Clients that keep a cluster busy, whatever happens to it.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Either, select, select_all};
+use parking_lot::Mutex;
+use tidewater_engine::Wanted;
+
+use crate::client::Question;
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::plan::pick;
+use crate::stream::Stream;
+
+/// Most pauses are short, so clients come in bursts. The long ones let the cluster fall idle, and keep a run cheap.
+const WRITE_PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(4));
+const READ_PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
+const READ_LIMIT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Load {
+    pub cluster: Arc<Cluster>,
+    pub stream: Mutex<Stream>,
+}
+
+impl Load {
+    pub(crate) fn new(cluster: &Arc<Cluster>) -> Self {
+        let plan = cluster.plan.lock();
+        let stream = Mutex::new(Stream::new(cluster.world.dice(), plan.shape, plan.settings.window));
+        Self { cluster: Arc::clone(cluster), stream }
+    }
+
+    /// Writes and reads while `meanwhile` runs.
+    pub(crate) async fn during<T>(&self, meanwhile: impl Future<Output = T>) -> T {
+        let writers = [(); 2].map(|()| self.keep_writing().boxed());
+        let readers = GATEWAYS.map(|gateway| self.keep_reading(gateway).boxed());
+        match select(pin!(meanwhile), select_all(writers.into_iter().chain(readers))).await {
+            Either::Left((output, _)) => output,
+            Either::Right(((never, ..), _)) => match never {},
+        }
+    }
+
+    async fn keep_writing(&self) -> Infallible {
+        loop {
+            self.cluster.world.sleep_between(WRITE_PAUSES.0, WRITE_PAUSES.1).await;
+            let write = self.stream.lock().next();
+            self.cluster.write(&GATEWAYS, &write).await;
+        }
+    }
+
+    /// Asks one gateway: mostly for whatever it has, and at times for what was last seen or written through any.
+    async fn keep_reading(&self, gateway: usize) -> Infallible {
+        let (cluster, mut dice) = (&self.cluster, self.cluster.world.dice());
+        loop {
+            cluster.world.sleep_between(READ_PAUSES.0, READ_PAUSES.1).await;
+            let seen = cluster.history.reads.lock().last().map_or(0, |read| read.answer.stamp.superstep);
+            let written = cluster.history.acknowledgements.lock().last().map_or(0, |last| last.position);
+            let (min_superstep, min_cutoff) = pick(&mut dice, [(0, 0), (0, 0), (seen, 0), (0, written)]);
+            let wanted = Wanted { min_superstep, min_cutoff, wait: Duration::from_millis(pick(&mut dice, [0, 500])) };
+            let question = match dice.u8(..60) {
+                0 => Question::Audit,
+                1..5 => Question::Export,
+                5..15 => Question::Summary,
+                15..25 => Question::Ranking(pick(&mut dice, [2, usize::MAX])),
+                _ => Question::Vertex(Stream::subscriber(cluster.plan.lock().shape, &mut dice)),
+            };
+            let is_answered =
+                matches!(cluster.world.within(READ_LIMIT, cluster.read(gateway, question, wanted)).await, Some(Ok(_)));
+            cluster.world.witness.count("reads refused", !is_answered);
+        }
+    }
+}

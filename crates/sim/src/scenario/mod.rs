@@ -1,0 +1,100 @@
+//! What can happen to a cluster, from nothing to everything at once.
+
+mod calm;
+mod drills;
+mod storm;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use crate::checks::{Verdict, consistent, judge};
+use crate::cluster::Cluster;
+use crate::history::Seen;
+use crate::load::Load;
+use crate::plan::{Plan, pick};
+use crate::stream::Shape;
+use crate::world::World;
+
+/// What happens to the cluster. The five promises are checked in all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// No faults; every superstep is compared with the reference
+    Calm,
+    /// Overlapping faults of every kind, and then recovery
+    Storm,
+    /// Reads go on through the loss of one machine, and supersteps resume without it
+    LostMachine,
+    /// A worker that its peers cannot reach is left out, and nobody else is
+    EstrangedWorker,
+    /// Two sides that cannot reach each other do not take turns
+    SplitCluster,
+    /// A worker that keeps crashing is left out
+    CrashLoop,
+    /// Losing the active coordinator costs no epoch
+    LostCoordinator,
+    /// A dead store does not stop supersteps
+    DeadStore,
+    /// Full memory is reported, migration pauses, and a worker retires
+    Operations,
+    /// A changed or truncated update log halts the cluster
+    ChangedLog,
+    /// A wiped control log is refused
+    WipedControlLog,
+}
+
+impl Scenario {
+    pub(crate) async fn play(self, world: &Arc<World>) -> Verdict {
+        let cluster = Cluster::start(world, self.plan(&mut world.dice()));
+        let load = &Load::new(&cluster);
+        let outcome = match self {
+            Self::Calm => calm::run(load).await,
+            Self::Storm => storm::run(load).await,
+            Self::LostMachine => drills::lost_machine(load).await,
+            Self::EstrangedWorker => drills::estranged_worker(load).await,
+            Self::SplitCluster => drills::split_cluster(load).await,
+            Self::CrashLoop => drills::crash_loop(load).await,
+            Self::LostCoordinator => drills::lost_coordinator(load).await,
+            Self::DeadStore => drills::dead_store(load).await,
+            Self::Operations => drills::operations(load).await,
+            Self::ChangedLog => drills::changed_log(load).await,
+            Self::WipedControlLog => drills::wiped_control_log(load).await,
+        };
+        count_work(&cluster);
+        // A broken promise says more than the complaint or the stall that came with it.
+        judge(&cluster).and(consistent(&cluster)).and(outcome)
+    }
+
+    /// Runs with faults last a minute or more, so they keep to smaller clusters and graphs.
+    fn plan(self, dice: &mut Rng) -> Plan {
+        let workers = match self {
+            Self::Calm if dice.u8(..8) == 0 => dice.usize(9..=30),
+            Self::Calm => dice.usize(1..=8),
+            Self::Storm => pick(dice, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
+            _ => dice.usize(2..=6),
+        };
+        let shape = match dice.u8(..if self == Self::Calm { 6 } else { 60 }) {
+            0 => Shape::Hubs,
+            1 | 2 => Shape::Busy,
+            _ => Shape::Circles(pick(dice, [4, 24, 24, 100])),
+        };
+        Plan::draw(dice, workers, shape)
+    }
+}
+
+fn count_work(cluster: &Cluster) {
+    let (witness, control, mut moves) = (&cluster.world.witness, cluster.control(), BTreeMap::new());
+    witness.count("epochs", control.epoch_number());
+    witness.count("supersteps", control.declared.superstep);
+    witness.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
+    for read in cluster.history.reads.lock().iter() {
+        witness.count("reads checked", 1_u64);
+        if let Seen::Export(export) = &read.answer.value {
+            witness.count("exports checked", 1_u64);
+            let most = moves.entry(read.answer.layout.epoch.number).or_default();
+            *most = export.summary.moves.max(*most);
+        }
+    }
+    witness.count("moves", moves.values().sum::<u64>());
+}

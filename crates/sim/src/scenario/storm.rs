@@ -1,0 +1,32 @@
+//! Several faults that overlap, under load; then everything heals, and the cluster must recover by itself.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::checks::{Verdict, recovery};
+use crate::faults::Fault;
+use crate::load::Load;
+
+const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
+/// From far below the failure timeout to beyond all the others.
+const LENGTHS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(25));
+const AIM_LIMIT: Duration = Duration::from_secs(4);
+
+pub(super) async fn run(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    // Faults in one series follow each other closely enough to hit the recovery from the last; series overlap.
+    let series = async |length: usize| {
+        let mut dice = world.dice();
+        for _ in 0..length {
+            world.sleep_between(GAPS.0, GAPS.1).await;
+            // Supersteps take a small share of the time, so a fault that did not wait for one would seldom hit one.
+            let most = 1 << dice.u32(..9);
+            world.within(AIM_LIMIT, world.activity(dice.usize(..=most))).await;
+            Fault::draw(cluster, &mut dice).during(cluster, world.sleep_between(LENGTHS.0, LENGTHS.1)).await;
+        }
+    };
+    let mut dice = world.dice();
+    load.during(join_all((0..dice.usize(1..=3)).map(|_| series(dice.usize(2..=5))))).await;
+    recovery(load).await
+}
