@@ -20,8 +20,62 @@ fn without_faults_every_superstep_equals_the_reference() {
 }
 
 #[test]
+fn storms_break_no_promise_and_are_recovered_from() {
+    let reached = [
+        "moves",
+        "records trimmed",
+        "failed appends that landed later",
+        "fallbacks to an older checkpoint",
+        "epochs given up: a frame was lost",
+        "epochs given up: a peer was silent",
+        "epochs given up: superseded",
+    ];
+    passes(Scenario::Storm, 1000, &reached);
+}
+
+#[test]
+fn reads_are_answered_through_the_loss_of_any_one_machine() {
+    passes(Scenario::LostMachine, 100, &[]);
+}
+
+#[test]
+fn the_two_sides_of_a_partition_do_not_take_turns() {
+    passes(Scenario::SplitCluster, 20, &[]);
+}
+
+#[test]
+fn a_worker_that_keeps_crashing_is_left_out() {
+    passes(Scenario::CrashLoop, 20, &[]);
+}
+
+#[test]
+fn losing_the_active_coordinator_costs_no_epoch() {
+    passes(Scenario::LostCoordinator, 20, &[]);
+}
+
+#[test]
+fn a_dead_store_does_not_stop_supersteps() {
+    passes(Scenario::DeadStore, 20, &[]);
+}
+
+#[test]
+fn full_memory_is_reported_and_operators_are_obeyed() {
+    passes(Scenario::Operations, 20, &[]);
+}
+
+#[test]
+fn a_changed_or_truncated_update_log_halts_the_cluster() {
+    passes(Scenario::ChangedLog, 20, &[]);
+}
+
+#[test]
+fn a_wiped_control_log_is_refused() {
+    passes(Scenario::WipedControlLog, 20, &[]);
+}
+
+#[test]
 fn a_seed_replays_exactly_in_another_process() {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_tidewater-sim"));
-    let output = simulator.args(["calm", "--count", "20", "--threads", "2"]).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&output.stdout).trim_end(), Scenario::Calm.campaign(0..20, 1).to_string());
+    let output = simulator.args(["storm", "--count", "20", "--threads", "2"]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout).trim_end(), Scenario::Storm.campaign(0..20, 1).to_string());
 }

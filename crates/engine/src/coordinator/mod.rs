@@ -5,6 +5,8 @@
 
 mod janitor;
 mod membership;
+mod quarantine;
+mod roll;
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -12,13 +14,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_host::{Address, Host, Service};
 use tidewater_model::Time;
 use tidewater_model::hash::mix_all;
 
 use self::janitor::{Janitor, check_control_log};
-use self::membership::{Decision, Roll};
+use self::membership::{Decision, Membership};
+use self::roll::Roll;
 use crate::protocol::{Heartbeat, ToCoordinator, ask, respond, serve};
 use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
@@ -70,7 +73,7 @@ pub struct Coordinator(Arc<Node>);
 struct Node {
     host: Host,
     config: CoordinatorConfig,
-    roll: Mutex<Roll>,
+    membership: Mutex<Membership>,
     /// Set once it has caught up with the control log.
     control: OnceLock<Control>,
 }
@@ -78,8 +81,8 @@ struct Node {
 impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
-        let roll = Mutex::new(Roll::new(config.expected_workers, config.failure_timeout, host.runtime.now()));
-        Self(Arc::new(Node { host, config, roll, control: OnceLock::new() }))
+        let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
+        Self(Arc::new(Node { host, config, membership: Mutex::new(membership), control: OnceLock::new() }))
     }
 
     /// What to serve at the coordinator's address.
@@ -105,6 +108,15 @@ impl Node {
         control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
     }
 
+    /// The time must be read after this, so that it never seems to go back between threads.
+    fn roll(&self) -> MappedMutexGuard<'_, Roll> {
+        MutexGuard::map(self.membership.lock(), |membership| &mut membership.roll)
+    }
+
+    fn audience(&self) -> usize {
+        self.roll().lively(self.host.runtime.now()).count()
+    }
+
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
         let configured = self.config.settings.window;
         match control.read(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window)) {
@@ -121,7 +133,7 @@ impl Node {
                 continue;
             }
             let (epoch, decision) =
-                control.read(|state| (state.epoch_number(), self.roll.lock().decide(state, runtime.now())));
+                control.read(|state| (state.epoch_number(), self.membership.lock().decide(state, runtime.now())));
             match decision {
                 Decision::Wait => {}
                 Decision::Claim { members, reason } => {
@@ -145,7 +157,7 @@ impl Node {
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            self.roll.lock().note_running(self.host.runtime.now());
+            self.roll().note_running(self.host.runtime.now());
             self.host.runtime.sleep(TICK).await;
         }
     }
@@ -161,7 +173,7 @@ impl Node {
                 Some(active) if *active == self.config.address => true,
                 Some(active) => {
                     let theirs = ask(&self.host, active, &ToCoordinator::Audience, patience).await.unwrap_or(0);
-                    self.roll.lock().audience(runtime.now()) <= theirs
+                    self.audience() <= theirs
                 }
             };
             if is_content {
@@ -190,7 +202,7 @@ impl Node {
 
     async fn hear(&self, heartbeat: Heartbeat) -> Option<ControlState> {
         let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
-        self.roll.lock().hear(heartbeat, runtime.now());
+        self.roll().hear(heartbeat, runtime.now());
         let newer = async {
             let Some(control) = self.control.get() else { return std::future::pending().await };
             control.epoch_after(known).await
@@ -208,9 +220,7 @@ impl Service for Node {
             match request {
                 ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
                 // One that has not caught up with the control log can do nothing for the workers that it hears.
-                ToCoordinator::Audience => {
-                    respond(&self.control.get().map_or(0, |_| self.roll.lock().audience(self.host.runtime.now())))
-                }
+                ToCoordinator::Audience => respond(&self.control.get().map_or(0, |_| self.audience())),
             }
         })
         .await

@@ -1,0 +1,168 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::*;
+use crate::{ControlRecord, Epoch, Settings};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_millis(100);
+
+/// A coordinator, and workers with one-letter names. Capitals are spares.
+struct Stage {
+    membership: Membership,
+    state: ControlState,
+    now: Duration,
+    workers: BTreeMap<char, Heartbeat>,
+}
+
+impl Stage {
+    fn new(expected: usize) -> Self {
+        let membership = Membership::new(expected, TIMEOUT, Duration::ZERO);
+        Self { membership, state: ControlState::default(), now: Duration::ZERO, workers: BTreeMap::new() }
+    }
+
+    fn running(expected: usize, names: &str) -> Self {
+        let mut stage = Self::new(expected);
+        assert_eq!(stage.run(names, 5).len(), 1);
+        stage
+    }
+
+    fn worker(&mut self, name: char) -> &mut Heartbeat {
+        let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
+        self.workers.entry(name).or_insert(Heartbeat { member, is_spare: name.is_uppercase(), epoch: 0, trouble: None })
+    }
+
+    fn give_up(&mut self, name: char, suspect: Option<char>, is_fatal: bool) {
+        self.worker(name).epoch = self.state.epoch_number();
+        self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), is_fatal });
+    }
+
+    /// Hears these workers for some seconds. Returns the members of each epoch that was claimed.
+    fn run(&mut self, names: &str, seconds: u32) -> Vec<String> {
+        (0..seconds * 10).filter_map(|_| self.tick(names)).collect()
+    }
+
+    fn tick(&mut self, names: &str) -> Option<String> {
+        self.now += TICK;
+        for name in names.chars() {
+            let heartbeat = self.worker(name).clone();
+            self.membership.roll.hear(heartbeat, self.now);
+        }
+        let epoch = self.state.epoch_number();
+        match self.membership.decide(&self.state, self.now) {
+            Decision::Wait => return None,
+            Decision::Halt(reason) => self.state.apply(0, ControlRecord::Halt { epoch, reason }),
+            Decision::Claim { members, .. } => {
+                let claim = Epoch { number: epoch + 1, nonce: 0, members, settings: Settings::default() };
+                self.state.apply(0, ControlRecord::Claim(Arc::new(claim)));
+            }
+        }
+        self.state.halted.clone().or(Some(current(&self.state).iter().map(|member| &*member.name).collect()))
+    }
+}
+
+#[test]
+fn a_whole_cluster_starts_at_once_and_stragglers_cause_one_epoch() {
+    assert_eq!(Stage::new(3).tick("abc").unwrap(), "abc");
+    let mut stage = Stage::running(5, "abc");
+    assert_eq!(stage.tick("abcd"), None);
+    assert_eq!(stage.run("abcde", 5), ["abcde"]);
+}
+
+#[test]
+fn a_spare_takes_a_silent_workers_place_and_keeps_it() {
+    let mut stage = Stage::running(3, "abcS");
+    assert!(stage.run("abS", 1).is_empty());
+    assert_eq!(stage.run("abS", 2), ["Sab"]);
+    assert!(stage.run("abcS", 60).is_empty());
+    assert_eq!(stage.run("bcS", 3), ["Sbc"]);
+}
+
+#[test]
+fn a_late_heartbeat_of_a_former_run_costs_no_second_epoch() {
+    let mut stage = Stage::running(2, "ab");
+    let late = stage.worker('b').clone();
+    stage.worker('b').member.incarnation += 1;
+    assert_eq!(stage.tick("ab").unwrap(), "ab");
+    stage.membership.roll.hear(late, stage.now);
+    assert_eq!(stage.tick("a"), None);
+}
+
+#[test]
+fn a_coordinator_that_was_frozen_blames_nobody() {
+    let mut stage = Stage::running(3, "abc");
+    stage.now += TIMEOUT * 30;
+    assert!(stage.run("a", 1).is_empty() && stage.run("abc", 30).is_empty());
+}
+
+#[test]
+fn a_minority_goes_on_only_after_a_long_and_unbroken_wait() {
+    let mut stage = Stage::running(5, "abcde");
+    for _ in 0..5 {
+        assert!(stage.run("ab", 15).is_empty());
+        stage.now += TIMEOUT;
+    }
+    assert_eq!(stage.run("ab", 25), ["ab"]);
+    stage.worker('a').member.incarnation += 1;
+    assert_eq!(stage.tick("ab").unwrap(), "ab");
+}
+
+#[test]
+fn half_of_the_workers_are_a_minority_if_the_other_half_has_the_epoch() {
+    let mut stage = Stage::running(4, "ab");
+    stage.now += TIMEOUT;
+    assert!(stage.run("cd", 15).is_empty());
+}
+
+#[test]
+fn endless_arrivals_do_not_put_off_a_recovery_for_ever() {
+    let mut stage = Stage::running(20, "abcdefghij");
+    let mut newcomers = ('k'..='z').cycle().flat_map(|name| [name; 5]).take(250);
+    assert!(newcomers.any(|newcomer| stage.tick(&format!("abcdefghi{newcomer}")).is_some()));
+}
+
+#[test]
+fn of_two_workers_that_blame_each_other_one_is_left_out_for_a_while() {
+    let mut stage = Stage::running(3, "abc");
+    stage.give_up('a', Some('b'), false);
+    stage.give_up('b', Some('a'), false);
+    assert_eq!(stage.run("abc", 25), ["bc"]);
+    assert_eq!(stage.run("abc", 10), ["abc"]);
+}
+
+#[test]
+fn a_worker_that_was_suspected_while_it_was_down_is_welcome_back() {
+    let mut stage = Stage::running(3, "abc");
+    stage.give_up('a', Some('b'), false);
+    stage.worker('b').member.incarnation += 1;
+    assert_eq!(stage.run("abc", 5), ["abc"]);
+}
+
+#[test]
+fn only_a_worker_that_restarts_again_and_again_is_left_out_and_never_the_last() {
+    for (names, seconds, last) in [("abc", 1, "ab"), ("abc", 11, "abc"), ("c", 1, "c")] {
+        let mut stage = Stage::running(names.len(), names);
+        let restart = |_| {
+            stage.worker('c').member.incarnation += 1;
+            stage.run(names, seconds)
+        };
+        assert_eq!((0..3).flat_map(restart).collect::<Vec<_>>(), [names, names, last]);
+    }
+}
+
+#[test]
+fn a_retired_worker_is_not_replaced() {
+    let mut stage = Stage::running(3, "abcS");
+    stage.state.steering.retired.insert("b".into());
+    assert_eq!(stage.run("abcS", 5), ["ac"]);
+}
+
+#[test]
+fn a_halted_cluster_waits_for_a_restart() {
+    let mut stage = Stage::running(2, "ab");
+    stage.give_up('a', None, true);
+    assert_eq!(stage.run("ab", 60), ["no"]);
+    assert!(stage.run("abc", 60).is_empty());
+    stage.worker('b').member.incarnation += 1;
+    assert_eq!(stage.tick("ab").unwrap(), "abc");
+}

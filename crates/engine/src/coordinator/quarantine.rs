@@ -1,0 +1,49 @@
+//! Leaving out a worker that seems alive, but with which no epoch lasts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How many epochs in a row a worker may end before it is left out.
+const STRIKES_MAX: u32 = 3;
+/// An epoch that lasts this long has been of some use, so the strikes before it are forgiven.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
+/// How long a worker is left out before it gets another chance.
+const TERM: Duration = Duration::from_secs(30);
+
+/// How a worker ended an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Offence {
+    /// It restarted or fell silent, which any worker may do now and then.
+    Absence,
+    /// Its peers cannot reach it, and another epoch would only take seconds to find that out again.
+    Estrangement,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Quarantine {
+    records: BTreeMap<String, Record>,
+    last_judged_epoch: u64,
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    strikes: u32,
+    free_from: Duration,
+}
+
+impl Quarantine {
+    /// Only the first word on each epoch counts: two workers that cannot reach each other blame each other.
+    pub(super) fn blame(&mut self, epoch: u64, name: &str, offence: Offence, now: Duration) {
+        if std::mem::replace(&mut self.last_judged_epoch, epoch) == epoch {
+            return;
+        }
+        self.records.retain(|_, record| now < record.free_from + FORGIVEN_AFTER);
+        let record = self.records.entry(name.into()).or_default();
+        record.strikes += if offence == Offence::Estrangement { STRIKES_MAX } else { 1 };
+        record.free_from = if record.strikes >= STRIKES_MAX { now + TERM } else { now };
+    }
+
+    pub(super) fn holds(&self, name: &str, now: Duration) -> bool {
+        self.records.get(name).is_some_and(|record| now < record.free_from)
+    }
+}

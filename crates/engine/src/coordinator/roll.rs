@@ -1,0 +1,85 @@
+//! What a coordinator has heard from workers, and when.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::Member;
+use crate::protocol::Heartbeat;
+
+/// Workers that have been silent for this long are forgotten.
+const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Debug)]
+pub(super) struct Roll {
+    pub failure_timeout: Duration,
+    /// Silence means nothing from before this, since the coordinator itself was not listening.
+    pub listening_since: Duration,
+    /// When a worker last turned up that was new, or had been silent.
+    pub last_arrival: Duration,
+    last_running: Duration,
+    heard: BTreeMap<String, Heard>,
+}
+
+#[derive(Debug)]
+struct Heard {
+    heartbeat: Heartbeat,
+    at: Duration,
+    /// The run that this one replaced, whose last heartbeats may still be on their way.
+    predecessor: Option<u64>,
+}
+
+impl Roll {
+    pub(super) fn new(failure_timeout: Duration, now: Duration) -> Self {
+        Self { failure_timeout, listening_since: now, last_arrival: now, last_running: now, heard: BTreeMap::new() }
+    }
+
+    pub(super) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+        let Member { name, incarnation, .. } = heartbeat.member.clone();
+        let predecessor = match self.heard.get(&name).filter(|known| now - known.at < self.failure_timeout) {
+            Some(known) if known.predecessor == Some(incarnation) => return,
+            Some(known) if known.heartbeat.member.incarnation == incarnation => known.predecessor,
+            Some(known) => Some(known.heartbeat.member.incarnation),
+            None => {
+                self.last_arrival = now;
+                None
+            }
+        };
+        self.heard.insert(name, Heard { heartbeat, at: now, predecessor });
+    }
+
+    /// Must be called often, so that the coordinator does not take a pause of its own for everyone else's death.
+    pub(super) fn note_running(&mut self, now: Duration) {
+        if now - self.last_running > self.failure_timeout / 4 {
+            self.listening_since = now;
+        }
+        self.last_running = now;
+        self.heard.retain(|_, heard| now - heard.at < MEMORY);
+    }
+
+    /// The workers that were heard well within the timeout, by name. A machine's workers fall silent a heartbeat apart,
+    /// and the epoch that the first of them ends should not count on the rest.
+    pub(super) fn lively(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
+        self.heard.values().filter(move |heard| self.is_recent(heard, now)).map(|heard| &heard.heartbeat)
+    }
+
+    pub(super) fn is_lively(&self, name: &str, now: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| self.is_recent(heard, now))
+    }
+
+    pub(super) fn is_silent(&self, name: &str, now: Duration) -> bool {
+        let last_heard = self.heard.get(name).map_or(Duration::ZERO, |heard| heard.at);
+        now - last_heard.max(self.listening_since) >= self.failure_timeout
+    }
+
+    pub(super) fn has_restarted(&self, member: &Member) -> bool {
+        self.latest(&member.name).is_some_and(|heartbeat| heartbeat.member != *member)
+    }
+
+    pub(super) fn latest(&self, name: &str) -> Option<&Heartbeat> {
+        self.heard.get(name).map(|heard| &heard.heartbeat)
+    }
+
+    fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
+        now - heard.at < self.failure_timeout * 2 / 3
+    }
+}
