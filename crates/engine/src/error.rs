@@ -13,6 +13,8 @@ pub(crate) enum EpochError {
     Lost(Rank),
     #[error("worker {0} does not answer")]
     Silent(Rank),
+    #[error("this worker cannot reach its peers")]
+    CutOff,
     #[error("a later epoch has been claimed")]
     Superseded,
     #[error("the workers disagree: {0}")]

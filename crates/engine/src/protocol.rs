@@ -38,7 +38,7 @@ pub(crate) struct Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Trouble {
     pub reason: String,
-    /// The name of a worker that it could not reach.
+    /// The name of a worker that it could not reach, or its own if it could reach none.
     pub suspect: Option<String>,
     pub is_fatal: bool,
 }

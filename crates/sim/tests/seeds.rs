@@ -39,6 +39,11 @@ fn reads_are_answered_through_the_loss_of_any_one_machine() {
 }
 
 #[test]
+fn a_worker_that_its_peers_cannot_reach_is_left_out_and_nobody_else() {
+    passes(Scenario::EstrangedWorker, 60, &[]);
+}
+
+#[test]
 fn the_two_sides_of_a_partition_do_not_take_turns() {
     passes(Scenario::SplitCluster, 20, &[]);
 }

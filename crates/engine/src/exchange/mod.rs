@@ -11,6 +11,7 @@ mod mailbox;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidewater_host::Host;
 use tidewater_model::Rank;
 
@@ -31,6 +32,8 @@ const PROBE_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 /// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
 const UNANSWERED_PROBES_MAX: usize = 8;
+/// About how many other peers are tried before a silent one is blamed.
+const WITNESSES: usize = 4;
 /// A large frame on a slow link may take long, but not for ever.
 const PROBES_IN_TRANSIT_MAX: usize = 240;
 
@@ -149,12 +152,26 @@ impl Exchange {
             if is_lost || in_transit >= PROBES_IN_TRANSIT_MAX {
                 return EpochError::Lost(peer);
             }
-            let probe = ToWorker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
-            match ask::<Hop>(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await {
+            match self.probe(peer).await {
                 Some(sent) => (unanswered, in_transit) = (0, in_transit + usize::from(sent >= self.hop)),
                 None if unanswered < UNANSWERED_PROBES_MAX => unanswered += 1,
+                None if self.is_cut_off(peer).await => return EpochError::CutOff,
                 None => return EpochError::Silent(peer),
             }
         }
+    }
+
+    /// Whether others are as silent as `peer`, so that the fault is more likely here than there.
+    async fn is_cut_off(&self, peer: Rank) -> bool {
+        let others = (0..self.epoch.members.len()).filter(|&other| other != peer && other != self.rank);
+        // Spread over the ranks, they are unlikely to share a machine.
+        let witnesses = others.step_by(self.epoch.members.len() / WITNESSES + 1);
+        let answers = join_all(witnesses.map(|witness| self.probe(witness))).await;
+        !answers.is_empty() && answers.iter().all(Option::is_none)
+    }
+
+    async fn probe(&self, peer: Rank) -> Option<Hop> {
+        let probe = ToWorker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
+        ask(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await
     }
 }

@@ -114,7 +114,11 @@ impl Node {
         let Err(error) = self.run_epoch(&epoch, rank, control).await;
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
         self.desk.open_for(None);
-        let suspect = if let EpochError::Silent(peer) = error { Some(epoch.members[peer].name.clone()) } else { None };
+        let suspect = match error {
+            EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
+            EpochError::CutOff => Some(self.config.member.name.clone()),
+            _ => None,
+        };
         self.status.with(|status| {
             if status.control.epoch_number() == epoch.number {
                 status.trouble = Some(Trouble { reason: error.to_string(), suspect, is_fatal: error.is_fatal() });

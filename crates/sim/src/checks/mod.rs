@@ -14,9 +14,10 @@ use crate::faults::DAMAGED_CHECKPOINTS;
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 9] = [
+const EXCUSES: [(&str, &str); 10] = [
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
+    ("cannot reach its peers", "epochs given up: cut off"),
     ("a later epoch has been claimed", "epochs given up: superseded"),
     ("giving up the epoch: the store is unavailable", "epochs given up: an import could not be read"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
