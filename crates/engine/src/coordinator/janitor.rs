@@ -9,7 +9,7 @@ use tidewater_model::Position;
 
 use super::CoordinatorError;
 use crate::checkpoint::{FOLDER, Origin};
-use crate::{Control, ControlRecord, ControlState};
+use crate::{Checkpoint, Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
 /// A reader that is this far behind the newest snapshot can still follow a trimmed control log.
@@ -52,15 +52,12 @@ impl<'a> Janitor<'a> {
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
 
-    /// Trims behind the oldest kept checkpoint, so that each of them, and there are at least two, can stand in for the log.
     async fn trim(&mut self, state: &ControlState, margin: Duration) {
         let now = self.host.runtime.now();
-        let were_read_back = state.checkpoints.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-        if let [_, .., oldest] = &state.checkpoints[..]
-            && were_read_back
-            && self.trim_points.back().is_none_or(|&(cutoff, _)| cutoff < oldest.cutoff)
+        if let Some(cutoff) = trim_point(&state.checkpoints)
+            && self.trim_points.back().is_none_or(|&(last, _)| last < cutoff)
         {
-            self.trim_points.push_back((oldest.cutoff, now));
+            self.trim_points.push_back((cutoff, now));
         }
         while let Some((cutoff, _)) = self.trim_points.pop_front_if(|(_, seen)| now >= *seen + margin) {
             let control = self.host.control.trim_before(state.snapshot_position.saturating_sub(CONTROL_RECORDS_KEPT));
@@ -69,6 +66,15 @@ impl<'a> Janitor<'a> {
             }
         }
     }
+}
+
+/// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing any
+/// one object. Neighbouring ones share the cuts that were made while the newer one's base was on its way.
+fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
+    let [newest, .., oldest] = kept else { return None };
+    let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;
+    let were_read_back = kept.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+    (are_independent && were_read_back).then_some(oldest.cutoff)
 }
 
 /// Checkpoints from an epoch that the control log has never heard of mean that it was wiped or rolled back. Going on
@@ -83,5 +89,27 @@ pub(super) async fn check_control_log(host: &Host, control: &Control, limit: Dur
     match control.read(ControlState::epoch_number) {
         logged if logged < stored => Err(CoordinatorError::ControlLogChanged { logged, stored }),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Epoch, Settings};
+
+    fn checkpoint(number: u64, base: u64, head: u64) -> Checkpoint {
+        let settings = Settings { trim_after: Some(Duration::ZERO), ..Settings::default() };
+        let epoch = Arc::new(Epoch { number, nonce: 0, members: Vec::new(), settings });
+        Checkpoint { epoch, base, head, cutoff: number * 100 + head }
+    }
+
+    #[test]
+    fn the_log_is_not_trimmed_while_one_object_is_in_every_checkpoint() {
+        assert_eq!(trim_point(&[checkpoint(1, 1, 4)]), None);
+        assert_eq!(trim_point(&[checkpoint(1, 4, 4), checkpoint(1, 1, 4)]), None);
+        assert_eq!(trim_point(&[checkpoint(1, 7, 7), checkpoint(1, 4, 7), checkpoint(1, 1, 4)]), Some(104));
+        assert_eq!(trim_point(&[checkpoint(2, 1, 1), checkpoint(1, 1, 4)]), Some(104));
     }
 }
