@@ -36,7 +36,7 @@ pub(crate) enum EpochError {
 impl EpochError {
     /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
     pub(crate) fn is_fatal(&self) -> bool {
-        matches!(self, Self::LogChanged(_) | Self::Program(_))
+        matches!(self, Self::LogChanged(_) | Self::Trimmed(_) | Self::Program(_))
     }
 }
 

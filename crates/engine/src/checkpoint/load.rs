@@ -25,8 +25,10 @@ pub(crate) struct Loader<'a> {
 }
 
 impl<'a> Loader<'a> {
-    pub(crate) fn new(host: &'a Host) -> Self {
-        Self { host, patient_until: host.runtime.now() + STORE_PATIENCE }
+    /// If the log may have been trimmed, nothing can stand in for the store, so it is waited for however long it takes.
+    pub(crate) fn new(host: &'a Host, checkpoints: &[Checkpoint]) -> Self {
+        let is_only_copy = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+        Self { host, patient_until: if is_only_copy { Duration::MAX } else { host.runtime.now() + STORE_PATIENCE } }
     }
 
     /// The graph that the worker `rank` held.

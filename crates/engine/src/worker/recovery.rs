@@ -92,7 +92,7 @@ async fn inherit(
     control: &ControlState,
     exchange: &mut Exchange,
 ) -> Result<Inheritance, EpochError> {
-    let loader = Loader::new(&node.host);
+    let loader = Loader::new(&node.host, &control.checkpoints);
     for checkpoint in &control.checkpoints {
         let outcome = read_share(&loader, checkpoint, epoch, rank).await;
         let mut outbox = Outbox::default();
