@@ -74,6 +74,16 @@ fn a_changed_or_truncated_update_log_halts_the_cluster() {
 }
 
 #[test]
+fn a_missing_import_halts_the_cluster() {
+    passes(Scenario::LostImport, 10, &[]);
+}
+
+#[test]
+fn with_the_log_trimmed_a_dead_store_and_a_bad_object_lose_nothing() {
+    passes(Scenario::OnlyCopy, 40, &["records trimmed"]);
+}
+
+#[test]
 fn a_wiped_control_log_is_refused() {
     passes(Scenario::WipedControlLog, 20, &[]);
 }

@@ -4,13 +4,15 @@
 //! up each end's place on the way. All updates of one edge take the same path, so they stay in the order of the log.
 
 use tidewater_graph::{End, Link, Place};
-use tidewater_model::{BulkChunk, Change};
+use tidewater_host::{Host, StoreError};
+use tidewater_model::{BulkChunk, Change, Edge};
 
 use super::superstep::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
 use crate::lead::{Order, Sequenced, StreamClock, Wave, address, ends};
+use crate::tasks::RETRY_PAUSE;
 
 impl Run {
     /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
@@ -56,7 +58,7 @@ impl Run {
     async fn read_chunk(&mut self, assignment: Option<&(BulkChunk, StreamClock)>) -> Result<Drafts, EpochError> {
         let mut updates = Drafts::default();
         if let Some((chunk, mut clock)) = assignment.cloned() {
-            let edges = chunk.unpack(&self.node.host.store.get(&chunk.key()).await?)?;
+            let edges = fetch_chunk(&self.node.host, &chunk).await?;
             let stamped = edges.into_iter().filter_map(|edge| clock.stamp(edge));
             stamped.for_each(|update| address(update, &mut updates, self.epoch.members.len()));
         }
@@ -111,5 +113,20 @@ impl Run {
             }
         }
         Ok(())
+    }
+}
+
+/// Waits out an outage of the store, which a new epoch would only meet again. A chunk is part of the log, so one that is
+/// missing or damaged is as grave as a changed record.
+async fn fetch_chunk(host: &Host, chunk: &BulkChunk) -> Result<Vec<Edge>, EpochError> {
+    let key = chunk.key();
+    let lost = |reason: String| EpochError::LogChanged(format!("it needs the import {key}, but {reason}"));
+    loop {
+        match host.store.get(&key).await {
+            Ok(object) => return chunk.unpack(&object).map_err(|error| lost(error.to_string())),
+            Err(StoreError::Missing(_)) => return Err(lost("that is missing".into())),
+            Err(error) => tracing::warn!("could not read an import, and will try again: {error}"),
+        }
+        host.runtime.sleep(RETRY_PAUSE).await;
     }
 }

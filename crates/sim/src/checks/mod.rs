@@ -19,7 +19,7 @@ const EXCUSES: [(&str, &str); 10] = [
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("a later epoch has been claimed", "epochs given up: superseded"),
-    ("giving up the epoch: the store is unavailable", "epochs given up: an import could not be read"),
+    ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
     ("the control log is unavailable", "control appends retried"),
     ("could not save a checkpoint", "checkpoint writes retried"),

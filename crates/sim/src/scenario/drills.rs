@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use tidewater_engine::{Answer, ControlRecord, Epoch, Wanted};
-use tidewater_model::Record;
+use tidewater_model::{BulkChunk, Edge, Record, Source};
 
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client::Question;
@@ -15,7 +15,7 @@ use crate::faults::{Disk, Fault, any};
 use crate::history::Seen;
 use crate::load::Load;
 use crate::plan::pick;
-use crate::stream::Stream;
+use crate::stream::{Stream, Write};
 use crate::world::{Condition, Effect, Ledger, Logged, Parties};
 
 const A_WHILE: Duration = Duration::from_secs(8);
@@ -202,6 +202,35 @@ pub(super) async fn changed_log(load: &Load) -> Verdict {
     tampered(cluster, &cluster.world.updates, change, "the update log is not what it was").await?;
     let says_so = |logged: &Logged| matches!(ControlRecord::decode(&logged.payload), Ok(ControlRecord::Halt { .. }));
     require!("halts", cluster.world.control.records().iter().any(says_so), "the control log does not say so");
+    recovery(load).await
+}
+
+/// An import's object goes missing before it is read. The cluster halts and says so, until the object is put back.
+pub(super) async fn lost_import(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new("import").expect("it is a valid name"), 0, &[edge]);
+    cluster.history.objects.lock().insert(chunk.key(), object.clone());
+    cluster.write(&GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
+    world.sleep(A_WHILE).await;
+    let (halted, words) = (cluster.control().halted, chunk.key());
+    require!("halts", halted.as_ref().is_some_and(|reason| reason.contains(&words)), "it says {halted:?}");
+    world.witness.warnings.lock().retain(|warning| !warning.contains(&words));
+    world.store.objects.lock().insert(chunk.key(), object);
+    Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
+    recovery(load).await
+}
+
+/// With the log trimmed, everything restarts on empty disks while the store is dead. It waits, and loses nothing.
+pub(super) async fn only_copy(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
+    cluster.plan.lock().settings.trim_after = Some(Duration::ZERO);
+    restart().await;
+    load.during(world.sleep(A_WHILE + A_WHILE.mul_f64(world.dice().f64()))).await;
+    Fault::DamagedCheckpoints.during(cluster, restart()).await;
+    Fault::DeadStore.during(cluster, world.sleep(A_WHILE * 3)).await;
     recovery(load).await
 }
 

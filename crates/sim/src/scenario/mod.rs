@@ -40,6 +40,10 @@ pub enum Scenario {
     Operations,
     /// A changed or truncated update log halts the cluster
     ChangedLog,
+    /// A missing import halts the cluster
+    LostImport,
+    /// With the log trimmed, a dead store and a damaged checkpoint lose nothing
+    OnlyCopy,
     /// A wiped control log is refused
     WipedControlLog,
 }
@@ -59,6 +63,8 @@ impl Scenario {
             Self::DeadStore => drills::dead_store(load).await,
             Self::Operations => drills::operations(load).await,
             Self::ChangedLog => drills::changed_log(load).await,
+            Self::LostImport => drills::lost_import(load).await,
+            Self::OnlyCopy => drills::only_copy(load).await,
             Self::WipedControlLog => drills::wiped_control_log(load).await,
         };
         count_work(&cluster);
