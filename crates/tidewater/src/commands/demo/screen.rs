@@ -61,8 +61,9 @@ fn draw(frame: &mut Frame, scene: &Scene, commands: &[String]) {
     frame.render_widget(Line::from("q or Ctrl-C stops").dim().right_aligned(), title);
     draw_figures(frame, figures, scene);
 
+    let cut = |second: &Second| second.cut.filter(|_| second.edges > Some(0)).map(|cut| 100.0 * cut);
     let [left, right] = Layout::horizontal([Fill(1); 2]).spacing(1).areas(charts);
-    draw_chart(frame, left, "Edges that cross workers, %", Color::Cyan, &scene.history, |it| Some(100.0 * it.cut?));
+    draw_chart(frame, left, "Edges that cross workers, %", Color::Cyan, &scene.history, cut);
     draw_chart(frame, right, "Slowest call to score, ms", Color::Green, &scene.history, |it| it.freshness_max_ms);
     frame.render_widget(ring_table(scene), rings);
 
