@@ -4,7 +4,7 @@
 
 Append-to-reader time is on the freshness path twice, once for each log. It was measured with
 `cargo run --release -p tidewater-storage --example log_speed -- kafka://HOST:PORT/PREFIX` against four brokers that shared
-one disk and 32 cores with other work. The best run:
+one disk and 32 cores with other work. One of the quieter runs:
 
 | Writers | Updates a record | Updates/s | Acknowledged, p50 / p99 ms | Read, p50 / p99 ms |
 |---|---|---|---|---|

@@ -20,6 +20,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     if let LogSpec::Kafka(kafka) = &spec {
         kafka.prepare(Duration::from_secs(30))?;
     }
+    let mut firsts = Vec::new();
+    for _ in 0..20 {
+        let (log, started) = (open_log(&spec, "updates", &Handle::current())?, Instant::now());
+        log.append(Bytes::new()).await?;
+        firsts.push(started.elapsed());
+    }
+    println!("a new connection's first append, p50/p99 ms: {}", quantiles(firsts));
     println!("writers  updates a record  updates/s  acknowledged p50/p99 ms  read p50/p99 ms");
     for (writers, updates) in [(1, 1), (1, 1_000), (8, 1_000), (8, 10_000)] {
         measure(&spec, writers, updates).await?;

@@ -50,7 +50,7 @@ impl KafkaLog {
             return Ok(connection.clone());
         }
         let producer = self.spec.producer_config().create_with_context(Context::default()).map_err(misconfigured)?;
-        Ok(slot.insert(Arc::new(Connection::new(producer))).clone())
+        Ok(slot.insert(Arc::new(Connection::new(producer, self.topic.clone()))).clone())
     }
 
     /// A producer that has lost its place in the sequence never finds it again, so any that fails is replaced.
@@ -122,10 +122,15 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(producer: FutureProducer<Context>) -> Self {
+    fn new(producer: FutureProducer<Context>, topic: String) -> Self {
         let (in_use, released) = mpsc::channel();
         let last_handle = producer.clone();
         std::thread::spawn(move || {
+            // A producer cannot send until it has an id, which it asks for when metadata comes from a broker that it
+            // knows. The first answer only introduces the brokers, and left alone it would ask again in half a second.
+            for _ in 0..2 {
+                drop(last_handle.client().fetch_metadata(Some(&topic), QUESTION_LIMIT));
+            }
             _ = released.recv();
             drop(last_handle);
         });
