@@ -22,6 +22,11 @@ medians were never 0.7 ms apart. There is nothing left to win on the reading sid
 | `fetch.wait.max.ms` 10 against 250 | Reading adds at most 0.4 against 0.6 ms; a waiting fetch is answered at once | 250: an idle reader asks 4 times a second, not 100 |
 | `index.interval.bytes` 128 KiB, so that most appends dirty one file, not three | 2.66 against 3.30 ms in one pair and 28.5 against 32.2 in another, within the noise | No; worth trying on a quiet disk |
 
+A new producer's first append took 514 and 548 ms at the median in two runs, and a new lead pays that during a recovery.
+Turning idempotence off would avoid it, but then a retry inside the library could put a batch in the log before the
+position that its sender is told. The wait turned out to be a timer: the producer asks for its id only when metadata
+arrives from a broker that it already knows. Asking for metadata twice at the start brought it to 30 and 43 ms.
+
 In the fault tests, writes and reads resumed 3.8 and 4.7 s after the leader was killed, 4.2 s after it was frozen, and
 2.6 s after its disk was wiped.
 

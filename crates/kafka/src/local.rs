@@ -46,9 +46,9 @@ impl LocalKafka {
     pub const PORTS: u16 = 8;
 
     /// Begins to found or resume the cluster in `folder`, which nobody else may be using.
-    pub fn start(folder: &Path, first_port: u16) -> Result<Self, Error> {
+    pub fn start(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
         let board = Arc::new(Mutex::new(Board::default()));
-        let keeper = Keeper::new(folder, first_port, Jars::fetch()?, board.clone())?;
+        let keeper = Keeper::new(folder, first_port, jars, board.clone())?;
         Ok(Self { brokers: keeper.brokers().join(","), board, keeper: Some(std::thread::spawn(|| keeper.run())) })
     }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rustix::process::Signal;
 use tidewater_host::{Entry, LogReader};
-use tidewater_kafka::{Error, LocalKafka, Member, Role};
+use tidewater_kafka::{Error, Jars, LocalKafka, Member, Role};
 use tidewater_storage::KafkaSpec;
 use tokio::task::JoinSet;
 
@@ -163,7 +163,8 @@ async fn replaces_controllers_and_old_disks() {
     let lost = controllers(&kafka);
     drop(kafka);
     lost[1..].iter().for_each(|member| fs::remove_dir_all(&member.dir).unwrap());
-    assert!(matches!(LocalKafka::start(site.folder.path(), site.first_port), Err(Error::Unsafe(_))));
+    let restarted = LocalKafka::start(site.folder.path(), site.first_port, Jars::fetch().unwrap());
+    assert!(matches!(restarted, Err(Error::Unsafe(_))));
 }
 
 /// The worst single loss: Kafka has no leader that it trusts, and the replica that it would pick if forced is behind.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tidewater_host::Log;
-use tidewater_kafka::LocalKafka;
+use tidewater_kafka::{Jars, LocalKafka};
 use tidewater_storage::{KafkaSpec, LogSpec, open_log};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -39,7 +39,7 @@ impl Site {
 
     /// Founds or resumes a Kafka cluster here.
     pub async fn kafka(&self) -> (LocalKafka, KafkaSpec) {
-        let kafka = LocalKafka::start(self.folder.path(), self.first_port).unwrap();
+        let kafka = LocalKafka::start(self.folder.path(), self.first_port, Jars::fetch().unwrap()).unwrap();
         until_whole(&kafka).await;
         let spec: KafkaSpec = format!("kafka://{}", kafka.brokers()).parse().unwrap();
         spec.prepare(PATIENCE).unwrap();

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::Result;
-use tidewater_kafka::LocalKafka;
+use tidewater_kafka::{Jars, LocalKafka};
 use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
@@ -54,8 +54,10 @@ impl LogChoice {
                 Written::of(folder.join("data/log").display())?
             }
             Self::Kafka => {
+                // A machine that cannot run Kafka should leave the folder free for another log.
+                let jars = spawn_blocking(Jars::fetch).await??;
                 folder.insist_on_log("kafka")?;
-                let kafka = started.insert(kafka::start(folder, port).await?);
+                let kafka = started.insert(kafka::start(folder, port, jars).await?);
                 Written::of(format!("kafka://{}", kafka.brokers()))?
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
