@@ -49,6 +49,7 @@ fn an_open_address_needs_security_or_insistence() {
     let site = Site::new("");
     for role in ["worker", "coordinator", "gateway"] {
         assert_refused(&mut site.command(&[role, "--listen", "0.0.0.0:0"]), "--insecure");
+        assert_refused(site.command(&[role, "--listen", "0.0.0.0:0"]).env("TIDEWATER_INSECURE", "false"), "--insecure");
     }
 
     let open = ["worker", "--listen", "0.0.0.0:0", "--advertise", "localhost"];

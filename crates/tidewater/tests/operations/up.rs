@@ -37,6 +37,18 @@ async fn every_kind_of_node_is_restarted_even_without_its_disk() {
 }
 
 #[tokio::test]
+async fn a_spare_takes_the_place_of_a_frozen_worker() {
+    let cluster = Cluster::start(BINARY, &["--workers", "2", "--spares", "1"]);
+    extend_and_check(&cluster.client(), 0).await;
+    wait_for("the spare", || cluster.log("spare-0").contains("listening").then_some(()));
+    assert!(cluster.log("worker-1").contains("joining an epoch"));
+
+    cluster.node("worker-1").freeze();
+    extend_and_check(&cluster.client(), 1).await;
+    wait_for("the spare to join", || cluster.log("spare-0").contains("joining an epoch").then_some(()));
+}
+
+#[tokio::test]
 async fn a_crash_loses_nothing_acknowledged_whatever_the_next_size() {
     let mut cluster = Cluster::start(BINARY, &["--workers", "3"]);
     let client = cluster.client();

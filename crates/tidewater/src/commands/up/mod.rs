@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use self::folder::Folder;
 use self::log::LogChoice;
-use self::nodes::Addresses;
+use self::nodes::{Addresses, Planner};
 use super::coordinator::FAILURE_TIMEOUT;
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -105,8 +105,13 @@ async fn operate(
 
     let control = Control::connect(&node::host(&settings, None)?).await?;
     let old_epoch = control.read(ControlState::epoch_number);
-    for node in nodes::plan(folder, &addresses, workers, spares)? {
-        supervisor.keep(node);
+    let planner = Planner::new(folder)?;
+    planner.regulars(&addresses, workers).for_each(|node| supervisor.keep(node));
+    if spares > 0 {
+        // Started any sooner, a spare could take the place of a worker that is merely a moment late.
+        let has_begun = control.until(|state| (state.epoch_number() > old_epoch).then_some(()));
+        supervisor.await_start(async { Ok(has_begun.await?) }).await?;
+        planner.spares(spares).for_each(|node| supervisor.keep(node));
     }
     supervisor.await_start(listening(&addresses.gateways)).await?;
     let scheme = if settings.gateway.certificate.is_some() { "https" } else { "http" };

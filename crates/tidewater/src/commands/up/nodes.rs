@@ -32,25 +32,31 @@ impl Addresses {
     }
 }
 
-/// Coordinators first, so that they are there for the workers' first heartbeats.
-pub fn plan(folder: &Folder, addresses: &Addresses, workers: u32, spares: u32) -> Result<Vec<Node>> {
-    let planner = Planner { folder, ourselves: Ourselves::find()?, shadowing: variables_of_roles() };
-    let mut nodes =
-        Vec::from_iter((0..).zip(addresses.coordinators).map(|(n, address)| planner.coordinator(n, address)));
-    nodes.extend((0..workers).map(|number| planner.worker(format!("worker-{number}"), None)));
-    nodes.extend((0..spares).map(|number| planner.worker(format!("spare-{number}"), Some("--spare"))));
-    nodes.extend((0..).zip(addresses.gateways).map(|(number, address)| planner.gateway(number, address)));
-    Ok(nodes)
-}
-
-struct Planner<'a> {
+/// Makes a local cluster's nodes.
+pub struct Planner<'a> {
     folder: &'a Folder,
     ourselves: Ourselves,
     /// Environment variables that would override the settings file if a node inherited them.
     shadowing: Arc<[OsString]>,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    pub fn new(folder: &'a Folder) -> Result<Self> {
+        Ok(Self { folder, ourselves: Ourselves::find()?, shadowing: variables_of_roles() })
+    }
+
+    /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
+    pub fn regulars(&self, addresses: &Addresses, workers: u32) -> impl Iterator<Item = Node> {
+        let coordinators = (0..).zip(addresses.coordinators).map(|(number, address)| self.coordinator(number, address));
+        let workers = (0..workers).map(|number| self.worker(format!("worker-{number}"), None));
+        let gateways = (0..).zip(addresses.gateways).map(|(number, address)| self.gateway(number, address));
+        coordinators.chain(workers).chain(gateways)
+    }
+
+    pub fn spares(&self, count: u32) -> impl Iterator<Item = Node> {
+        (0..count).map(|number| self.worker(format!("spare-{number}"), Some("--spare")))
+    }
+
     fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
         self.node("coordinator", format!("coordinator-{number}"), vec![format!("--listen={address}")])
     }
