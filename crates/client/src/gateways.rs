@@ -145,10 +145,13 @@ impl Client {
         attempt: impl Fn(Arc<Gateway>) -> Attempt,
     ) -> Result<T, Error> {
         let began = Instant::now();
-        let mut turn = self.gateways.turn.fetch_add(1, Ordering::Relaxed);
-        let mut pause = PAUSE_MIN;
+        let first_turn = self.gateways.turn.fetch_add(1, Ordering::Relaxed);
+        // A frozen gateway can use up all patience by itself, and the others still deserve their turn.
+        let attempts_min = if self.patience.is_zero() { 1 } else { self.gateways.all.len() };
+        let (mut attempts, mut pause) = (0, PAUSE_MIN);
         loop {
-            let gateway = self.gateways.choose(turn);
+            let gateway = self.gateways.choose(first_turn.wrapping_add(attempts));
+            attempts += 1;
             let Failure { error, retry_after } = match tokio::time::timeout(limit, attempt(gateway.clone())).await {
                 Ok(Ok(answer)) => return Ok(answer),
                 Ok(Err(failure)) => failure,
@@ -157,12 +160,11 @@ impl Client {
             if matches!(error, Error::Unreachable { .. }) {
                 *gateway.silent_at.lock() = Some(Instant::now());
             }
-            if !error.is_temporary() || began.elapsed() >= self.patience {
+            if !error.is_temporary() || (attempts >= attempts_min && began.elapsed() >= self.patience) {
                 return Err(error);
             }
             tokio::time::sleep(retry_after.unwrap_or(pause).min(PAUSE_MAX)).await;
             pause = (2 * pause).min(PAUSE_MAX);
-            turn = turn.wrapping_add(1);
         }
     }
 }

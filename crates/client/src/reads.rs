@@ -14,6 +14,7 @@ use crate::{Client, Download, Error};
 
 /// Pinning takes a superstep of its own, which may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(30);
+const PINNED_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One superstep, held still by one gateway until [`Pin::release`], or until it has gone unused for some minutes.
 pub struct Pin {
@@ -94,7 +95,9 @@ impl Client {
             let request = gateway.request(Method::POST, "/v1/pins").query(&self.not_behind(wanted));
             let Stamped { superstep, cutoff, value: Pinned { pin } } = gateway.fetch(request).await?;
             self.saw(superstep);
-            let client = Self { gateways: Arc::new(Gateways::only(gateway)), ..self.clone() };
+            // A pin that was lost with a worker or with its gateway does not come back, so waiting long is no use.
+            let gateways = Arc::new(Gateways::only(gateway));
+            let client = Self { gateways, patience: self.patience.min(PINNED_PATIENCE), ..self.clone() };
             Ok(Pin { client, name: pin, stamp: Stamp { superstep, cutoff } })
         });
         pin.await

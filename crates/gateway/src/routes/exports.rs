@@ -16,7 +16,7 @@ use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::state::Shared;
-use crate::streaming::ensure_framed;
+use crate::streaming::{Slot, ensure_framed};
 use crate::table::{Column, Encoder};
 use crate::view::View;
 
@@ -38,14 +38,9 @@ pub async fn export(
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
-    // Waiting for a superstep takes no slot, so that requests for the far future cannot use them up.
-    if options.pin.is_none() {
-        shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    }
-    let slot = shared.exports.take()?;
-    let pin = match &options.pin {
-        Some(name) => held_pin(&shared, name, wanted)?,
-        None => shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?,
+    let (slot, pin) = match &options.pin {
+        Some(name) => (shared.exports.take()?, held_pin(&shared, name, wanted)?),
+        None => new_pin(&shared, wanted).await?,
     };
     let (columns, mut pages) = cells(&pin, table, &options)?;
     let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
@@ -69,6 +64,13 @@ pub async fn export(
         ExportFormat::Parquet => "application/vnd.apache.parquet",
     };
     Ok((stamp_headers(pin.stamp().superstep, pin.stamp().cutoff), [(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+/// Pinning costs a superstep, so it takes a slot. Waiting does not, or requests for the far future would use them up.
+async fn new_pin(shared: &Shared, wanted: Wanted) -> Result<(Slot, Pin), Refusal> {
+    shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    let slot = shared.exports.take()?;
+    Ok((slot, shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?))
 }
 
 fn held_pin(shared: &Shared, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
@@ -131,7 +133,7 @@ fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send 
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
 )]
 pub async fn pin(State(shared): State<Arc<Shared>>, Query(wanted): Query<Wanted>) -> Result<Response, Refusal> {
-    let pin = shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?;
+    let (_slot, pin) = new_pin(&shared, wanted).await?;
     Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin)? }))
 }
 

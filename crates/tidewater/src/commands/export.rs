@@ -1,6 +1,6 @@
 //! `tidewater export`: a whole table of one superstep.
 
-use std::io::{Write, stdout};
+use std::io::{ErrorKind, Write, stdout};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -55,7 +55,11 @@ pub async fn run(Arguments { table, out, program, raw, output, connection }: Arg
 
 async fn copy(mut download: Download, to: &mut impl Write) -> Result<()> {
     while let Some(bytes) = download.next_bytes().await.context("the export was cut short; run it again")? {
-        to.write_all(&bytes).context("cannot write the export")?;
+        match to.write_all(&bytes) {
+            // The reader has seen enough, as `head` does.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+            written => written.context("cannot write the export")?,
+        }
     }
     Ok(to.flush()?)
 }

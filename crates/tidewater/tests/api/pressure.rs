@@ -22,8 +22,10 @@ async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
     let stored = client.store_chunk(&chunk, object).await.unwrap();
 
     cluster.node("worker-0").freeze();
-    for _ in 0..16 {
-        client.log_chunk(&stored).await.unwrap();
+    let mut taken = 0;
+    while client.log_chunk(&stored).await.is_ok() {
+        taken += 1;
+        assert!(taken <= 16, "there is no end to what the gateway takes");
     }
     let refused = post_rows(&cluster, "a,1,flag,1,,,").await;
     refused.assert_refused(429, "behind");

@@ -105,3 +105,17 @@ async fn an_export_that_loses_its_worker_does_not_look_complete() {
     cluster.node("worker-0").kill();
     assert!(download.for_each_row(|_| {}).await.is_err());
 }
+
+#[tokio::test]
+async fn a_client_refuses_an_answer_from_before_one_that_it_has_had() {
+    // A second cluster, which never gets a write, stands for a gateway that is far behind.
+    let (ahead, behind) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    for number in 0..20 {
+        apply(&ahead, &format!("source-{number}"), &[Change::Flag(number)]).await;
+    }
+    let client = Client::new([&ahead.gateways()[0], &behind.gateways()[0]]).unwrap();
+    for id in [1, 99, 1, 1] {
+        let answer = client.subscriber(id, Wanted { wait_ms: 0, ..Wanted::LATEST }).await.unwrap();
+        assert_eq!((answer.cutoff, answer.value.is_some()), (20, id == 1));
+    }
+}

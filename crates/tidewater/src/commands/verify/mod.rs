@@ -6,11 +6,11 @@ mod observed;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, MAIN_PROGRAM, ProgramInfo, Status, Wanted};
+use tidewater_client::{Client, Error, MAIN_PROGRAM, ProgramInfo, Status, Wanted};
 use tidewater_model::{Edge, Position, Record};
 use tidewater_reference::{Graph, Program, Snapshot};
 use tokio::sync::mpsc;
@@ -20,6 +20,9 @@ pub use self::compare::Verdict;
 use self::observed::Observed;
 use crate::connection::Connection;
 use crate::output::Output;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const PIN_GONE_STATUS: u16 = 410;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -57,14 +60,30 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 /// An error means that the check could not be made. Whether it passed is in the verdict.
 pub async fn verify(client: &Client, wanted: Wanted) -> Result<Verdict> {
     let status = client.status(wanted).await?.value;
-    let client = client.with_patience(Duration::from_secs(120));
+    let client = client.with_patience(PATIENCE);
     // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
-    let pin = client.pin(wanted).await?;
-    let observed = Observed::download(&pin, &status.programs).await;
-    pin.release().await;
-    let observed = observed?;
+    let observed = observe(&client, &status.programs, wanted).await?;
     let graph = replay(&client, &status, observed.stamp.cutoff).await?;
     Ok(spawn_blocking(move || compare::compare(&graph, observed)).await?)
+}
+
+/// A recovery ends every pin, so a download that was cut short begins again with a new one. Nothing else is retried.
+async fn observe(client: &Client, programs: &[ProgramInfo], wanted: Wanted) -> Result<Observed> {
+    let is_interruption = |error: &Error| {
+        error.is_temporary() || matches!(error, Error::Refused(problem) if problem.status == PIN_GONE_STATUS)
+    };
+    let began = Instant::now();
+    loop {
+        let pin = client.pin(wanted).await?;
+        let observed = Observed::download(&pin, programs).await;
+        pin.release().await;
+        match observed {
+            Err(error) if error.downcast_ref().is_some_and(is_interruption) && began.elapsed() < PATIENCE => {
+                eprintln!("Beginning again: {error:#}");
+            }
+            observed => return observed,
+        }
+    }
 }
 
 /// The graph as of `cutoff`, from the log alone.

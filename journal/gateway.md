@@ -1,0 +1,55 @@
+# The gateway, imports and `verify`
+
+All figures are from one 32-core machine that was busy with other work throughout (its load average is given), with the
+local log and four workers. They show what the design costs at worst, not what it can do at best.
+
+## Parsing
+
+The target was 1M CSV rows a second through two gateways, with reads under 10 ms at p99 beside it. I expected to need a
+parser written by hand. The `csv` crate and `serde_json` were enough, so there is none: each format only splits rows into
+fields of text, and one set of rules reads them. Bodies over 16 KiB are parsed off the threads that answer reads, on at
+most half the cores.
+
+Sixteen connections sent batches of 5,000 rows for 8 s, and two more made 1,000 reads a second (load average 70 to 77).
+Every batch repeated the same ids, so this loads the gateways and the log, but hardly the workers.
+
+| Writes | CPU of both gateways | Acknowledgement p50 / p99 | Read p50 / p99 |
+|---|--:|--:|--:|
+| none | 1.25 s | | 0.5 / 1.1 ms |
+| 1M rows a second, CSV | 6.5 s | 3.8 / 16.4 ms | 0.5 / 4.7 ms |
+| 1M rows a second, JSON | 13.1 s | 9.9 / 31.7 ms | 0.5 / 5.7 ms |
+
+So a million CSV rows cost about 0.66 s of CPU, the log's append included. JSON costs 1.5 s, in part because it is
+scanned twice: once for the rows, and once within each, so that a refusal can name its row.
+
+## Imports: through the log, or beside it
+
+Both are built. 7.5M rows (294 MB of CSV), two runs each, load average 260 to 590:
+
+| | Until durable | Until reads show it | Kept |
+|---|--:|--:|--:|
+| Batches of 10,000, one at a time | 6.2 s, 6.7 s | 10.4 s, 12.2 s | 171 MB in the log |
+| `--bulk`: chunks of 1M, six at a time | 3.5 s, 3.9 s | 12.8 s, 12.6 s | 130 MB in the store |
+
+At this size bulk gains nothing that a reader can see, because the workers set the pace. It also moves the promise of
+three copies from the log to the store. So the log is the default, and bulk is for graphs that would swamp it.
+
+- A file is read twice, so that a bad line stops the import before anything applies. The same pass fingerprints the
+  parsed rows, not the bytes, so CSV, gzip and Parquet of the same rows get the same ids.
+- A chunk has one id and a plain import has one for each row, so a file imported both ways counts twice. Giving a chunk
+  the id of its first row would be worse: after an interrupted plain import it would be skipped whole, and rows lost.
+- The gateway works out a chunk's record from the stored object, and takes nothing from the client but its name. A record
+  that named a missing object would stop every later superstep.
+
+## Back-pressure without asking anyone
+
+A gateway knows what it has acknowledged, and hears of every completed cutoff. The difference is its own lag, in seconds
+and in updates, so refusing writes needs no message and still works when the workers are frozen. The price is that each
+gateway counts only its own writes: the bound on waiting updates is for one gateway, not for the cluster.
+
+## `verify`
+
+It downloads the pinned superstep first and replays the log afterwards, so that workers hold the pin only briefly. At 1M
+subscribers and 7.5M edges it took 10.6 s (load average about 500). The reference alone, on 10M vertices and 75M inserts
+with 8 threads, took 43 s to apply them, 15 s to lay out the graph, and 10, 6 and 4 s for fraud, CDLP and PageRank, in
+8.1 GB. Applying is one thread on a hash map, and is the part to speed up if that is ever needed.
