@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow};
+use tidewater_engine::ControlError;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
+use tidewater_host::LogError;
 use tokio::net::TcpListener;
 
 use crate::fatal::fatal;
@@ -31,7 +33,11 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     tokio::select! {
-        error = gateway.serve(listener) => Err(fatal(error)),
+        error = gateway.serve(listener) => match error {
+            // It was frozen for so long that the log moved on without it. A new process starts from a snapshot.
+            ControlError::Log(LogError::Trimmed(_)) => Err(error.into()),
+            _ => Err(fatal(error)),
+        },
         () = stop => Ok(()),
     }
 }
