@@ -1,12 +1,17 @@
 //! The shapes of the HTTP API, shared by the gateway and its clients. The OpenAPI document is generated from them.
 
 mod admin;
+mod inquiries;
 mod problem;
 mod reads;
 mod status;
 mod writes;
 
 pub use admin::{MigrationCap, Orders, Retirement};
+pub use inquiries::{
+    Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Profile, RingParts,
+    Suspects,
+};
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
 pub use status::{ProgramInfo, Status, WorkerStatus};

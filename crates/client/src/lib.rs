@@ -16,6 +16,7 @@
 mod download;
 mod error;
 mod gateways;
+mod inquiries;
 mod reads;
 mod writes;
 

@@ -38,17 +38,7 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Option<T>>, Error> {
         let query = program.map(|name| ("program", name));
-        match self.read(&format!("/v1/subscribers/{id}"), query.as_slice(), wanted).await {
-            Ok(Stamped { superstep, cutoff, value }) => Ok(Stamped { superstep, cutoff, value: Some(value) }),
-            Err(Error::Refused(problem)) => match problem.superstep.zip(problem.cutoff) {
-                Some((superstep, cutoff)) if problem.status == 404 => {
-                    self.saw(superstep);
-                    Ok(Stamped { superstep, cutoff, value: None })
-                }
-                _ => Err(Error::Refused(problem)),
-            },
-            Err(error) => Err(error),
-        }
+        self.find(&format!("/v1/subscribers/{id}"), query.as_slice(), wanted).await
     }
 
     /// The head of the ring list.
@@ -70,7 +60,7 @@ impl Client {
     /// Starts to download a table of one superstep.
     pub async fn export(&self, table: Export, options: &ExportOptions, wanted: Wanted) -> Result<Download, Error> {
         let path = &format!("/v1/export/{}", table.name());
-        let download = self.persist(limit(wanted) + PINNING_LIMIT, |gateway| async move {
+        let download = self.persist(answer_limit(wanted) + PINNING_LIMIT, |gateway| async move {
             let wanted = if options.pin.is_some() { wanted } else { self.not_behind(wanted) };
             let request = gateway.request(Method::GET, path).query(options).query(&wanted);
             Ok(Download::new(gateway.url(), gateway.send(request).await?))
@@ -91,7 +81,7 @@ impl Client {
 
     /// Holds a superstep still, so that several exports agree.
     pub async fn pin(&self, wanted: Wanted) -> Result<Pin, Error> {
-        let pin = self.persist(limit(wanted) + PINNING_LIMIT, |gateway| async move {
+        let pin = self.persist(answer_limit(wanted) + PINNING_LIMIT, |gateway| async move {
             let request = gateway.request(Method::POST, "/v1/pins").query(&self.not_behind(wanted));
             let Stamped { superstep, cutoff, value: Pinned { pin } } = gateway.fetch(request).await?;
             self.saw(superstep);
@@ -103,13 +93,33 @@ impl Client {
         pin.await
     }
 
-    async fn read<T: DeserializeOwned>(
+    /// Reads something that a superstep may not have.
+    pub(crate) async fn find<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        match self.read(path, query, wanted).await {
+            Ok(Stamped { superstep, cutoff, value }) => Ok(Stamped { superstep, cutoff, value: Some(value) }),
+            Err(Error::Refused(problem)) => match problem.superstep.zip(problem.cutoff) {
+                Some((superstep, cutoff)) if problem.status == 404 => {
+                    self.saw(superstep);
+                    Ok(Stamped { superstep, cutoff, value: None })
+                }
+                _ => Err(Error::Refused(problem)),
+            },
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) async fn read<T: DeserializeOwned>(
         &self,
         path: &str,
         query: &[(&str, &str)],
         wanted: Wanted,
     ) -> Result<Stamped<T>, Error> {
-        let answer = self.persist(limit(wanted), |gateway| async move {
+        let answer = self.persist(answer_limit(wanted), |gateway| async move {
             gateway.fetch(gateway.request(Method::GET, path).query(query).query(&self.not_behind(wanted))).await
         });
         let answer: Stamped<T> = answer.await?;
@@ -117,16 +127,16 @@ impl Client {
         Ok(answer)
     }
 
-    fn not_behind(&self, wanted: Wanted) -> Wanted {
+    pub(crate) fn not_behind(&self, wanted: Wanted) -> Wanted {
         Wanted { min_superstep: wanted.min_superstep.max(self.latest_seen.load(Ordering::SeqCst)), ..wanted }
     }
 
-    fn saw(&self, superstep: Superstep) {
+    pub(crate) fn saw(&self, superstep: Superstep) {
         self.latest_seen.fetch_max(superstep, Ordering::SeqCst);
     }
 }
 
-fn limit(wanted: Wanted) -> Duration {
+pub(crate) fn answer_limit(wanted: Wanted) -> Duration {
     wanted.wait().saturating_add(ANSWER_LIMIT)
 }
 

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamped};
 use tidewater_engine::Stamp;
-use tidewater_model::{Position, Superstep};
+use tidewater_model::{Position, Superstep, VertexId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::limits::BodyLimits;
@@ -47,6 +47,19 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
     }
 }
 
+/// The same, where it is a subscriber's number.
+pub struct Id(pub VertexId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Id {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let not_an_id =
+            |_| Refusal::malformed(format!("a subscriber's id is a whole number from 0 to {}", VertexId::MAX));
+        Segment::from_request_parts(parts, state).await?.0.parse().map(Self).map_err(not_an_id)
+    }
+}
+
 /// A request's media type, in lower case and without parameters.
 pub fn media_type(headers: &HeaderMap) -> String {
     let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
@@ -65,6 +78,15 @@ pub struct Received<'a> {
     _held: SemaphorePermit<'a>,
 }
 
+impl Received<'_> {
+    pub fn json<T: DeserializeOwned>(&self, headers: &HeaderMap) -> Result<T, Refusal> {
+        if media_type(headers) != "application/json" {
+            return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body as application/json"));
+        }
+        serde_json::from_slice(&self.bytes).map_err(|why| Refusal::malformed(format!("{why}; see /openapi.json")))
+    }
+}
+
 impl Intake {
     pub fn new(limits: BodyLimits) -> Self {
         Self { limits, room: Semaphore::new(limits.held_bytes_max) }
@@ -77,11 +99,7 @@ impl Intake {
     }
 
     pub async fn receive_json<T: DeserializeOwned>(&self, headers: &HeaderMap, body: Body) -> Result<T, Refusal> {
-        let body = self.receive(body).await?;
-        if media_type(headers) != "application/json" {
-            return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body as application/json"));
-        }
-        serde_json::from_slice(&body.bytes).map_err(|why| Refusal::malformed(format!("{why}; see /openapi.json")))
+        self.receive(body).await?.json(headers)
     }
 
     /// Room is taken as bytes arrive, not as they are promised, so that a slow sender holds only what it has sent.

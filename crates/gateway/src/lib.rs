@@ -5,6 +5,7 @@
 
 mod admission;
 mod http;
+mod inquiry;
 mod limits;
 mod metrics;
 mod parse;

@@ -1,6 +1,6 @@
 //! Every bound on what a client can make a gateway hold or wait for.
 //!
-//! Writes, bulk imports and exports each have a budget of their own, and point reads need none of them, so that no kind
+//! Writes, bulk imports, exports and inquiries each have a budget of their own, and point reads need none of them, so that no kind
 //! of request can starve another.
 
 use std::time::Duration;
@@ -35,6 +35,9 @@ pub const BATCH_BODY: BodyLimits =
 /// Chunks of bulk imports. An insert takes at most 30 bytes.
 pub const CHUNK_BODY: BodyLimits =
     BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, held_bytes_max: 256 << 20, arrival: Duration::from_secs(60) };
+/// The ids of a lookup.
+pub const LOOKUP_BODY: BodyLimits =
+    BodyLimits { bytes_max: 512 << 10, held_bytes_max: 32 << 20, arrival: Duration::from_secs(10) };
 /// Everything else, which is a line of JSON.
 pub const SMALL_BODY: BodyLimits =
     BodyLimits { bytes_max: 4 << 10, held_bytes_max: 4 << 20, arrival: Duration::from_secs(10) };
@@ -59,3 +62,12 @@ pub const EXPORTS_MAX: usize = 16;
 pub const PINS_MAX: usize = 8;
 /// How long a pin outlives its last use.
 pub const PIN_IDLE_LIMIT: Duration = Duration::from_secs(120);
+
+/// The analysts' reads in progress.
+pub const INQUIRIES_MAX: usize = 64;
+/// The pins that they share.
+pub const INQUIRY_PINS_MAX: usize = 4;
+/// The longest list in their answers. It has room for all the contacts of anyone but a hub.
+pub const INQUIRY_ITEMS_MAX: usize = tidewater_programs::HUB_DEGREE;
+/// The ties that are read to explain one score.
+pub const EXPLANATION_TIES_MAX: usize = 250_000;

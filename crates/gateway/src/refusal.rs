@@ -5,7 +5,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tidewater_api::Problem;
-use tidewater_engine::ReadError;
+use tidewater_engine::{ReadError, Stamp};
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::{Position, Superstep};
 
@@ -32,6 +32,15 @@ impl Refusal {
     pub fn bad_row(row: usize, why: impl std::fmt::Display) -> Self {
         let detail = format!("row {row}: {why}. Nothing of this batch was applied");
         Self { row: Some(row), ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail) }
+    }
+
+    /// This superstep does not have what was asked for.
+    pub fn absent(stamp: Stamp, detail: &str) -> Self {
+        Self { stamp: Some((stamp.superstep, stamp.cutoff)), ..Self::new(StatusCode::NOT_FOUND, detail) }
+    }
+
+    pub fn unknown_subscriber(stamp: Stamp) -> Self {
+        Self::absent(stamp, "this subscriber has no calls in the graph, and no flag")
     }
 
     /// There is too much to do at the moment.

@@ -13,7 +13,8 @@ use tokio::time::timeout;
 
 use crate::admission::Admission;
 use crate::http::Intake;
-use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, SMALL_BODY, WAIT_MAX};
+use crate::inquiry::SharedPins;
+use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
 use crate::metrics::Metrics;
 use crate::parse::Clock;
 use crate::pins::Pins;
@@ -31,12 +32,14 @@ pub struct Shared {
     pub metrics: Metrics,
     pub batches: Intake,
     pub chunks: Intake,
+    pub lookups: Intake,
     pub small_bodies: Intake,
     /// Half the cores, so that parsing leaves room for reads.
     pub parsers: Semaphore,
     pub chunk_checks: Semaphore,
     pub exports: Slots,
     pub pins: Pins,
+    pub shared_pins: SharedPins,
     admission: Mutex<Admission>,
     reader: SetOnce<Reader>,
 }
@@ -49,11 +52,13 @@ impl Shared {
             metrics: Metrics::new(),
             batches: Intake::new(BATCH_BODY),
             chunks: Intake::new(CHUNK_BODY),
+            lookups: Intake::new(LOOKUP_BODY),
             small_bodies: Intake::new(SMALL_BODY),
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             exports: Slots::default(),
             pins: Pins::default(),
+            shared_pins: SharedPins::default(),
             admission: Mutex::default(),
             reader: SetOnce::new(),
         }
@@ -71,6 +76,7 @@ impl Shared {
                 return failure;
             }
             self.pins.release_idle(Instant::now());
+            self.shared_pins.release_idle();
         }
     }
 

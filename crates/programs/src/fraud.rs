@@ -8,17 +8,13 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_model::Calls;
 use tidewater_model::hash::{mix, unmix};
 
+use crate::scoring::{
+    self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
+};
 use crate::{Column, HUB_DEGREE, Hubs, Meaning, Program, Row, Schema, Surroundings, Vertex, Vote, plurality, row};
 
-const BUSY_DEGREE: usize = 64;
-const BUSY_CALLS_MIN: u64 = 3;
-const RISK_ROUNDS: usize = 3;
-const FLAGGED_RISK: u8 = 250;
-/// Dividing by at least this keeps a subscriber with few ties from looking bad through a single one.
-const TOTAL_FLOOR: u64 = 32;
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
 const ONE_WAY_ROUND: usize = 4;
-const SCORE_MAX: u64 = 1000;
 
 const ORDINARY: u8 = 0;
 const BUSY: u8 = 1;
@@ -150,9 +146,8 @@ impl Program for Fraud {
             inside += u64::from(member.inside);
             total += u64::from(member.total);
         }
-        let evidence = 16_000 * flagged / (16 * flagged + size + 32);
-        let cohesion = 1000 * inside / total.max(TOTAL_FLOOR);
-        [label, evidence * cohesion / 1000, size, flagged, inside, total]
+        let ring = scoring::evidence(flagged, size) * scoring::cohesion(inside, total) / 1000;
+        [label, ring, size, flagged, inside, total]
     }
 
     fn rank(&self, &[_label, ring, ..]: &Row) -> u64 {
@@ -160,8 +155,8 @@ impl Program for Fraud {
     }
 
     fn row(&self, outcome: Outcome, summary: &Row) -> Row {
-        let risk = 4 * u64::from(outcome.risk);
-        let share_of_ring = self.rank(summary) * u64::from(outcome.inside) / u64::from(outcome.total.max(1));
+        let risk = RISK_SCALE * u64::from(outcome.risk);
+        let share_of_ring = scoring::share_of_ring(self.rank(summary), outcome.inside.into(), outcome.total.into());
         row([outcome.community, risk, (risk + share_of_ring).min(SCORE_MAX), outcome.flagged.into()])
     }
 

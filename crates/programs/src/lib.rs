@@ -10,6 +10,7 @@ mod fraud;
 mod pagerank;
 mod program;
 mod schema;
+pub mod scoring;
 mod votes;
 
 pub use cdlp::Cdlp;

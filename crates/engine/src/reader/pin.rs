@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
 use tidewater_model::{Edge, Rank, VertexId};
@@ -127,6 +127,11 @@ impl Pin {
         self.handle.ask(self.layout().epoch.ranking_home(), PinnedQuery::Ranking { program }).await
     }
 
+    /// The summary of the group with this key, if it is ranked.
+    pub async fn ranked_group(&self, program: usize, key: u64) -> Result<Option<Row>, ReadError> {
+        self.handle.ask(self.layout().epoch.ranking_home(), PinnedQuery::RankedGroup { program, key }).await
+    }
+
     /// The results of these vertices, in the same order.
     pub async fn lookup(&self, ids: &[VertexId]) -> Result<Vec<Option<VertexResult>>, ReadError> {
         let mut by_home = BTreeMap::<Rank, Vec<VertexId>>::new();
@@ -147,11 +152,22 @@ impl Pin {
         Ok(chosen)
     }
 
-    /// Some of a vertex's neighbours, given the result that says who holds it.
-    pub async fn contacts(&self, vertex: &VertexResult, offset: usize, limit: usize) -> Result<Contacts, ReadError> {
-        let contacts: Option<_> =
-            self.handle.ask(vertex.owner, PinnedQuery::Contacts { id: vertex.id, offset, limit }).await?;
-        contacts.ok_or(ReadError::Unavailable)
+    /// For each of these vertices in turn, its degree and its first `limit` neighbours whose ids are at least `from`.
+    pub async fn contacts(
+        &self,
+        vertices: &[&VertexResult],
+        from: VertexId,
+        limit: usize,
+    ) -> Result<Vec<Contacts>, ReadError> {
+        let mut by_owner = BTreeMap::<Rank, Vec<VertexId>>::new();
+        vertices.iter().for_each(|vertex| by_owner.entry(vertex.owner).or_default().push(vertex.id));
+        let asking = by_owner.into_iter().map(|(owner, ids)| {
+            let answer = self.handle.ask::<Vec<Option<Contacts>>>(owner, PinnedQuery::Contacts { ids, from, limit });
+            answer.map_ok(move |answers| (owner, answers.into_iter()))
+        });
+        let mut answers = BTreeMap::from_iter(try_join_all(asking).await?);
+        let in_turn = vertices.iter().map(|vertex| answers.get_mut(&vertex.owner)?.next()?);
+        in_turn.collect::<Option<_>>().ok_or(ReadError::Unavailable)
     }
 
     /// A checksum of all results that does not depend on placement.

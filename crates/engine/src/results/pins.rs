@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Graph, Link, Slot, Tie};
@@ -50,8 +51,10 @@ pub(crate) enum PinnedQuery {
     Select(Selection),
     /// The `Row`s of a program's whole ranking.
     Ranking { program: usize },
-    /// An `Option<Contacts>`.
-    Contacts { id: VertexId, offset: usize, limit: usize },
+    /// An `Option<Row>` from that ranking.
+    RankedGroup { program: usize, key: u64 },
+    /// An `Option<Contacts>` for each id.
+    Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize },
     /// A `u64`.
     Digest,
     /// `()`.
@@ -84,7 +87,7 @@ impl Selection {
 pub struct Contacts {
     /// How many it has in all.
     pub degree: usize,
-    /// Those that were asked for. Their order is arbitrary, but the same for as long as the pin is held.
+    /// Those that were asked for, in the order of their ids.
     pub contacts: Vec<Contact>,
 }
 
@@ -155,7 +158,10 @@ impl Pinned {
             PinnedQuery::Lookup(ref ids) => found(ids.iter().map(|&id| table.get(id)).collect::<Vec<_>>()),
             PinnedQuery::Select(ref selection) => found(self.select(selection)),
             PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
-            PinnedQuery::Contacts { id, offset, limit } => found(self.contacts(id, offset, limit)),
+            PinnedQuery::RankedGroup { program, key } => found(table.ranked_group(program, key)),
+            PinnedQuery::Contacts { ref ids, from, limit } => {
+                found(ids.iter().map(|&id| self.contacts(id, from, limit)).collect::<Vec<_>>())
+            }
             PinnedQuery::Digest => {
                 let results = self.homed_from(0).map(|slot| table.result(slot));
                 let digest = |result: VertexResult| mix_all([result.id].into_iter().chain(result.rows.concat()));
@@ -202,10 +208,14 @@ impl Pinned {
         chosen.into_iter().map(|(_, _, slot)| table.result(slot)).collect()
     }
 
-    fn contacts(&self, id: VertexId, offset: usize, limit: usize) -> Option<Contacts> {
+    fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
         let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
         let contact = |tie: &Tie| Contact { id: self.graph.id(tie.other), link: tie.link };
-        let contacts = self.graph.ties(slot).skip(offset).take(limit).map(contact).collect();
+        let mut contacts = Vec::new();
+        if limit > 0 {
+            let wanted = self.graph.ties(slot).map(contact).filter(|contact| contact.id >= from);
+            contacts.extend(wanted.k_smallest_by_key(limit, |contact| contact.id));
+        }
         Some(Contacts { degree: self.graph.degree(slot), contacts })
     }
 }

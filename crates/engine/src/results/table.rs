@@ -74,6 +74,11 @@ impl Table {
         self.layout.schemas[program].unpack(&self.record(slot)[self.fields[program].clone()])
     }
 
+    /// This walks the ranking, which is kept in the order of rank.
+    pub(crate) fn ranked_group(&self, program: usize, key: u64) -> Option<Row> {
+        self.rankings.get(program)?.iter().find(|((_, found), _)| *found == key).map(|(_, summary)| *summary)
+    }
+
     pub(crate) fn ranking(&self, program: usize, limit: usize) -> Vec<Row> {
         self.rankings.get(program).into_iter().flat_map(|ranking| ranking.values()).take(limit).copied().collect()
     }

@@ -3,6 +3,7 @@
 mod admin;
 mod exports;
 mod health;
+mod inquiries;
 mod log;
 mod reads;
 mod status;
@@ -38,6 +39,12 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
     let readers = OpenApiRouter::new()
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
+        .routes(routes!(inquiries::lookup))
+        .routes(routes!(inquiries::suspects))
+        .routes(routes!(inquiries::contacts))
+        .routes(routes!(inquiries::explanation))
+        .routes(routes!(inquiries::ring_of))
+        .routes(routes!(inquiries::ring))
         .routes(routes!(status::status))
         .routes(routes!(exports::export))
         .routes(routes!(exports::pin))

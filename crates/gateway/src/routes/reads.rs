@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{MAIN_PROGRAM, Rings, Stamped, Subscriber, Wanted};
@@ -11,7 +10,7 @@ use tidewater_engine::Answer;
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
-use crate::http::{Query, Segment, offload, stamped};
+use crate::http::{Id, Query, offload, stamped};
 use crate::limits::INLINE_RINGS_MAX;
 use crate::refusal::Refusal;
 use crate::state::Shared;
@@ -43,18 +42,13 @@ struct Identified<T> {
 )]
 pub async fn subscriber(
     State(shared): State<Arc<Shared>>,
-    Segment(id): Segment,
+    Id(id): Id,
     Query(Choice { program, raw }): Query<Choice>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let not_an_id = |_| Refusal::malformed(format!("a subscriber's id is a whole number from 0 to {}", VertexId::MAX));
-    let id = id.parse().map_err(not_an_id)?;
     let Answer { stamp, layout, value } = shared.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
     let view = View::of_vertices(&layout, stamp, program.as_deref(), raw)?;
-    let Some(found) = value else {
-        let unknown = Refusal::new(StatusCode::NOT_FOUND, "this subscriber has no calls in the graph, and no flag");
-        return Err(Refusal { stamp: Some((stamp.superstep, stamp.cutoff)), ..unknown });
-    };
+    let found = value.ok_or_else(|| Refusal::unknown_subscriber(stamp))?;
     Ok(stamped(stamp, Identified { id, results: view.object(&found.rows[view.program]) }))
 }
 

@@ -3,6 +3,7 @@
 
 mod commands;
 mod graphalytics;
+mod inquiries;
 mod pressure;
 mod reads;
 mod security;

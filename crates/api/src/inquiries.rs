@@ -1,0 +1,158 @@
+//! What analysts ask, to get from a number that looks odd to its ring and the reasons for its score.
+//!
+//! The terms are those of `docs/scoring.md`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The most ids in one lookup.
+pub const LOOKUP_IDS_MAX: usize = 10_000;
+
+/// The subscribers to look up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Lookup {
+    /// Up to 10,000 numbers.
+    pub ids: Vec<u64>,
+}
+
+/// All that the fraud program says of one subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Profile {
+    /// The subscriber's number.
+    pub id: u64,
+    /// The label of its community.
+    pub community: u64,
+    /// How close it is to known fraud, from 0 to 1000.
+    pub risk: u64,
+    /// Its risk plus its share of its ring's score, from 0 to 1000.
+    pub score: u64,
+    /// Whether it is marked as known fraud.
+    pub flagged: bool,
+}
+
+/// The answer to a lookup. Both lists keep the order of the ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Found {
+    /// Those that are in the graph.
+    pub subscribers: Vec<Profile>,
+    /// Those with no calls in the graph, and no flag.
+    pub missing: Vec<u64>,
+}
+
+/// The unflagged subscribers with the highest scores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Suspects {
+    /// Highest first, and then by number. Nobody who scores 0 is listed.
+    pub suspects: Vec<Profile>,
+}
+
+/// Someone whom a subscriber has called, or been called by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Contact {
+    /// Who.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// The weight of the edge to this contact.
+    pub calls_made: u32,
+    /// The weight of the edge from this contact.
+    pub calls_received: u32,
+    /// The later time of the two edges.
+    pub last_call: u32,
+}
+
+/// A page of a subscriber's contacts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Contacts {
+    /// How many contacts there are in all.
+    pub degree: u64,
+    /// In the order of their numbers.
+    pub contacts: Vec<Contact>,
+    /// Pass this as `from` for the next page. It is null on the last.
+    pub next: Option<u64>,
+}
+
+/// A ring's score, and what it is made of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RingParts {
+    /// `evidence × cohesion / 1000`.
+    pub score: u64,
+    /// `16000 × flagged / (16 × flagged + size + 32)`.
+    pub evidence: u64,
+    /// `1000 × inside / max(total, 32)`.
+    pub cohesion: u64,
+    /// How many members it has.
+    pub size: u64,
+    /// How many of them are flagged.
+    pub flagged: u64,
+    /// The strength of the members' live ties with each other, counted at both ends.
+    pub inside: u64,
+    /// The strength of all their live ties.
+    pub total: u64,
+}
+
+/// A community's members, and the calls among them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Community {
+    /// Its label, which can change while it lives on.
+    pub label: u64,
+    /// Null if it scores 0, and so is not on the ring list.
+    pub ring: Option<RingParts>,
+    /// Highest score first, and then by number.
+    pub members: Vec<Profile>,
+    /// Whether there are more members than were asked for.
+    pub truncated: bool,
+    /// Every edge between two of the listed members, in order.
+    pub edges: Vec<Edge>,
+}
+
+/// The calls from one subscriber to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Edge {
+    /// The caller.
+    pub src: u64,
+    /// The callee.
+    pub dst: u64,
+    /// How many calls.
+    pub weight: u32,
+    /// The latest one's time.
+    pub time: u32,
+}
+
+/// Why a score is what it is: `score = min(1000, risk + ring_share)`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    /// Whose. Its `risk` is 1000 if it is flagged, and otherwise `4 × (exposure / max(total, 32))`.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// The sum of its live contacts' `exposure`. A flagged subscriber has none, since contacts add nothing to its risk.
+    pub exposure: u64,
+    /// `ring.score × inside / max(total, 1)`.
+    pub ring_share: u64,
+    /// Its community, if that is on the ring list.
+    pub ring: Option<RingParts>,
+    /// The strength of its live ties within its community.
+    pub inside: u64,
+    /// The strength of all its live ties.
+    pub total: u64,
+    /// How many contacts it has.
+    pub degree: u64,
+    /// How many of those ties are live.
+    pub live_ties: u64,
+    /// The live contacts that contribute most: by `points`, and then by number.
+    pub contributors: Vec<Contributor>,
+}
+
+/// What one contact adds to a score.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Contributor {
+    /// Who.
+    #[serde(flatten)]
+    pub contact: Contact,
+    /// The tie's strength: 1 for a single call, and 2 for more.
+    pub strength: u64,
+    /// That strength times the contact's value, from 0 to 250, going into the last round of risk.
+    pub exposure: u64,
+    /// Its part of `risk` and `ring_share` together, before they are rounded down.
+    pub points: f64,
+}

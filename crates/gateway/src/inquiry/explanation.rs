@@ -1,0 +1,133 @@
+//! Why a score is what it is.
+//!
+//! A subscriber's risk comes from what its contacts held *before* the last round, and that is not published: it would
+//! cost every superstep something, for the sake of a rare question. So those rounds are worked out again here, from the
+//! subscriber's surroundings in the pinned graph. Risk never falls from one round to the next, so whoever ends at 0 was
+//! at 0 throughout, and the flagged never change. The walk stops at both, which keeps it small.
+
+use std::collections::{BTreeSet, HashMap};
+
+use axum::http::StatusCode;
+use tidewater_api::{Contributor, Explanation, Profile};
+use tidewater_engine::{Contact, VertexResult};
+use tidewater_model::VertexId;
+use tidewater_programs::HUB_DEGREE;
+use tidewater_programs::scoring::{self, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR};
+
+use super::{Inquiry, contradiction};
+use crate::limits::EXPLANATION_TIES_MAX;
+use crate::refusal::Refusal;
+
+/// The part of the graph that bears on one score.
+#[derive(Default)]
+struct Surroundings(HashMap<VertexId, Seen>);
+
+struct Seen {
+    result: VertexResult,
+    profile: Profile,
+    degree: usize,
+    /// Empty unless the walk went on from here.
+    contacts: Vec<Contact>,
+}
+
+/// Each subscriber's value after some round, where it is not 0.
+type Values = HashMap<VertexId, u64>;
+
+impl Inquiry {
+    pub async fn explain(&self, id: VertexId, limit: usize) -> Result<Explanation, Refusal> {
+        let around = self.walk(id).await?;
+        let Seen { profile, degree, .. } = around.0[&id];
+        let ring = self.ring(profile.community).await?;
+        let ring_score = ring.map_or(0, |ring| ring.score);
+        let values = if profile.flagged { Values::new() } else { around.values_after(RISK_ROUNDS - 1) };
+
+        let total: u64 = around.live_ties(id).map(|(_, strength)| strength).sum();
+        let (mut contributors, mut exposure, mut inside) = (Vec::new(), 0, 0);
+        for (tie, strength) in around.live_ties(id) {
+            let contact = self.contact(tie, &around.0[&tie.id].result);
+            let its_exposure = strength * values.get(&tie.id).unwrap_or(&0);
+            let its_inside = if contact.profile.community == profile.community { strength } else { 0 };
+            let points = (RISK_SCALE * its_exposure) as f64 / total.max(TOTAL_FLOOR) as f64
+                + (ring_score * its_inside) as f64 / total as f64;
+            contributors.push(Contributor { contact, strength, exposure: its_exposure, points });
+            exposure += its_exposure;
+            inside += its_inside;
+        }
+
+        let value = if profile.flagged { FLAGGED_RISK.into() } else { exposure / total.max(TOTAL_FLOOR) };
+        let (risk, ring_share) = (RISK_SCALE * value, scoring::share_of_ring(ring_score, inside, total));
+        if (risk, SCORE_MAX.min(risk + ring_share)) != (profile.risk, profile.score) {
+            return Err(contradiction("the parts of a score do not add up to it"));
+        }
+        let (degree, live_ties) = (degree as u64, contributors.len() as u64);
+        // The sort is stable, and contacts come in the order of their numbers.
+        contributors.sort_by(|first, second| second.points.total_cmp(&first.points));
+        contributors.truncate(limit);
+        Ok(Explanation { profile, exposure, ring_share, ring, inside, total, degree, live_ties, contributors })
+    }
+
+    /// Fetches the ties of `origin`, and of everyone near enough to have passed it risk that they had not started with.
+    async fn walk(&self, origin: VertexId) -> Result<Surroundings, Refusal> {
+        let mut around = Surroundings::default();
+        self.meet(&mut around, vec![self.find(origin).await?]).await?;
+        let rounds = if around.0[&origin].profile.flagged { 1 } else { RISK_ROUNDS };
+        let mut frontier = if around.0[&origin].degree > HUB_DEGREE { Vec::new() } else { vec![origin] };
+        let mut ties = 0;
+        for _ in 0..rounds {
+            ties += frontier.iter().map(|id| around.0[id].degree).sum::<usize>();
+            if ties > EXPLANATION_TIES_MAX {
+                let why = format!("this score rests on over {EXPLANATION_TIES_MAX} ties; ask for its ring or contacts");
+                return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
+            }
+            let results = Vec::from_iter(frontier.iter().map(|id| &around.0[id].result));
+            let pages = self.pin().contacts(&results, 0, HUB_DEGREE).await?;
+            let met = pages.iter().flat_map(|page| &page.contacts).map(|contact| contact.id);
+            let strangers: BTreeSet<_> = met.filter(|id| !around.0.contains_key(id)).collect();
+            for (&id, page) in frontier.iter().zip(pages) {
+                around.0.entry(id).and_modify(|seen| seen.contacts = page.contacts);
+            }
+            self.meet(&mut around, self.results_of(strangers.iter().copied().collect()).await?).await?;
+            let has_gained_risk = |Profile { risk, flagged, .. }| risk > 0 && !flagged;
+            frontier = strangers.into_iter().filter(|id| has_gained_risk(around.0[id].profile)).collect();
+        }
+        Ok(around)
+    }
+
+    /// Adds subscribers with their degrees, which decide whether ties to them are live.
+    async fn meet(&self, around: &mut Surroundings, results: Vec<VertexResult>) -> Result<(), Refusal> {
+        let pages = self.pin().contacts(&Vec::from_iter(&results), 0, 0).await?;
+        for (result, page) in results.into_iter().zip(pages) {
+            let profile = self.profile(&result);
+            around.0.insert(result.id, Seen { result, profile, degree: page.degree, contacts: Vec::new() });
+        }
+        Ok(())
+    }
+}
+
+impl Surroundings {
+    /// Each with its strength.
+    fn live_ties(&self, id: VertexId) -> impl Iterator<Item = (&Contact, u64)> {
+        let seen = &self.0[&id];
+        seen.contacts.iter().filter_map(|contact| {
+            let (calls, degree) = (contact.link.calls.total(), seen.degree.max(self.0[&contact.id].degree));
+            scoring::is_live(calls, degree).then_some((contact, calls.min(2)))
+        })
+    }
+
+    /// They are right for everyone within `RISK_ROUNDS - rounds` ties of the walk's origin.
+    fn values_after(&self, rounds: usize) -> Values {
+        let flagged = self.0.values().filter(|seen| seen.profile.flagged);
+        let start: Values = flagged.map(|seen| (seen.profile.id, FLAGGED_RISK.into())).collect();
+        (0..rounds).fold(start.clone(), |before, _| {
+            let walked = self.0.iter().filter(|(_, seen)| !seen.contacts.is_empty());
+            walked.map(|(&id, _)| (id, self.spread(id, &before))).chain(start.clone()).collect()
+        })
+    }
+
+    fn spread(&self, id: VertexId, before: &Values) -> u64 {
+        let (exposure, total) = self.live_ties(id).fold((0, 0), |(exposure, total), (contact, strength)| {
+            (exposure + strength * before.get(&contact.id).unwrap_or(&0), total + strength)
+        });
+        exposure / total.max(TOTAL_FLOOR)
+    }
+}

@@ -1,0 +1,111 @@
+//! Questions that take several reads of one superstep, and so need it pinned.
+//!
+//! The workers answer from the pin on their blocking threads, so supersteps go on meanwhile.
+
+mod community;
+mod explanation;
+mod sharing;
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Profile, Suspects};
+use tidewater_engine::{self as engine, Layout, Pin, ReadError, Selection, Stamp, VertexResult};
+use tidewater_model::VertexId;
+use tidewater_programs::Row;
+
+use self::sharing::Lent;
+pub use self::sharing::SharedPins;
+use crate::refusal::Refusal;
+
+/// The columns of the fraud program's rows.
+const COMMUNITY: usize = 0;
+const RISK: usize = 1;
+pub const SCORE: usize = 2;
+const FLAGGED: usize = 3;
+
+/// The fraud program's number.
+pub fn fraud_program(layout: &Layout) -> Result<usize, ReadError> {
+    layout.program(MAIN_PROGRAM).ok_or_else(|| ReadError::UnknownProgram(MAIN_PROGRAM.into()))
+}
+
+pub fn profile(id: VertexId, row: &Row) -> Profile {
+    Profile { id, community: row[COMMUNITY], risk: row[RISK], score: row[SCORE], flagged: row[FLAGGED] == 1 }
+}
+
+/// One request's view of the fraud program's results, and of the graph that they come from.
+pub struct Inquiry {
+    lent: Arc<Lent>,
+    program: usize,
+}
+
+impl Inquiry {
+    fn new(lent: Arc<Lent>) -> Result<Self, Refusal> {
+        Ok(Self { program: fraud_program(lent.pin.layout())?, lent })
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.pin().stamp()
+    }
+
+    pub async fn lookup(&self, ids: &[VertexId]) -> Result<Found, Refusal> {
+        let results = self.pin().lookup(ids).await?;
+        Ok(Found {
+            subscribers: results.iter().flatten().map(|result| self.profile(result)).collect(),
+            missing: ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id).collect(),
+        })
+    }
+
+    pub async fn suspects(&self, limit: usize) -> Result<Suspects, Refusal> {
+        let unflagged = self.highest_scores((FLAGGED, 0), limit).await?;
+        let profiles = unflagged.iter().map(|result| self.profile(result));
+        Ok(Suspects { suspects: profiles.filter(|profile| profile.score > 0).collect() })
+    }
+
+    pub async fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Result<Contacts, Refusal> {
+        let subscriber = self.find(id).await?;
+        let mut page = self.pin().contacts(&[&subscriber], from, limit + 1).await?.remove(0);
+        let next = page.contacts.get(limit).map(|contact| contact.id);
+        page.contacts.truncate(limit);
+        let results = self.results_of(page.contacts.iter().map(|contact| contact.id).collect()).await?;
+        let contacts = page.contacts.iter().zip(&results).map(|(contact, result)| self.contact(contact, result));
+        Ok(Contacts { degree: page.degree as u64, contacts: contacts.collect(), next })
+    }
+
+    fn pin(&self) -> &Pin {
+        &self.lent.pin
+    }
+
+    async fn find(&self, id: VertexId) -> Result<VertexResult, Refusal> {
+        self.pin().lookup(&[id]).await?.pop().flatten().ok_or_else(|| Refusal::unknown_subscriber(self.stamp()))
+    }
+
+    /// The results of vertices that the graph is known to have.
+    async fn results_of(&self, ids: Vec<VertexId>) -> Result<Vec<VertexResult>, Refusal> {
+        let results: Option<_> = self.pin().lookup(&ids).await?.into_iter().collect();
+        results.ok_or_else(|| contradiction("a contact has no results"))
+    }
+
+    async fn highest_scores(&self, matching: (usize, u64), limit: usize) -> Result<Vec<VertexResult>, ReadError> {
+        self.pin().select(Selection { program: self.program, matching: Some(matching), order_by: SCORE, limit }).await
+    }
+
+    fn profile(&self, result: &VertexResult) -> Profile {
+        profile(result.id, &result.rows[self.program])
+    }
+
+    fn contact(&self, engine::Contact { link, .. }: &engine::Contact, result: &VertexResult) -> Contact {
+        Contact {
+            profile: self.profile(result),
+            calls_made: link.calls.made,
+            calls_received: link.calls.received,
+            last_call: link.made_at.max(link.received_at),
+        }
+    }
+}
+
+/// A superstep's results do not follow from its graph. That would be a bug, and no answer is better than a wrong one.
+fn contradiction(what: &str) -> Refusal {
+    tracing::error!("a pinned superstep contradicts itself: {what}");
+    Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{what}; please report this, and run `tidewater verify`"))
+}

@@ -1,0 +1,136 @@
+//! The analysts' reads, against the reference.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use serde_json::json;
+use tidewater_client::Profile;
+use tidewater_model::Record;
+use tidewater_model::hash::{below, mix};
+use tidewater_reference::{Fraud, Graph, fraud};
+
+use super::*;
+
+const HUB: u64 = u64::MAX;
+const BUSY: u64 = u64::MAX - 1;
+const PEOPLE: u64 = 1200;
+
+/// Circles of twelve with stray calls between them, a busy subscriber, a hub, and flags close enough to overlap.
+fn town() -> Vec<Change> {
+    let draw = |seed: u64, bound: u64| below(mix(seed), bound as usize) as u64;
+    let mut changes = Vec::new();
+    for id in 0..PEOPLE {
+        for call in 0..5 {
+            let seed = id << 8 | call;
+            let other = if call == 0 { draw(seed, PEOPLE) } else { id / 12 * 12 + draw(seed, 12) };
+            changes.push(insert(id, other, 1 + draw(!seed, 4) as u32, 50 + call as u32));
+        }
+        changes.push(insert(HUB, id, 5, 60));
+        changes.extend((id < 100).then(|| insert(id, BUSY, 1 + id as u32 % 4, 70)));
+        changes.extend((id < 600 && draw(id, 12) == 0).then_some(Change::Flag(id)));
+    }
+    changes
+}
+
+/// The reference's results, and the same as profiles: highest score first, and then by number.
+fn expected(changes: &[Change]) -> (Fraud, Vec<Profile>) {
+    let mut graph = Graph::new(None);
+    graph.apply(&Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, changes.to_vec())), &[]);
+    let snapshot = graph.snapshot();
+    let results = fraud(&snapshot);
+    let profiles = snapshot.vertices().iter().zip(&results.subscribers).map(|(&id, found)| Profile {
+        id,
+        community: found.community,
+        risk: found.risk,
+        score: found.score,
+        flagged: found.flagged,
+    });
+    let mut profiles = Vec::from_iter(profiles);
+    profiles.sort_by_key(|profile| (Reverse(profile.score), profile.id));
+    (results, profiles)
+}
+
+#[tokio::test]
+async fn every_explanation_adds_up_to_the_score_of_the_reference() {
+    let cluster = start(&["--workers", "3"]).await;
+    apply(&cluster, "a", &town()).await;
+    let (client, (_, profiles)) = (cluster.client(), expected(&town()));
+    let mut supersteps = BTreeSet::new();
+    for profiles in profiles.chunks(32) {
+        let answers = join_all(profiles.iter().map(|profile| client.explain(profile.id, 1024, Wanted::LATEST))).await;
+        for (profile, answer) in profiles.iter().zip(answers) {
+            let answer = answer.unwrap();
+            supersteps.insert(answer.superstep);
+            let parts = answer.value.unwrap();
+            let contributors = || parts.contributors.iter();
+            let fellows = contributors().filter(|it| it.contact.profile.community == profile.community);
+            assert_eq!(parts.profile, *profile);
+            assert_eq!(parts.exposure, contributors().map(|it| it.exposure).sum::<u64>());
+            assert_eq!(parts.total, contributors().map(|it| it.strength).sum::<u64>());
+            assert_eq!(parts.inside, fellows.map(|it| it.strength).sum::<u64>());
+            assert_eq!(profile.risk, if profile.flagged { 1000 } else { 4 * (parts.exposure / parts.total.max(32)) });
+            assert_eq!(parts.ring_share, parts.ring.map_or(0, |ring| ring.score) * parts.inside / parts.total.max(1));
+            assert_eq!(profile.score, (profile.risk + parts.ring_share).min(1000));
+            let rounded_away = contributors().map(|it| it.points).sum::<f64>() - profile.score as f64;
+            assert!(profile.flagged || (-1e-6..5.0).contains(&rounded_away), "{parts:?}");
+            assert!(parts.contributors.is_sorted_by(|first, second| first.points >= second.points));
+        }
+    }
+    assert!(supersteps.len() < profiles.len() / 2, "requests that come together share a pin");
+}
+
+#[tokio::test]
+async fn rings_suspects_and_lookups_match_the_reference() {
+    let cluster = start(&["--workers", "3", "--programs", "cdlp:1,fraud"]).await;
+    apply(&cluster, "a", &town()).await;
+    let (client, (results, profiles), edges) = (cluster.client(), expected(&town()), edges(&cluster).await);
+    assert!(results.rings.len() > 10);
+    for ring in &results.rings {
+        let found = client.ring(ring.label, 100, Wanted::LATEST).await.unwrap().value.unwrap();
+        let members = Vec::from_iter(profiles.iter().copied().filter(|profile| profile.community == ring.label));
+        let among = edges.iter().filter(|edge| edge[..2].iter().all(|&id| members.iter().any(|it| it.id == id)));
+        let listed = found.edges.iter().map(|edge| vec![edge.src, edge.dst, edge.weight.into(), edge.time.into()]);
+        assert_eq!(Vec::from_iter(listed), Vec::from_iter(among.cloned()));
+        assert_eq!((&found.members, found.truncated), (&members, false));
+        let parts = found.ring.unwrap();
+        assert_eq!([parts.score, parts.size, parts.inside], [ring.score, ring.size, ring.inside]);
+        assert_eq!(parts.score, parts.evidence * parts.cohesion / 1000);
+        let head = client.ring_of(members[0].id, 1, Wanted::LATEST).await.unwrap().value.unwrap();
+        assert_eq!((head.label, &head.members[..], head.truncated), (ring.label, &members[..1], ring.size > 1));
+    }
+    assert_eq!(client.ring_of(HUB, 9, Wanted::LATEST).await.unwrap().value.unwrap().ring, None);
+    assert_eq!(client.ring(PEOPLE, 9, Wanted::LATEST).await.unwrap().value, None);
+
+    let suspects = Vec::from_iter(profiles.iter().copied().filter(|profile| !profile.flagged && profile.score > 0));
+    assert_eq!(client.suspects(40, Wanted::LATEST).await.unwrap().value, suspects[..40]);
+    let ids = Vec::from_iter(profiles.iter().map(|profile| profile.id).chain([PEOPLE]));
+    let found = client.lookup(&ids, Wanted::LATEST).await.unwrap().value;
+    assert_eq!((found.subscribers, found.missing), (profiles, vec![PEOPLE]));
+
+    // A pin that is at hand must not be used once a later superstep has been shown.
+    apply(&cluster, "b", &[Change::Flag(suspects[0].id)]).await;
+    assert_ne!(get(&cluster, "/v1/suspects?limit=1").await.json()["suspects"][0]["id"], suspects[0].id);
+
+    get(&cluster, "/v1/suspects?limit=0").await.assert_refused(400, "from 1 to 1024");
+    get(&cluster, "/v1/rings/x").await.assert_refused(400, "whole number");
+    get(&cluster, "/v1/subscribers/1200/explanation").await.assert_refused(404, "no calls");
+    let too_many = json!({"ids": vec![u64::MAX; 10_001]}).to_string();
+    post(&cluster, "/v1/lookup", "application/json", too_many).await.assert_refused(413, "at most 10000");
+}
+
+#[tokio::test]
+async fn paging_through_a_hub_that_changes_meanwhile_skips_and_repeats_nobody() {
+    let cluster = start(&["--workers", "3"]).await;
+    apply(&cluster, "a", &town()).await;
+    let (client, mut listed, mut next) = (cluster.client(), Vec::new(), Some(0));
+    while let Some(from) = next {
+        let page = client.contacts(HUB, from, 400, Wanted::LATEST).await.unwrap().value.unwrap();
+        assert_eq!(page.degree, PEOPLE - from / 400);
+        assert!(page.contacts.iter().all(|it| (it.calls_made, it.calls_received, it.last_call) == (5, 0, 60)));
+        listed.extend(page.contacts.iter().map(|contact| contact.profile.id));
+        apply(&cluster, &format!("after-{from}"), &[Change::Expire { src: HUB, dst: from }]).await;
+        next = page.next;
+    }
+    assert_eq!(listed, Vec::from_iter(0..PEOPLE));
+}
