@@ -31,5 +31,6 @@ handles in one process, 24 bytes an update, on a 32-core machine that was busy w
 At the median a reader has a record 0.06 to 0.15 ms after its writer hears of it.
 
 **Limits.** A writer frozen during its copy into the page cache does hold the lock; the others' appends then fail as
-unavailable until it thaws or dies. A power cut *and* damage to the very last synced group look like a torn tail. Deleting
+unavailable until it thaws or dies. That happened in 88 of 1,519 freezes (6%) of a writer that did nothing but append,
+and is rarer in proportion as a writer is idle. A power cut *and* damage to the very last synced group look like a torn tail. Deleting
 the newest segment is noticed only by someone who remembers a later position.

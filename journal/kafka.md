@@ -60,6 +60,9 @@ be on a replica that missed them. The rule that holds counts copies: see `crates
 those two cases. In the test of this, with the first replica in line left behind on purpose, the cluster was whole 22 to
 25 s after it was started, against 8.5 s for a crash in which Kafka found its own leader.
 
+Two bugs were planted to see the tests fail. Electing Kafka's own choice erased records, and the reader stopped with "the
+topic has changed at position 72". Ignoring the stamp's value let a restored disk return under its old id.
+
 ## Wrong guesses
 
 - That only our two topics exist. A reader that never joins its group still makes Kafka create `__consumer_offsets`, and

@@ -20,6 +20,7 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--workers", "13", "--require", "moves>=1"],
     &[CALLS, "--workers", "5", "--window", "200000"],
     &[CALLS, "--workers", "4", "--faults", "crash"],
+    &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];
 
 pub fn is_available(shell: &Shell) -> bool {

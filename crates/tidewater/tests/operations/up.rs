@@ -132,3 +132,30 @@ fn assert_stops(cluster: &mut Cluster, options: &[&str], reason: &str) {
     let last_words = output.lines().last().unwrap();
     assert!(last_words.starts_with("error: ") && last_words.contains(reason), "{output}");
 }
+
+#[tokio::test]
+async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
+    let options = ["--workers", "2", "--log", "kafka"];
+    let mut cluster = Cluster::start(BINARY, &options);
+    let client = cluster.client();
+    extend_and_check(&client, 0).await;
+    let nodes = cluster.nodes();
+    let count = |role| nodes.iter().filter(|node| node.role == role).count();
+    assert_eq!([count("controller"), count("broker")], [3, 5]);
+
+    let victim = cluster.node("broker-0");
+    victim.kill();
+    cluster.successor(&victim);
+    extend_and_check(&client, 1).await;
+
+    let nodes = cluster.nodes();
+    cluster.node("broker-1").freeze();
+    cluster.crash();
+    wait_for("the nodes to die", || (!nodes.iter().any(is_alive)).then_some(()));
+    std::fs::remove_dir_all(&victim.dir).unwrap();
+    // With no checkpoint, everything must come from Kafka.
+    std::fs::remove_dir_all(cluster.dir().join("data/store")).unwrap();
+    std::fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.resume(&options);
+    extend_and_check(&client, 2).await;
+}
