@@ -30,7 +30,6 @@ pub(crate) enum Rule {
 #[derive(Debug)]
 pub(crate) struct Classic {
     rule: Rule,
-    freezes: bool,
     dice: Dice,
     pending: Worklist,
     has_listed_all: bool,
@@ -41,10 +40,9 @@ pub(crate) struct Classic {
 }
 
 impl Classic {
-    pub(crate) fn new(rule: Rule, freezes: bool, dice: Dice) -> Self {
+    pub(crate) fn new(rule: Rule, dice: Dice) -> Self {
         Self {
             rule,
-            freezes,
             dice,
             pending: Worklist::default(),
             has_listed_all: false,
@@ -97,12 +95,12 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
         let total = |field: fn(&Standing) -> u64| standings.iter().map(field).sum::<u64>();
         let (load, edges) = (total(|standing| standing.load), total(|standing| standing.edges));
-        if standings.len() < 2 || edges == 0 || (self.freezes && self.rounds_without_gain >= PATIENCE_ROUNDS) {
+        if standings.len() < 2 || edges == 0 {
             return false;
         }
         let cut = total(|standing| standing.cut_edges) as f64 / edges as f64;
         let graph_changed = std::mem::replace(&mut self.last_load, load) != load;
-        if cut < self.lowest_cut || (graph_changed && !self.freezes) {
+        if cut < self.lowest_cut || graph_changed {
             (self.lowest_cut, self.rounds_without_gain) = (cut, 0);
         } else {
             self.rounds_without_gain = self.rounds_without_gain.saturating_add(1);

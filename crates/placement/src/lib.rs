@@ -6,6 +6,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod adaptive;
 mod classic;
 mod dice;
 mod partition;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 use tidewater_model::hash::mix_all;
 
+use crate::adaptive::{Adaptive, Aftercare};
 use crate::classic::{Classic, Rule};
 use crate::dice::Dice;
 use crate::{LocalGraph, Policy, Still};
@@ -37,9 +38,10 @@ impl Strategy {
         let dice = Dice::new(mix_all([seed, rank as u64]));
         match self {
             Self::Hash => Box::new(Still),
-            Self::Adaptive | Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, false, dice)),
-            Self::Frozen => Box::new(Classic::new(Rule::Xdgp, true, dice)),
-            Self::Spinner => Box::new(Classic::new(Rule::Spinner, false, dice)),
+            Self::Adaptive => Box::new(Adaptive::new(rank, Aftercare::Maintain, dice)),
+            Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, dice)),
+            Self::Frozen => Box::new(Adaptive::new(rank, Aftercare::Freeze, dice)),
+            Self::Spinner => Box::new(Classic::new(Rule::Spinner, dice)),
         }
     }
 

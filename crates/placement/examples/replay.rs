@@ -1,0 +1,89 @@
+//! Runs a policy over a graph in memory, with no engine: the quick way to try a change to it.
+//!
+//! ```sh
+//! tidewater simulate --subscribers 200000 --rate 30000 --duration 100 --retries 0 --late 0 --out calls
+//! cargo run --release -p tidewater-placement --example replay -- calls/base.csv --stream calls/stream.csv
+//! ```
+
+#[path = "../tests/cluster/mod.rs"]
+mod cluster;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use cluster::Cluster;
+use tidewater_placement::Strategy;
+
+#[derive(Parser)]
+struct Options {
+    /// A CSV file with a header, whose rows begin `src,dst`.
+    edges: PathBuf,
+    /// A workload's `stream.csv` without retries, to apply once the placement has settled.
+    #[arg(long)]
+    stream: Option<PathBuf>,
+    /// The updates in each superstep of the stream.
+    #[arg(long, default_value_t = 10_000)]
+    batch: usize,
+    /// Finally, start a new epoch on this many workers, which must be no fewer.
+    #[arg(long)]
+    resize: Option<usize>,
+    #[arg(long, default_value_t = 16)]
+    workers: usize,
+    #[arg(long, default_value_t)]
+    placement: Strategy,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let edges: Vec<_> = read(&options.edges)?.lines().skip(1).map(|row| ends(row, 0)).collect::<Result<_>>()?;
+    let mut cluster = Cluster::new(options.placement, options.workers, options.seed, &edges);
+    while cluster.step() {}
+    report("built", &mut cluster);
+
+    if let Some(stream) = &options.stream {
+        let stream = read(stream)?;
+        let rows: Vec<&str> =
+            stream.lines().filter(|row| row.contains(",insert,") || row.contains(",expire,")).collect();
+        for batch in rows.chunks(options.batch) {
+            for row in batch {
+                let (src, dst) = ends(row, 4)?;
+                cluster.set_edge(src, dst, row.contains(",insert,"));
+            }
+            cluster.step();
+        }
+        while cluster.step() {}
+        report(&format!("{} updates", rows.len()), &mut cluster);
+    }
+
+    if let Some(workers) = options.resize {
+        cluster.restart(options.placement, workers, options.seed + 1);
+        while cluster.step() {}
+        report(&format!("{workers} workers"), &mut cluster);
+    }
+    Ok(())
+}
+
+fn read(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn ends(row: &str, first_column: usize) -> Result<(u64, u64)> {
+    let mut ids = row.split(',').skip(first_column).map(|id| id.parse().ok());
+    ids.next().flatten().zip(ids.next().flatten()).with_context(|| format!("no edge in {row:?}"))
+}
+
+/// Prints the state of the cluster, with the moves since the last report.
+fn report(title: &str, cluster: &mut Cluster) {
+    let (moves, returns) = (std::mem::take(&mut cluster.moves), std::mem::take(&mut cluster.returns));
+    println!(
+        "{title}: cut {:.4}, imbalance {:.3}, {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",
+        cluster.cut(),
+        cluster.imbalance(),
+        moves as f64 / cluster.vertices() as f64,
+        cluster.rounds,
+        cluster.standings[0].signal[3],
+    );
+}

@@ -1,0 +1,128 @@
+//! Tidewater's own policy: build a placement by moving *groups*, keep it by moving single vertices.
+//!
+//! A vertex alone gains nothing by leaving its household, even when the household as a whole is on the wrong worker.
+//! So in a [`pass`] each worker clusters its own vertices, at every scale up to half of itself, and offers the
+//! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only when
+//! the standings call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
+
+mod grouping;
+mod hubs;
+mod market;
+mod offering;
+mod pass;
+mod plan;
+mod report;
+mod resumable;
+mod sketch;
+mod steering;
+mod upkeep;
+
+use tidewater_model::Rank;
+
+use self::market::Market;
+use self::pass::Pass;
+use self::report::Report;
+use self::steering::{Stage, Steering};
+use self::upkeep::Upkeep;
+use crate::dice::Dice;
+use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, quota};
+
+/// The ties that a worker looks at between two supersteps: a few tens of milliseconds.
+const ROUND_TIES: u64 = 2_000_000;
+/// The load that a worker sends in one round, and the load that it takes in.
+const ROUND_LOAD: u64 = 128_000;
+
+/// Whether a placement is looked after once it has been built.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Aftercare {
+    #[default]
+    Maintain,
+    Freeze,
+}
+
+/// One worker's part in the policy.
+pub(crate) struct Adaptive {
+    rank: Rank,
+    dice: Dice,
+    steering: Steering,
+    pass: Pass,
+    upkeep: Upkeep,
+    /// The market by which upkeep judges the next superstep's changes; none while building, which looks at everything.
+    upkeep_market: Option<Market>,
+}
+
+impl Adaptive {
+    pub(crate) fn new(rank: Rank, aftercare: Aftercare, dice: Dice) -> Self {
+        Self {
+            rank,
+            dice,
+            steering: Steering::new(aftercare),
+            pass: Pass::default(),
+            upkeep: Upkeep::default(),
+            upkeep_market: None,
+        }
+    }
+
+    fn market(&self, standings: &[Standing]) -> Market {
+        Market::new(self.rank, standings, self.steering.terms())
+    }
+}
+
+impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
+    fn notice(&mut self, graph: &Graph, changed: &[Slot]) {
+        if let Some(market) = &self.upkeep_market {
+            self.upkeep.notice(graph, market, changed, &mut self.dice);
+        }
+    }
+
+    fn forget_slots(&mut self) {
+        self.pass.forget_slots();
+        self.upkeep = Upkeep::default();
+    }
+
+    fn signal(&self) -> [u64; 4] {
+        let report = Report {
+            is_busy: self.pass.is_busy(),
+            has_backlog: self.upkeep.has_backlog(),
+            restless: self.upkeep.restless() as u32,
+            prospect: self.pass.prospect(),
+            hub_load: self.pass.hub_load(),
+            passes: self.steering.passes(),
+        };
+        report.into()
+    }
+
+    fn wants_round(&mut self, standings: &[Standing]) -> bool {
+        let passes = self.steering.passes();
+        let wants_round = self.steering.observe(standings);
+        if self.steering.passes() > passes {
+            let stage = self.steering.stage();
+            let sits_out = stage == Stage::Relieving && self.market(standings).excess() == 0;
+            if !sits_out {
+                self.pass.begin(stage == Stage::Surveying);
+            }
+        }
+        self.upkeep_market = self.steering.upkeep_terms().map(|terms| Market::new(self.rank, standings, terms));
+        if self.upkeep_market.is_none() {
+            self.upkeep = Upkeep::default();
+        }
+        wants_round
+    }
+
+    fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer> {
+        let mut market = self.market(round.standings);
+        let allowance = round.load_allowance.min(ROUND_LOAD);
+        if self.steering.stage() == Stage::Watching {
+            return self.upkeep.offer(graph, &mut market, allowance);
+        }
+        match hubs::evict(graph, &mut self.pass.take_hubs(), &market, round) {
+            Some(hub) => vec![hub],
+            None => self.pass.resume(graph, &mut market, allowance, &mut self.dice),
+        }
+    }
+
+    fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool> {
+        let room = self.market(round.standings).room(self.rank).min(ROUND_LOAD);
+        hubs::admit(requests).unwrap_or_else(|| quota::grant_within(requests, room))
+    }
+}

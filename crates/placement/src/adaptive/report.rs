@@ -1,0 +1,32 @@
+//! All that the workers' policies tell each other, beyond their loads and cuts.
+
+/// One worker's [`crate::Standing::signal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Report {
+    /// It has not finished the current pass.
+    pub(super) is_busy: bool,
+    /// Upkeep has yet to look at some of its changed vertices.
+    pub(super) has_backlog: bool,
+    /// The vertices that upkeep would like to move.
+    pub(super) restless: u32,
+    /// The edges that its last plan might uncut.
+    pub(super) prospect: u64,
+    /// The load of its hubs, as of its last pass.
+    pub(super) hub_load: u64,
+    /// The passes begun in this epoch. Only for people to read.
+    pub(super) passes: u64,
+}
+
+impl From<Report> for [u64; 4] {
+    fn from(report: Report) -> Self {
+        let state = u64::from(report.restless) << 2 | u64::from(report.has_backlog) << 1 | u64::from(report.is_busy);
+        [state, report.prospect, report.hub_load, report.passes]
+    }
+}
+
+impl From<[u64; 4]> for Report {
+    fn from([state, prospect, hub_load, passes]: [u64; 4]) -> Self {
+        let (is_busy, has_backlog, restless) = (state & 1 != 0, state & 2 != 0, (state >> 2) as u32);
+        Self { is_busy, has_backlog, restless, prospect, hub_load, passes }
+    }
+}

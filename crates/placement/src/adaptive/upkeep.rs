@@ -1,0 +1,88 @@
+//! Keeps a good placement good, at a cost that follows the changes and not the size of the partition.
+//!
+//! A vertex whose ties have changed is looked at while they are still in the cache. If it has come to belong clearly
+//! elsewhere it is *restless*, and is offered in the next round.
+
+use tidewater_model::Rank;
+
+use super::ROUND_TIES;
+use super::market::Market;
+use crate::dice::Dice;
+use crate::tally::Tally;
+use crate::worklist::Worklist;
+use crate::{LocalGraph, Offer, Request, Slot};
+
+/// One change hardly shifts a vertex of more load than this, so it is looked at only after some changes, at random.
+const ATTENTIVE_LOAD: u64 = 32;
+
+#[derive(Debug, Default)]
+pub(super) struct Upkeep {
+    changed: Worklist,
+    restless: Worklist,
+    edges_to: Tally,
+}
+
+impl Upkeep {
+    pub(super) fn has_backlog(&self) -> bool {
+        self.changed.len() > 0
+    }
+
+    pub(super) fn restless(&self) -> usize {
+        self.restless.len()
+    }
+
+    pub(super) fn notice(&mut self, graph: &impl LocalGraph, market: &Market, changed: &[Slot], dice: &mut Dice) {
+        changed.iter().for_each(|&slot| self.changed.push(slot));
+        let mut ties = 0;
+        while ties < ROUND_TIES / 4
+            && let Some(slot) = self.changed.pop()
+        {
+            ties += 1;
+            let Some(load) = movable_load(graph, market.rank, slot) else { continue };
+            if load > ATTENTIVE_LOAD && dice.below(load as usize) as u64 >= ATTENTIVE_LOAD {
+                continue;
+            }
+            ties += load;
+            self.count_edges(graph, slot, market.workers());
+            if market.bid(load, &self.edges_to, 0).is_some_and(|bid| market.pays(bid)) {
+                self.restless.push(slot);
+            }
+        }
+    }
+
+    /// A vertex that finds no room is forgotten, until its ties change again.
+    pub(super) fn offer(&mut self, graph: &impl LocalGraph, market: &mut Market, allowance: u64) -> Vec<Offer> {
+        let (mut offers, mut ties, mut left) = (Vec::new(), 0, allowance);
+        for _ in 0..self.restless.len() {
+            if ties >= ROUND_TIES / 4 {
+                break;
+            }
+            let Some(slot) = self.restless.pop() else { break };
+            let Some(load) = movable_load(graph, market.rank, slot) else { continue };
+            ties += load;
+            self.count_edges(graph, slot, market.workers());
+            let Some(bid) = market.bid(load, &self.edges_to, 0).filter(|&bid| market.pays(bid)) else { continue };
+            if load <= left && market.is_open_this_round(bid.to) {
+                left -= load;
+                market.book(bid);
+                offers.push(Offer { to: bid.to, vertices: vec![slot], request: Request { load, score: bid.profit } });
+            } else if load <= allowance {
+                self.restless.push(slot);
+            }
+        }
+        offers
+    }
+
+    fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
+        self.edges_to.reset(workers);
+        graph.for_each_tie(slot, |neighbour, edges| {
+            if let Some(owner) = graph.owner(neighbour) {
+                self.edges_to.add(owner, edges);
+            }
+        });
+    }
+}
+
+fn movable_load(graph: &impl LocalGraph, rank: Rank, slot: Slot) -> Option<u64> {
+    (graph.owner(slot) == Some(rank) && !graph.is_hub(slot)).then(|| graph.load(slot))
+}

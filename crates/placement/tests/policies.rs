@@ -1,0 +1,211 @@
+//! The adaptive policy on graphs with a known good placement, and on graphs built to break it.
+
+mod cluster;
+
+use cluster::Cluster;
+use tidewater_model::VertexId;
+use tidewater_model::hash::{below, mix_all};
+use tidewater_placement::Strategy;
+
+type Edges = Vec<(VertexId, VertexId)>;
+
+/// Runs until no round is wanted, and returns the worst imbalance from the time it first fell to 1.15.
+fn settle(cluster: &mut Cluster) -> f64 {
+    let (mut worst, limit) = (None::<f64>, cluster.rounds + 5_000);
+    loop {
+        let wants_round = cluster.step();
+        let imbalance = cluster.imbalance();
+        worst = worst.map(|worst| worst.max(imbalance)).or((imbalance <= 1.15).then_some(imbalance));
+        assert!(cluster.rounds < limit, "it never settles");
+        if !wants_round {
+            return worst.unwrap_or(imbalance);
+        }
+    }
+}
+
+/// Builds from hash placement, within the limits that hold for any graph.
+fn built(workers: usize, edges: &Edges) -> Cluster {
+    let mut cluster = Cluster::new(Strategy::Adaptive, workers, 1, edges);
+    let worst = settle(&mut cluster);
+    let (imbalance, moves) = (cluster.imbalance(), cluster.moves as f64 / cluster.vertices() as f64);
+    assert!(worst <= 1.15 && imbalance <= 1.06, "the imbalance reached {worst}, and ended at {imbalance}");
+    assert!(moves <= 3.5, "it took {moves} moves a vertex");
+    cluster
+}
+
+/// Someone among the `count` ids from `first`.
+fn pick(first: VertexId, count: u64, luck: [u64; 3]) -> VertexId {
+    first + below(mix_all(luck), count as usize) as u64
+}
+
+/// Towns of households of eight. Everyone calls three of the household and two of the town, and one in four calls
+/// anyone at all. So keeping the towns whole cuts about one edge in twenty.
+fn towns(sizes: &[u64]) -> Edges {
+    let (mut edges, mut first, everyone) = (Vec::new(), 0, sizes.iter().sum());
+    for &size in sizes {
+        for person in first..first + size {
+            edges.extend((0..3).map(|call| (person, pick(person - person % 8, 8, [person, call, 0]))));
+            edges.extend((0..2).map(|call| (person, pick(first, size, [person, call, 1]))));
+            edges.extend((person % 4 == 0).then(|| (person, pick(0, everyone, [person, 0, 2]))));
+        }
+        first += size;
+    }
+    edges
+}
+
+fn small_towns() -> Edges {
+    towns(&[200; 100])
+}
+
+fn bipartite(first: VertexId, left: u64, right: u64) -> impl Iterator<Item = (VertexId, VertexId)> {
+    (first..first + left).flat_map(move |src| (first + left..first + left + right).map(move |dst| (src, dst)))
+}
+
+#[test]
+fn groups_find_the_towns_that_single_vertices_miss() {
+    let edges = small_towns();
+    let cut = built(8, &edges).cut();
+    assert!(cut < 0.06, "{cut}");
+    for strategy in [Strategy::Xdgp, Strategy::Spinner] {
+        let mut cluster = Cluster::new(strategy, 8, 1, &edges);
+        settle(&mut cluster);
+        assert!((2.0 * cut..0.6).contains(&cluster.cut()), "{strategy} reached {}", cluster.cut());
+        assert!(cluster.imbalance() <= 1.06);
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let edges = towns(&[200; 20]);
+    assert_eq!(built(4, &edges).standings, built(4, &edges).standings);
+}
+
+#[test]
+fn complete_bipartite_blocks_come_together() {
+    let edges = (0..400).flat_map(|block| bipartite(block * 20, 10, 10)).collect();
+    assert!(built(8, &edges).cut() < 0.02);
+}
+
+#[test]
+fn one_complete_bipartite_block_does_not_herd() {
+    built(8, &bipartite(0, 300, 300).collect());
+}
+
+#[test]
+fn hubs_that_share_a_worker_are_parted() {
+    built(16, &bipartite(0, 48, 2_000).collect());
+}
+
+#[test]
+fn pairs_meet_instead_of_changing_places() {
+    let cluster = built(8, &(0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect());
+    let (cut, moves, returns) = (cluster.cut(), cluster.moves, cluster.returns);
+    // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
+    assert!(cut < 0.001 && moves < 12_000 && returns < 100, "{cut}, {moves}, {returns}");
+}
+
+#[test]
+fn exact_ties_on_a_grid_are_broken() {
+    let side = 150;
+    let edges = (0..side * side)
+        .flat_map(|cell| [(cell, (cell + side) % (side * side)), (cell, cell - cell % side + (cell + 1) % side)]);
+    assert!(built(8, &edges.collect()).cut() < 0.08);
+}
+
+#[test]
+fn a_long_chain_falls_into_long_pieces() {
+    assert!(built(8, &(0..30_000).map(|link| (link, link + 1)).collect()).cut() < 0.02);
+}
+
+#[test]
+fn a_town_larger_than_a_worker_is_shared_by_few() {
+    let sizes: Vec<u64> = [8_000].into_iter().chain([200; 60]).collect();
+    assert!(built(8, &towns(&sizes)).cut() < 0.2);
+}
+
+#[test]
+fn a_flash_crowd_is_absorbed() {
+    let mut cluster = built(8, &small_towns());
+    (1..20_000).step_by(2).for_each(|caller| cluster.set_edge(caller, 0, true));
+    cluster.step();
+    assert!(cluster.imbalance() > 1.15);
+    let moves = cluster.moves;
+    assert!(settle(&mut cluster) <= 1.15 && cluster.imbalance() <= 1.06);
+    assert!(cluster.moves - moves < 3_000, "the callers herded: {} moves", cluster.moves - moves);
+}
+
+#[test]
+fn a_hub_that_outweighs_a_worker_gets_one_to_itself() {
+    let edges = (1..20_000).map(|caller| (caller, 0)).collect::<Edges>();
+    let mut cluster = Cluster::new(Strategy::Adaptive, 8, 1, &edges);
+    settle(&mut cluster);
+    let mut loads: Vec<u64> = cluster.standings.iter().map(|standing| standing.load).collect();
+    loads.sort_unstable();
+    assert!(loads[7] < 20_200 && loads[6] < 8_000, "{loads:?}");
+}
+
+#[test]
+fn a_new_epoch_leaves_a_good_placement_alone() {
+    let mut cluster = built(8, &small_towns());
+    let (moves, rounds) = (cluster.moves, cluster.rounds);
+    cluster.restart(Strategy::Adaptive, 8, 2);
+    settle(&mut cluster);
+    assert_eq!((cluster.moves, cluster.rounds), (moves, rounds + 1));
+    assert!((0..50).all(|_| !cluster.step()));
+}
+
+#[test]
+fn new_workers_fill_up() {
+    for (before, after) in [(4, 8), (24, 25)] {
+        let mut cluster = built(before, &small_towns());
+        cluster.restart(Strategy::Adaptive, after, 2);
+        for _ in 0..12 {
+            cluster.step();
+        }
+        assert!(cluster.shares().all(|share| share > 0.6), "{:?}", cluster.shares().collect::<Vec<_>>());
+        settle(&mut cluster);
+        assert!(cluster.imbalance() <= 1.06 && cluster.cut() < 0.08, "{} {}", cluster.imbalance(), cluster.cut());
+    }
+}
+
+#[test]
+fn people_who_move_town_are_followed_unless_frozen() {
+    let before = small_towns();
+    // One in fifty changes places with someone a few towns away.
+    let moved = |id: VertexId| if id.is_multiple_of(50) { (id + 1_400) % 20_000 } else { id };
+    let cut_after = |strategy| {
+        let mut cluster = Cluster::new(strategy, 8, 1, &before);
+        settle(&mut cluster);
+        let (moves, rounds, supersteps) = (cluster.moves, cluster.rounds, cluster.supersteps);
+        for mover in (0..20_000).step_by(50) {
+            for &(src, dst) in before.iter().filter(|&&(src, dst)| src == mover || dst == mover) {
+                cluster.set_edge(moved(src), moved(dst), true);
+                cluster.set_edge(src, dst, false);
+            }
+            cluster.step();
+        }
+        assert!(cluster.moves - moves < 600);
+        assert!((cluster.rounds - rounds) * 5 < cluster.supersteps - supersteps, "rounds must be rare");
+        cluster.cut()
+    };
+    let (adaptive, frozen) = (cut_after(Strategy::Adaptive), cut_after(Strategy::Frozen));
+    assert!(adaptive < 0.065 && frozen > 0.075, "{adaptive} and {frozen}");
+}
+
+#[test]
+fn a_cap_on_migration_only_slows_building() {
+    let mut cluster = Cluster::new(Strategy::Adaptive, 4, 1, &towns(&[200; 30]));
+    cluster.load_allowance = 300;
+    settle(&mut cluster);
+    assert!(cluster.cut() < 0.06, "{}", cluster.cut());
+}
+
+#[test]
+fn tiny_graphs_settle() {
+    for strategy in Strategy::ALL {
+        for (workers, links) in [(1, 5), (3, 0), (3, 1), (16, 5), (2, 40)] {
+            let edges: Edges = (0..links).map(|link| (link, link + 1)).collect();
+            settle(&mut Cluster::new(strategy, workers, 1, &edges));
+        }
+    }
+}
