@@ -38,6 +38,8 @@ pub struct Status {
     pub superstep_ms: f64,
     /// Whether placement is still moving vertices.
     pub placing: bool,
+    /// How many times, in this epoch, it has given every vertex a chance to move.
+    pub placement_passes: u64,
     /// Whether inserts are being refused for lack of memory.
     pub memory_full: bool,
     /// Why the cluster has stopped for good, if it has.

@@ -84,6 +84,6 @@ fn report(title: &str, cluster: &mut Cluster) {
         cluster.imbalance(),
         moves as f64 / cluster.vertices() as f64,
         cluster.rounds,
-        cluster.standings[0].signal[3],
+        cluster.standings[0].passes(),
     );
 }

@@ -13,7 +13,7 @@ use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing};
 /// A worker's capacity, over the mean load.
 const CAPACITY: f64 = 1.05;
 /// The ties that one round looks at.
-const ROUND_TIES: u64 = 1_000_000;
+const ROUND_TIES: u64 = 2_000_000;
 /// The rounds in a row that may fail to lower the cut before the placement counts as settled.
 const PATIENCE_ROUNDS: u32 = 16;
 
@@ -33,6 +33,9 @@ pub(crate) struct Classic {
     dice: Dice,
     pending: Worklist,
     has_listed_all: bool,
+    passes: u64,
+    /// The pending vertices that this pass has yet to look at.
+    pass_left: usize,
     edges_to: Tally,
     last_load: u64,
     lowest_cut: f64,
@@ -46,6 +49,8 @@ impl Classic {
             dice,
             pending: Worklist::default(),
             has_listed_all: false,
+            passes: 0,
+            pass_left: 0,
             edges_to: Tally::default(),
             last_load: 0,
             lowest_cut: f64::INFINITY,
@@ -89,7 +94,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
     }
 
     fn signal(&self) -> [u64; 4] {
-        [self.pending.len() as u64, 0, 0, 0]
+        [self.pending.len() as u64, 0, 0, self.passes]
     }
 
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
@@ -112,7 +117,11 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         let capacity = capacity(round.standings);
         let (mut ties, mut allowance) = (0, round.load_allowance);
         let mut offers = Vec::new();
-        for _ in 0..self.pending.len() {
+        if self.pass_left == 0 {
+            (self.passes, self.pass_left) = (self.passes + 1, self.pending.len());
+        }
+        while self.pass_left > 0 {
+            self.pass_left -= 1;
             let Some(slot) = self.pending.pop() else { break };
             if slot >= graph.slot_count() || graph.owner(slot) != Some(round.rank) || graph.is_hub(slot) {
                 continue;

@@ -39,6 +39,13 @@ pub struct Standing {
     pub signal: [u64; 4],
 }
 
+impl Standing {
+    /// How many chances to move its policy has given every vertex in this epoch. Policies put it last in their signal.
+    pub fn passes(&self) -> u64 {
+        self.signal[3]
+    }
+}
+
 /// The circumstances of one round. All but `rank` are the same on every worker.
 #[derive(Clone, Copy, Debug)]
 pub struct Round<'a> {

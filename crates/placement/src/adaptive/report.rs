@@ -13,7 +13,7 @@ pub(super) struct Report {
     pub(super) prospect: u64,
     /// The load of its hubs, as of its last pass.
     pub(super) hub_load: u64,
-    /// The passes begun in this epoch. Only for people to read.
+    /// For [`crate::Standing::passes`].
     pub(super) passes: u64,
 }
 
