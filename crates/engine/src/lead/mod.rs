@@ -171,6 +171,11 @@ impl Lead {
         }
     }
 
+    /// Notes that the policy was not asked, for want of allowance. It gets a superstep as soon as there is some.
+    pub(crate) fn note_placement_put_off(&mut self) {
+        self.is_placing = true;
+    }
+
     async fn await_work(&mut self) -> Result<(), EpochError> {
         let Some(is_memory_full) = self.previous.as_ref().map(|summary| summary.is_memory_full) else {
             return self.await_declared_records().await;

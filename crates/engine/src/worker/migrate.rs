@@ -19,6 +19,9 @@ impl Run {
     pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<(), EpochError> {
         self.compact();
         if order.load_allowance == 0 {
+            if let Some(lead) = &mut self.lead {
+                lead.note_placement_put_off();
+            }
             return Ok(());
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();

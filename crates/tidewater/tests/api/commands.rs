@@ -89,6 +89,22 @@ async fn an_operator_steers_migration_and_retires_a_worker() {
 }
 
 #[tokio::test]
+async fn an_idle_cluster_builds_its_placement_once_migration_resumes() {
+    // No checkpoint comes due to start a superstep by chance.
+    let cluster = start(&["--workers", "4", "--checkpoint-interval", "1h"]).await;
+    run(&cluster, &["migration", "pause"]).unwrap();
+    let groups = (0..2000).flat_map(|id| (1..8).map(move |step| insert(id, id / 20 * 20 + (id + step) % 20, 3, 0)));
+    apply(&cluster, "a", &Vec::from_iter(groups)).await;
+    assert!(json(&cluster, &["status"])["cut"].as_f64().unwrap() > 0.3);
+
+    run(&cluster, &["migration", "resume"]).unwrap();
+    let is_built = |status: &serde_json::Value| status["cut"].as_f64().unwrap() < 0.05 && status["placing"] == false;
+    let status = tidewater_harness::wait_for("a placement", || Some(json(&cluster, &["status"])).filter(is_built));
+    assert!(status["imbalance"].as_f64().unwrap() <= 1.06);
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
 async fn verify_fails_when_the_results_are_not_those_of_the_log() {
     let options = ["--workers", "3", "--programs", "fraud,cdlp:3,pagerank:4"];
     let (cluster, other) = (start(&options).await, start(&["--workers", "1"]).await);
