@@ -25,7 +25,7 @@ impl Run {
             return Ok(());
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
-        self.is_placing = self.policy.wants_round(&standings);
+        let was_placing = std::mem::replace(&mut self.is_placing, self.policy.wants_round(&standings));
         let mut granted_anywhere = 0;
         if self.is_placing {
             let round =
@@ -38,7 +38,8 @@ impl Run {
             }
         }
         if let Some(lead) = &mut self.lead {
-            lead.note_placement(self.is_placing, granted_anywhere);
+            // It takes one more superstep to tell readers that placement has come to rest.
+            lead.note_placement(self.is_placing || was_placing, granted_anywhere);
         }
         Ok(())
     }
