@@ -79,9 +79,11 @@ fn ends(row: &str, first_column: usize) -> Result<(u64, u64)> {
 fn report(title: &str, cluster: &mut Cluster) {
     let (moves, returns) = (std::mem::take(&mut cluster.moves), std::mem::take(&mut cluster.returns));
     println!(
-        "{title}: cut {:.4}, imbalance {:.3}, {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",
+        "{title}: cut {:.4}, imbalance {:.3}, at most {} mirrors, \
+         {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",
         cluster.cut(),
         cluster.imbalance(),
+        cluster.standings.iter().map(|standing| standing.mirrors).max().unwrap_or(0),
         moves as f64 / cluster.vertices() as f64,
         cluster.rounds,
         cluster.standings[0].passes(),

@@ -6,6 +6,7 @@
 use tidewater_model::Rank;
 use tidewater_model::hash::{below, mix_all};
 
+use super::burden;
 use crate::Standing;
 use crate::tally::Tally;
 
@@ -68,10 +69,10 @@ pub(super) struct Market {
 
 impl Market {
     pub(super) fn new(rank: Rank, standings: &[Standing], terms: Terms) -> Self {
-        let mean_load =
-            (standings.iter().map(|standing| standing.load).sum::<u64>() as f32 / standings.len() as f32).max(1.0);
-        let capacity = (mean_load * (1.0 + terms.slack)) as u64;
-        let share = |rank: Rank| standings[rank].load as f32 / mean_load;
+        let (mean_load, shares) = burden::shares(standings, 0.0);
+        let share = |rank: Rank| shares[rank];
+        let as_load = |share: f32| (share.max(0.0) * mean_load) as u64;
+        let (own, full) = (share(rank), 1.0 + terms.slack);
         let price = |rank| {
             FULL_PRICE * ((share(rank) - 1.0) / terms.slack).clamp(-1.0, 1.0)
                 - VACANCY_DISCOUNT * (DISCOUNT_SHARE - share(rank)).max(0.0)
@@ -81,19 +82,18 @@ impl Market {
         };
         let vacant = others_below(VACANT_SHARE);
         // Moves that gain nothing themselves are worth their bytes only if they make way for others, or fill a vacancy.
-        let makes_way = share(rank) > 1.0 + NEARLY_FULL * terms.slack || !vacant.is_empty();
-        let load = standings[rank].load;
-        let kept_load = mean_load * if vacant.is_empty() { 1.0 } else { VACANT_SHARE };
+        let makes_way = own > 1.0 + NEARLY_FULL * terms.slack || !vacant.is_empty();
+        let kept = if vacant.is_empty() { 1.0 } else { VACANT_SHARE };
         Self {
             rank,
             mean_load,
             terms,
-            rooms: standings.iter().map(|standing| capacity.saturating_sub(standing.load)).collect(),
+            rooms: shares.iter().map(|share| as_load(full - share)).collect(),
             prices: (0..standings.len()).map(price).collect(),
             takers: if vacant.is_empty() { others_below(1.0) } else { vacant },
-            excess: load.saturating_sub(capacity),
-            spare: if makes_way { load.saturating_sub(mean_load as u64) / SPARE_ROUNDS } else { 0 },
-            spare_group_max: load.saturating_sub(kept_load as u64),
+            excess: as_load(own - full),
+            spare: if makes_way { as_load(own - 1.0) / SPARE_ROUNDS } else { 0 },
+            spare_group_max: as_load(own - kept),
         }
     }
 

@@ -5,6 +5,7 @@
 //! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only when
 //! the standings call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
 
+mod burden;
 mod grouping;
 mod hubs;
 mod market;

@@ -12,9 +12,9 @@
 //!
 //! Gathering, refining and squeezing make up *building*. Each goes on, pass after pass, until it stops helping.
 
-use super::Aftercare;
 use super::market::{Terms, VACANT_SHARE};
 use super::report::Report;
+use super::{Aftercare, burden};
 use crate::Standing;
 
 /// While building, workers may be this much fuller than the mean, so that large groups have somewhere to go.
@@ -27,6 +27,8 @@ const TIGHT_SLACK: f32 = 0.04;
 const UPKEEP_SLACK: f32 = 0.048;
 /// A worker that gets fuller than this is relieved.
 const OVERLOADED_SHARE: f32 = 1.055;
+/// Mirrors come and go faster than load does, so they must add this much more before anything is done about them.
+const MIRROR_LEEWAY: f32 = 0.04;
 
 /// A survey is due when the cut has changed by this share of itself.
 const DRIFT: f32 = 0.08;
@@ -74,7 +76,7 @@ struct Picture {
     load: u64,
     cut_edges: u64,
     cut: f32,
-    /// Each worker's load over the mean.
+    /// Each worker's burden over the mean load.
     shares: Vec<f32>,
 }
 
@@ -82,12 +84,11 @@ impl Picture {
     fn of(standings: &[Standing]) -> Self {
         let total = |field: fn(&Standing) -> u64| standings.iter().map(field).sum::<u64>();
         let (load, cut_edges) = (total(|standing| standing.load), total(|standing| standing.cut_edges));
-        let mean_load = load.max(1) as f32 / standings.len() as f32;
         Self {
             load,
             cut_edges,
             cut: cut_edges as f32 / total(|standing| standing.edges).max(1) as f32,
-            shares: standings.iter().map(|standing| standing.load as f32 / mean_load).collect(),
+            shares: burden::shares(standings, MIRROR_LEEWAY).1,
         }
     }
 

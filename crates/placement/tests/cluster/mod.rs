@@ -1,5 +1,6 @@
 //! A cluster's worth of policies over one graph in memory: the engine's part in placement, and nothing else of it.
 
+use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 use tidewater_model::hash::{Map, below, mix};
 use tidewater_model::{Rank, VertexId};
@@ -69,13 +70,16 @@ impl Partition {
                 tie.slot = if owner == self.rank { slot } else { owner as Slot };
             }
         }
-        let mut standing = Standing::default();
+        let (mut standing, mut mirrors) = (Standing::default(), FixedBitSet::with_capacity(places.len()));
         for vertex in self.vertices.iter().flatten() {
             standing.vertices += 1;
             standing.load += vertex.load;
             for tie in &vertex.ties {
                 standing.edges += u64::from(tie.outward);
-                standing.cut_edges += u64::from(tie.outward & ((tie.slot as usize) < self.workers));
+                if (tie.slot as usize) < self.workers {
+                    standing.cut_edges += u64::from(tie.outward);
+                    standing.mirrors += u64::from(!mirrors.put(tie.number as usize));
+                }
             }
         }
         self.standing = standing;
