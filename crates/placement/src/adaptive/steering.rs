@@ -35,9 +35,9 @@ const DRIFT: f32 = 0.08;
 /// Building is due when a survey finds that one pass might uncut this share of the cut.
 const PROSPECT_WORTH_BUILDING: f32 = 0.1;
 /// Gathering goes on while a pass lowers the cut by this share.
-const BRISK_PROGRESS: f32 = 0.03;
+const BRISK_PROGRESS: f32 = 0.015;
 /// The other stages go on while their last few passes lower it by this share.
-const SLOW_PROGRESS: f32 = 0.005;
+const SLOW_PROGRESS: f32 = 0.007;
 const PROGRESS_PASSES: usize = 3;
 /// No stage has more passes than this, whatever the graph does meanwhile.
 const STAGE_PASSES_MAX: usize = 80;
