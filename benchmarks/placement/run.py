@@ -160,10 +160,9 @@ def main():
             settings = ["--workers", str(options.workers), "--programs", options.programs, "--placement", policy]
             with tempfile.TemporaryDirectory() as data, Cluster(options.binary, data, options.port, settings) as cluster:
                 runs[policy] = Experiment(options, cluster, yardstick).run()
-        for policy, stages in runs.items():
-            for stage in stages:
+            for stage in runs[policy]:
                 stage["offline_cut"] = stage["offline_cut"].result()
-                print(f"{policy}: {stage['title']}: {describe(stage)}")
+                print(f"{policy}: {stage['title']}: {describe(stage)}", flush=True)
     options.out.mkdir(parents=True, exist_ok=True)
     (options.out / "runs.json").write_text(json.dumps(runs))
     graph = options.edges.name if options.edges else f"{options.subscribers:,} subscribers"
