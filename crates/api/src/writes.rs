@@ -14,10 +14,10 @@ pub struct Acknowledgement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StoredChunk {
-    /// With `seq`, the chunk's id. It shares the space of update ids.
+    /// The source of every row.
     #[schema(value_type = String)]
     pub source: tidewater_model::Source,
-    /// See `source`.
+    /// The number of the first row. The others count up from it.
     pub seq: u64,
     /// The checksum of the stored object.
     pub checksum: u64,

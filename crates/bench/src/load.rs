@@ -42,9 +42,8 @@ async fn load_part(client: &Client, world: &World, part: Share, bulk: bool) -> R
     let (mut position, mut first_row) = (0, 0);
     while let Some(edges) = blocks.recv().await {
         position = if bulk {
-            let source = source("chunks");
-            let (chunk, object) =
-                joined(spawn_blocking(move || BulkChunk::pack(source, first_row / rows as u64, &edges))).await;
+            let source = source("edges");
+            let (chunk, object) = joined(spawn_blocking(move || BulkChunk::pack(source, first_row, &edges))).await;
             client.log_chunk(&client.store_chunk(&chunk, object).await?).await?
         } else {
             client.write(&Batch::numbered(source("edges"), first_row, edges.into_iter().map(Change::Insert))).await?

@@ -1,5 +1,7 @@
 //! The records of the update log. The graph as of a cutoff is the result of applying them in order.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -31,17 +33,22 @@ impl Record {
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match RECORD.decode(bytes)? {
             Self::Batch(batch) if !batch.is_well_formed() => Err(FormatError::Malformed(RECORD.name)),
+            Self::Bulk(chunk) if chunk.seqs().is_none() => Err(FormatError::Malformed(RECORD.name)),
             record => Ok(record),
         }
     }
 }
 
-/// Names an immutable object full of inserts. They apply in order, under one id for the whole chunk.
+/// Names an immutable object full of inserts. They apply in order, and have the ids that
+/// [`Batch::numbered`] would give them, so a row applies once whether it comes in a chunk, in a batch or in both.
+///
+/// A chunk with any new row leaves stream time at `latest` or above. That differs from a batch only if the chunk's
+/// latest row has an id that was used before for some other update.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkChunk {
-    /// With `seq`, the chunk's id. It shares the space of update ids.
+    /// The source of every row.
     pub source: Source,
-    /// See `source`.
+    /// The number of the first row. The others count up from it.
     pub seq: u64,
     /// The checksum of the object.
     pub checksum: u64,
@@ -57,6 +64,11 @@ impl BulkChunk {
         let object = CHUNK.encode(&edges);
         let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
         (Self { source, seq, checksum: checksum(0, &object), rows: edges.len() as u64, latest }, object)
+    }
+
+    /// The numbers of its rows, unless they run out of 64 bits. A chunk in the log always has them.
+    pub fn seqs(&self) -> Option<Range<u64>> {
+        Some(self.seq..self.seq.checked_add(self.rows)?)
     }
 
     /// Where the object is in the store.

@@ -55,8 +55,15 @@ impl Graph {
             }
             Record::Bulk(chunk) => {
                 assert_eq!(chunk.rows, chunk_edges.len() as u64, "a chunk must be given its edges");
-                if self.is_new(&chunk.source, chunk.seq) {
-                    chunk_edges.iter().for_each(|&edge| self.insert(edge));
+                let mut has_new_rows = false;
+                for (&edge, seq) in chunk_edges.iter().zip(chunk.seq..=u64::MAX) {
+                    if self.is_new(&chunk.source, seq) {
+                        self.insert(edge);
+                        has_new_rows = true;
+                    }
+                }
+                if has_new_rows {
+                    self.advance(chunk.latest.unwrap_or(0));
                 }
             }
             Record::Advance(time) => self.advance(*time),
@@ -159,15 +166,16 @@ mod tests {
     }
 
     #[test]
-    fn a_chunk_has_one_id_among_those_of_updates() {
+    fn the_rows_of_a_chunk_have_the_ids_of_updates() {
         let mut graph = Graph::new(None);
-        let edges = [edge(1, 2, 1, 0), edge(1, 2, 1, 0)];
+        let edges = [edge(1, 2, 1, 0), edge(1, 2, 2, 0), edge(1, 2, 4, 0)];
+        send(&mut graph, 4, Change::Insert(edges[1]));
         let chunk = Record::Bulk(BulkChunk::pack(source(), 3, &edges).0);
         graph.apply(&chunk, &edges);
         graph.apply(&chunk, &edges);
-        send(&mut graph, 3, Change::Flag(8));
-        send(&mut graph, 4, Change::Flag(9));
-        assert_eq!(graph.snapshot().edges(), [edge(1, 2, 2, 0)]);
+        send(&mut graph, 5, Change::Flag(8));
+        send(&mut graph, 6, Change::Flag(9));
+        assert_eq!(graph.snapshot().edges(), [edge(1, 2, 7, 0)]);
         assert_eq!(graph.snapshot().vertices(), [1, 2, 9]);
     }
 }

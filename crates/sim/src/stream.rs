@@ -152,7 +152,10 @@ impl Stream {
 
     fn chunk(&mut self) -> Write {
         let edges: Vec<Edge> = (0..self.dice.usize(..60)).map(|_| self.call()).collect();
-        let (chunk, object) = BulkChunk::pack(source(SOURCES[0]), self.seq(true), &edges);
+        let rows = edges.len() as u64;
+        let first_seq = self.seq(true).min(u64::MAX - rows);
+        self.next_seq += rows;
+        let (chunk, object) = BulkChunk::pack(source(SOURCES[0]), first_seq, &edges);
         Write { object: Some((chunk.key(), object)), record: Record::Bulk(chunk) }
     }
 

@@ -17,7 +17,7 @@ pub(crate) use self::desk::Desk;
 use self::desk::PinRequest;
 use self::intake::{Intake, Logged};
 pub(crate) use self::order::{Order, Wave};
-pub(crate) use self::sequencer::{Sequenced, Sequencer, StreamClock};
+pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
 use crate::checkpoint::Planner;
 use crate::epoch::home;
 use crate::error::EpochError;
@@ -238,7 +238,7 @@ impl Lead {
                     has_batches = true;
                     self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));
                 }
-                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(&chunk).map(|clock| (chunk, clock))),
+                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(chunk)),
                 Record::Advance(time) => self.sequencer.clock.advance(time),
             }
         }

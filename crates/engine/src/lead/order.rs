@@ -1,9 +1,9 @@
 //! What the lead tells every worker.
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BulkChunk, Position, Superstep, Time};
+use tidewater_model::{Position, Superstep, Time};
 
-use super::StreamClock;
+use super::AdmittedChunk;
 use crate::checkpoint::Cut;
 use crate::results::PinId;
 
@@ -12,8 +12,8 @@ use crate::results::PinId;
 pub(crate) struct Wave {
     /// Whether this superstep computes everything anew, as it must after a recovery and had better after an import.
     pub is_afresh: bool,
-    /// By rank, the chunk that each worker is to read, and the clock as that chunk starts.
-    pub chunks: Vec<(BulkChunk, StreamClock)>,
+    /// By rank, the chunk that each worker is to read.
+    pub chunks: Vec<AdmittedChunk>,
     /// Edges whose time is at most this are gone once the wave has been applied.
     pub horizon: Option<Time>,
     /// Comes with the last wave.

@@ -42,6 +42,25 @@ pub(crate) struct Sequenced {
     pub horizon: Option<Time>,
 }
 
+/// A bulk chunk, with what the worker that reads it must know of the log before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AdmittedChunk {
+    pub chunk: BulkChunk,
+    /// The clock as the first row meets it.
+    clock: StreamClock,
+    /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
+    repeats: RoaringTreemap,
+}
+
+impl AdmittedChunk {
+    /// The updates that are to be applied, given the chunk's rows.
+    pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Sequenced> {
+        let mut clock = self.clock;
+        let rows = edges.into_iter().zip(self.chunk.seq..=u64::MAX);
+        rows.filter(|&(_, seq)| !self.repeats.contains(seq)).filter_map(move |(edge, _)| clock.stamp(edge))
+    }
+}
+
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sequencer {
@@ -81,12 +100,18 @@ impl Sequencer {
         }
     }
 
-    /// The clock as the chunk's first insert meets it, unless the chunk was seen before.
-    pub(crate) fn admit_chunk(&mut self, chunk: &BulkChunk) -> Option<StreamClock> {
-        self.seen.entry(chunk.source.clone()).or_default().insert(chunk.seq).then(|| {
-            let before = self.clock;
+    /// `None` if every row was seen before. The work is a step for every 65,536 rows, not for each.
+    pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
+        let seqs = chunk.seqs().expect("decoding checks the numbers of a chunk");
+        let seen = self.seen.entry(chunk.source.clone()).or_default();
+        let mut repeats = RoaringTreemap::new();
+        repeats.insert_range(seqs.clone());
+        repeats &= &*seen;
+        repeats.optimize();
+        (seen.insert_range(seqs) > 0).then(|| {
+            let clock = self.clock;
             self.clock.advance(chunk.latest.unwrap_or(0));
-            before
+            AdmittedChunk { chunk, clock, repeats }
         })
     }
 
@@ -97,5 +122,24 @@ impl Sequencer {
         let mut bytes = Vec::new();
         append(&mut bytes, self);
         bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chunk(seq: u64, rows: u64) -> BulkChunk {
+        BulkChunk { source: Source::new("import").unwrap(), seq, checksum: 0, rows, latest: None }
+    }
+
+    #[test]
+    fn billions_of_rows_are_remembered_as_ranges() {
+        let mut sequencer = Sequencer::new(None);
+        let chunks = || (0..5_000).map(|number| chunk(number * 1_000_000, 1_000_000));
+        assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).unwrap().repeats.is_empty()));
+        assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).is_none()));
+        assert_eq!(sequencer.admit_chunk(chunk(4_999_999_990, 20)).unwrap().repeats.len(), 10);
+        assert!(sequencer.save().len() < 2 << 20);
     }
 }

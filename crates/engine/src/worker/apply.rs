@@ -11,7 +11,7 @@ use super::superstep::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{Order, Sequenced, StreamClock, Wave, address, ends};
+use crate::lead::{AdmittedChunk, Order, Sequenced, Wave, address, ends};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
@@ -55,12 +55,11 @@ impl Run {
         }
     }
 
-    async fn read_chunk(&mut self, assignment: Option<&(BulkChunk, StreamClock)>) -> Result<Drafts, EpochError> {
+    async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<Drafts, EpochError> {
         let mut updates = Drafts::default();
-        if let Some((chunk, mut clock)) = assignment.cloned() {
-            let edges = fetch_chunk(&self.node.host, &chunk).await?;
-            let stamped = edges.into_iter().filter_map(|edge| clock.stamp(edge));
-            stamped.for_each(|update| address(update, &mut updates, self.epoch.members.len()));
+        if let Some(admitted) = assignment {
+            let edges = fetch_chunk(&self.node.host, &admitted.chunk).await?;
+            admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.members.len()));
         }
         Ok(updates)
     }

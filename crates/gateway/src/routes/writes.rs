@@ -92,7 +92,7 @@ async fn append(shared: &Shared, record: Bytes, updates: u64) -> Result<Json<Ack
     Ok(Json(Acknowledgement { position }))
 }
 
-/// The id of a chunk.
+/// The id of a chunk's first row. The other rows count up from it.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ChunkId {
@@ -130,7 +130,7 @@ pub async fn store_chunk(
 
 /// Log a stored chunk
 ///
-/// This applies the chunk, once. From then on the store holds the only copy of acknowledged data, so it must keep three
+/// This applies those of its rows whose ids are new. From then on the store holds the only copy of acknowledged data, so it must keep three
 /// synced copies of everything.
 #[utoipa::path(post, path = "/v1/imports", tag = "Writes", request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
@@ -173,5 +173,7 @@ fn describe(stored: &StoredChunk, object: &[u8], clock: Clock) -> Result<BulkChu
         clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
     }
     let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
-    Ok(BulkChunk { rows: edges.len() as u64, latest, ..chunk })
+    let chunk = BulkChunk { rows: edges.len() as u64, latest, ..chunk };
+    chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
+    Ok(chunk)
 }

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use tidewater_harness::{Ports, Process};
+use tidewater_model::{BulkChunk, Record};
 
 use super::*;
 
@@ -37,6 +38,37 @@ async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
         for _ in 0..2 {
             import(&["first", "second"]).unwrap();
             assert_eq!(edges(&cluster).await, [[1, 2, rows + 5, 10 * (rows + 4)]]);
+        }
+        run(&cluster, &["verify"]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_import_may_be_finished_the_other_way() {
+    const ROWS: u64 = 1_100_000;
+    for (first, second) in [(&[][..], &["--bulk"][..]), (&["--bulk"], &[])] {
+        let (whole, cluster) = (start(&["--workers", "1"]).await, start(&["--workers", "3", "--window", "10s"]).await);
+        let file = whole.dir().join("calls");
+        fs::write(&file, calls((0..ROWS).map(|row| [1, 2, 1, 10 * row]))).unwrap();
+        let import =
+            |cluster, mode: &[&str]| run(cluster, &[&["import", file.to_str().unwrap()], mode].concat()).unwrap();
+
+        // An interrupted import has sent the first of the records that a whole one sends.
+        import(&whole, first);
+        let (client, mut log) = (cluster.client(), whole.client().log(1).await.unwrap());
+        match log.next_record().await.unwrap().unwrap() {
+            (Record::Batch(batch), _) => client.write(&batch).await.unwrap(),
+            (Record::Bulk(chunk), rows) => {
+                let (chunk, object) = BulkChunk::pack(chunk.source, chunk.seq, &rows);
+                client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap()
+            }
+            (record, _) => panic!("an import logged {record:?}"),
+        };
+        assert!((1..ROWS).contains(&edges(&cluster).await[0][2]));
+
+        for mode in [second, first] {
+            import(&cluster, mode);
+            assert_eq!(edges(&cluster).await, [[1, 2, ROWS, 10 * (ROWS - 1)]]);
         }
         run(&cluster, &["verify"]).unwrap();
     }

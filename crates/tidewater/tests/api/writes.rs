@@ -47,6 +47,9 @@ async fn only_a_sound_chunk_that_is_in_the_store_can_be_logged() {
         assert!(client.log_chunk(&stored).await.unwrap_err().to_string().contains("store it first"));
     }
 
+    let (chunk, object) = BulkChunk::pack(source.clone(), u64::MAX, &[Edge { src: 1, dst: 2, weight: 1, time: 50 }; 2]);
+    assert!(client.store_chunk(&chunk, object).await.unwrap_err().to_string().contains("start lower"));
+
     let (chunk, object) = pack(3, 50);
     let stored = client.store_chunk(&chunk, object).await.unwrap();
     assert!(edges(&cluster).await.is_empty());

@@ -80,8 +80,7 @@ impl CheckedFile {
             fingerprints.push(fingerprint);
             Ok(())
         })?;
-        let kind = if rules.bulk { "bulk" } else { "import" };
-        let source = Source::new(format!("{kind}:{:032x}", fingerprints.last().unwrap_or(&0)))?;
+        let source = Source::new(format!("import:{:032x}", fingerprints.last().unwrap_or(&0)))?;
         Ok(Self { path, rules, source, rows, fingerprints })
     }
 

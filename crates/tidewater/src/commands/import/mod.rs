@@ -41,8 +41,7 @@ pub struct Arguments {
     /// Put the rows in the cluster's object store, and only their names in the log
     ///
     /// The store then holds the only copy of acknowledged data, so it must keep three synced copies of everything, and
-    /// nothing under imports/ may be deleted. Repeat an import the same way as it began: with and without this option,
-    /// rows have different ids.
+    /// nothing under imports/ may be deleted. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
     #[command(flatten)]
