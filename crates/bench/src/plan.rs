@@ -84,7 +84,7 @@ impl FromStr for Stage {
 /// Something done to one process of a cluster on this machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
-    /// A node's name, or a role for the last node that has it.
+    /// A node's name, or its start, such as `worker`, for the last of that kind.
     pub target: String,
     /// From the start of the run.
     pub at: Duration,

@@ -53,9 +53,11 @@ impl Processes {
         usage
     }
 
-    /// The node with this name, or the last with this role.
+    /// The node with this name, or the last of those named after it: `worker` finds `worker-3`, and never a spare.
     pub fn find(&self, target: &str) -> Option<Node> {
-        self.nodes().into_iter().rfind(|node| node.name == target || node.role == target)
+        self.nodes().into_iter().rfind(|node| {
+            node.name == target || node.name.strip_prefix(target).is_some_and(|rest| rest.starts_with('-'))
+        })
     }
 
     /// Whether the process was there to get the signal.

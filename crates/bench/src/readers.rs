@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidewater_client::{Error, Wanted};
+use tidewater_client::{Client, Wanted};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -61,8 +61,8 @@ pub(crate) async fn read(shared: Arc<Shared>, plan: &Plan, start: Duration) {
 }
 
 /// Notes when a read of some subscriber first shows each cutoff. It never returns.
-pub(crate) async fn watch(shared: Arc<Shared>, subscribers: impl Iterator<Item = u64>) {
-    let (client, mut superstep) = (shared.client.with_patience(Duration::ZERO), 0);
+pub(crate) async fn watch(shared: Arc<Shared>, client: Client, subscribers: impl Iterator<Item = u64>) {
+    let (client, mut superstep) = (client.with_patience(Duration::ZERO), 0);
     for id in subscribers {
         match client.results::<Anything>(id, None, Wanted { wait_ms: WATCH_WAIT_MS, ..Wanted::after(superstep) }).await
         {
@@ -71,7 +71,7 @@ pub(crate) async fn watch(shared: Arc<Shared>, subscribers: impl Iterator<Item =
                 shared.recorder.lock().sighted(answer.cutoff, shared.now());
             }
             Err(error) => {
-                if !Error::is_temporary(&error) {
+                if !error.is_temporary() {
                     tracing::warn!("a read failed: {error}");
                 }
                 sleep(WATCH_PAUSE).await;

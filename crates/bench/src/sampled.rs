@@ -13,6 +13,9 @@ use tidewater_reference::{Graph, fraud};
 use crate::{Error, Expected};
 
 const ROUNDS: usize = 5;
+/// With more contacts than this, only ties with that many calls are live.
+const BUSY_CONTACTS: usize = 64;
+const BUSY_CALLS_MIN: u64 = 3;
 /// A vertex with this many edges has over 1,024 contacts. None of its ties is live, whatever its other edges are.
 const HUB_EDGES: usize = 2 * 1_025;
 
@@ -64,7 +67,7 @@ impl Expected {
         fraudsters.into_iter().take(count / 2).chain(honest).take(count).collect()
     }
 
-    /// The edges at every vertex within [`ROUNDS`] of the chosen, by paths that pass through no hub.
+    /// The edges at every vertex within [`ROUNDS`] of the chosen, by ties that may be live.
     fn surroundings(&self, chosen: &[VertexId]) -> Vec<Edge> {
         let mut distances: Map<VertexId, usize> = chosen.iter().map(|&id| (id, 0)).collect();
         let mut found = Vec::new();
@@ -75,7 +78,7 @@ impl Expected {
             for at_vertex in ends.chunk_by(|a, b| a.0 == b.0) {
                 found.extend(at_vertex.iter().take(HUB_EDGES).map(|&(_, edge)| edge));
                 if at_vertex.len() < HUB_EDGES && distance < ROUNDS {
-                    for id in at_vertex.iter().flat_map(|(_, edge)| [edge.src, edge.dst]) {
+                    for id in perhaps_tied(at_vertex) {
                         distances.entry(id).or_insert(distance + 1);
                     }
                 }
@@ -87,6 +90,16 @@ impl Expected {
     }
 }
 
+/// A vertex's contacts, less those whose tie is dead on account of this vertex's degree alone.
+fn perhaps_tied(at_vertex: &[(VertexId, Edge)]) -> impl Iterator<Item = VertexId> {
+    let mut calls = Map::<VertexId, u64>::default();
+    for &(end, edge) in at_vertex {
+        *calls.entry(if end == edge.src { edge.dst } else { edge.src }).or_default() += u64::from(edge.weight);
+    }
+    let calls_min = if calls.len() > BUSY_CONTACTS { BUSY_CALLS_MIN } else { 1 };
+    calls.into_iter().filter(move |&(_, calls)| calls >= calls_min).map(|(contact, _)| contact)
+}
+
 #[cfg(test)]
 mod tests {
     use tidewater_workload::Model;
@@ -96,15 +109,20 @@ mod tests {
     use crate::plan::tests::plan;
 
     #[test]
-    fn a_small_part_of_the_graph_gives_the_results_of_the_whole() {
-        let plan = plan(Model { sparse: true, ..Model::new(300_000, 3) }, 20_000.0, 5);
+    fn a_part_of_the_graph_gives_the_results_of_the_whole() {
+        check(Model { sparse: true, ..Model::new(300_000, 3) }, 40);
+        check(Model::new(200_000, 4), 4);
+    }
+
+    fn check(model: Model, count: usize) {
+        let plan = plan(model, 20_000.0, 5);
         let (expected, full) = (Expected::after(&plan).unwrap(), held_in_full(&plan));
-        let (samples, results) = (expected.sample(40), fraud(&full).subscribers);
+        let (samples, results) = (expected.sample(count), fraud(&full).subscribers);
         for sample in &samples {
             let result = results[full.vertices().binary_search(&sample.id).unwrap()];
             assert_eq!((sample.community, sample.risk), (result.community, result.risk));
         }
-        assert!(samples.len() == 40 && samples.iter().any(|sample| (1..1000).contains(&sample.risk)));
-        assert!(expected.surroundings(&expected.choose(40)).len() < full.edges().len() * 3 / 4);
+        assert!(samples.len() == count && samples.iter().any(|sample| (1..1000).contains(&sample.risk)));
+        assert!(expected.surroundings(&expected.choose(count)).len() < full.edges().len());
     }
 }

@@ -22,8 +22,6 @@ const SECOND: Duration = Duration::from_secs(1);
 /// How long after the end of a run the cluster may take to catch up. What it has not shown by then is missed.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Two, so that one that waits on a frozen gateway hides nothing.
-const WATCHERS: u32 = 2;
 /// Placement has settled when it says so, and over this many seconds no more than this share of the vertices moved.
 const SETTLED_SECONDS: usize = 2;
 const SETTLED_SHARE: f64 = 0.001;
@@ -87,8 +85,9 @@ impl Session {
         }
         let writers = try_join_all(Share::WHOLE.split(plan.writers).map(|lane| Writer::prepare(plan, lane))).await?;
         let mut watchers = JoinSet::new();
-        for watcher in 1..=WATCHERS {
-            watchers.spawn(readers::watch(shared.clone(), plan.world.reads(watcher)));
+        // One for each gateway, so that a frozen one hides nothing.
+        for (client, reader) in shared.client.for_each_gateway().zip(1..) {
+            watchers.spawn(readers::watch(shared.clone(), client, plan.world.reads(reader)));
         }
         let before = shared.reading().await?;
         // The run starts on a whole second, so that the timeline's seconds are its own.
@@ -97,12 +96,12 @@ impl Session {
         let measured = async {
             let (writers, ()) =
                 tokio::join!(self.write(writers, start, plan.duration), readers::read(shared.clone(), plan, start));
-            Ok::<_, Error>((writers?, shared.reading().await?, shared.now() - start))
+            Ok::<_, Error>((writers?, shared.now() - start, shared.reading().await?))
         };
         let faults = try_join_all(plan.faults.iter().map(|fault| disturb::inject(shared, fault, start)));
         let export =
             async { Ok(OptionFuture::from(plan.export_at.map(|at| disturb::export(shared, start + at))).await) };
-        let ((writers, after, elapsed), faults, export) = tokio::try_join!(measured, faults, export)?;
+        let ((writers, elapsed, after), faults, export) = tokio::try_join!(measured, faults, export)?;
         drop(watchers);
 
         let starved = writers.iter().map(|writer| writer.starved).max().unwrap_or_default();

@@ -138,6 +138,12 @@ impl Gateway {
 }
 
 impl Client {
+    /// A clone for each gateway, which uses no other.
+    pub fn for_each_gateway(&self) -> impl Iterator<Item = Self> {
+        let alone = |gateway: &Arc<Gateway>| Arc::new(Gateways::only(gateway.clone()));
+        self.gateways.all.iter().map(move |gateway| Self { gateways: alone(gateway), ..self.clone() })
+    }
+
     /// Tries gateways in turn, each for at most `limit`, until one gives a final answer or patience runs out.
     pub(crate) async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
         &self,

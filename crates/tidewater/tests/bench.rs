@@ -51,7 +51,7 @@ fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
     }
     assert!(on_it("--reads 0").unwrap_err().contains("not empty"));
     let report = on_it("--loaded --verify sampled").unwrap();
-    assert!(report["verified"][1].as_str().unwrap().contains("16 subscribers"));
+    assert!(report["verified"][1].as_str().unwrap().contains("8 subscribers"));
 
     assert!(on_it("--loaded").unwrap_err().contains("had seen it before"));
     on_it("--loaded --after 2000x1 --rate 5000").unwrap();

@@ -17,8 +17,6 @@ use crate::scratch::{self, Scratch};
 use crate::supervisor::stop_requested;
 use crate::workload;
 
-const SAMPLED_SUBSCRIBERS: usize = 16;
-
 #[derive(Debug, clap::Args)]
 #[group(skip)]
 #[command(mut_arg("url", |url| url.env(None).default_value(None).help(
@@ -59,6 +57,9 @@ pub struct Arguments {
     /// How to check the answers at the end
     #[arg(long, value_name = "HOW", default_value = "full")]
     verify: Verification,
+    /// How many subscribers --verify sampled checks. Each can take a gigabyte on a very large graph
+    #[arg(long, value_name = "COUNT", default_value_t = 8)]
+    samples: usize,
     /// Also write the report here as JSON, with a line of figures for every second
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -173,7 +174,7 @@ async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Op
     drop(session);
 
     let mut outcome = Outcome { load_s, settled_s, verified: Vec::new(), failure: None, report };
-    let checked = check(arguments.verify, plan, &client, &mut outcome).await;
+    let checked = check(arguments, plan, &client, &mut outcome).await;
     outcome.failure = checked.as_ref().err().map(|error| format!("{error:#}"));
     arguments.output.print(&outcome, |it| format!("{}\n{}", it.report, it.verified.join("\n")).trim_end().into())?;
     if let Some(path) = &arguments.out {
@@ -183,7 +184,8 @@ async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Op
     checked
 }
 
-async fn check(how: Verification, plan: &Plan, client: &Client, outcome: &mut Outcome) -> Result<()> {
+async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mut Outcome) -> Result<()> {
+    let Arguments { verify: how, samples, .. } = *arguments;
     ensure!(outcome.report.is_complete(), "the cluster never caught up with the stream");
     if how == Verification::None {
         return Ok(());
@@ -196,7 +198,7 @@ async fn check(how: Verification, plan: &Plan, client: &Client, outcome: &mut Ou
         let expected = spawn_blocking(graph).await??;
         outcome.verified.push("The graph's checksum is the generator's.".into());
         if how == Verification::Sampled && runs_fraud {
-            let samples = spawn_blocking(move || expected.sample(SAMPLED_SUBSCRIBERS)).await?;
+            let samples = spawn_blocking(move || expected.sample(samples)).await?;
             for sample in &samples {
                 sample.check(client).await?;
             }

@@ -104,7 +104,11 @@ impl Command {
 
 /// Runs an asynchronous command on all cores.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
+    let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
+    let outcome = runtime.block_on(command);
+    // After an interruption, nobody wants to wait for a computation that was under way.
+    runtime.shutdown_background();
+    outcome
 }
 
 /// Runs an asynchronous command on this thread alone, for processes of which a machine may hold a thousand.
