@@ -1,13 +1,16 @@
 //! The shapes of the HTTP API, shared by the gateway and its clients. The OpenAPI document is generated from them.
 
 mod admin;
+mod alerts;
 mod inquiries;
 mod problem;
 mod reads;
 mod status;
+mod timeline;
 mod writes;
 
 pub use admin::{MigrationCap, Orders, Retirement};
+pub use alerts::{Alert, AlertEvent};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Profile, RingParts,
     Suspects,
@@ -15,6 +18,7 @@ pub use inquiries::{
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
 pub use status::{ProgramInfo, Status, WorkerStatus};
+pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{Acknowledgement, StoredChunk};
 
 /// The program that reads are about, unless they name another or the cluster does not run it.

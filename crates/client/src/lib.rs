@@ -13,6 +13,7 @@
 //! # }
 //! ```
 
+mod alerts;
 mod download;
 mod error;
 mod gateways;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+pub use alerts::Alerts;
 pub use download::Download;
 pub use error::Error;
 pub use reads::Pin;

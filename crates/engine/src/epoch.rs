@@ -31,6 +31,8 @@ pub struct Epoch {
     pub members: Vec<Member>,
     /// The settings in force.
     pub settings: Settings,
+    /// Why it was claimed, for people to read.
+    pub reason: String,
 }
 
 impl Epoch {
@@ -70,8 +72,14 @@ mod tests {
     fn backups(machines: &str) -> Vec<Option<Rank>> {
         let member =
             |machine: char| Member { name: String::new(), machine: machine.into(), address: "".into(), incarnation: 0 };
-        Epoch { number: 1, nonce: 0, members: machines.chars().map(member).collect(), settings: Settings::default() }
-            .backups()
+        Epoch {
+            number: 1,
+            nonce: 0,
+            members: machines.chars().map(member).collect(),
+            settings: Settings::default(),
+            reason: String::new(),
+        }
+        .backups()
     }
 
     #[test]

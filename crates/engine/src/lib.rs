@@ -32,6 +32,8 @@ pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
 pub use exchange::{Route, Traffic};
 pub use reader::{Answer, Pages, Pin, ReadError, Reader, Wanted};
-pub use results::{Contact, Contacts, Layout, Selection, Stamp, Summary, VertexResult, WorkerReport};
+pub use results::{
+    Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, Summary, Threshold, VertexResult, WorkerReport,
+};
 pub use settings::{Limits, Settings};
 pub use worker::{PolicyMaker, Worker, WorkerConfig};

@@ -10,7 +10,7 @@ use tidewater_model::format::Format;
 use tidewater_model::{Superstep, VertexId};
 
 use crate::Member;
-use crate::results::{PinId, PinnedQuery, Proof};
+use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 
 const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 1 };
 const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 1 };
@@ -54,6 +54,8 @@ pub(crate) enum ToWorker {
     Vertex { proof: Proof, id: VertexId },
     /// Likewise a `Stamped<Vec<Row>>`.
     Ranking { proof: Proof, program: usize, limit: usize },
+    /// The `Crossings` up to the proof's superstep, or likewise `None`.
+    Crossings { proof: Proof, threshold: Threshold, after: Superstep },
     /// For the lead: run a superstep that every worker pins. Its `PinId` and `Summary`, or `None`.
     Pin { epoch: u64, is_afresh: bool },
     /// What the query says, or `None` if the pin is gone.

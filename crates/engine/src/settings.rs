@@ -59,6 +59,8 @@ pub struct Limits {
     pub snapshot_records: u64,
     /// The most items in one page of an export.
     pub page_items_max: usize,
+    /// What each home keeps of recent changes to its results, and so how far behind a feed of alerts may fall.
+    pub history_bytes_max: usize,
 }
 
 impl Default for Limits {
@@ -71,6 +73,7 @@ impl Default for Limits {
             deltas_max: 200,
             snapshot_records: 2_000,
             page_items_max: 32_768,
+            history_bytes_max: 16 << 20,
         }
     }
 }

@@ -17,6 +17,7 @@ mod server;
 mod state;
 mod streaming;
 mod table;
+mod timeline;
 mod view;
 
 use std::path::{Path, PathBuf};

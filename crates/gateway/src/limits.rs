@@ -71,3 +71,10 @@ pub const INQUIRY_PINS_MAX: usize = 4;
 pub const INQUIRY_ITEMS_MAX: usize = tidewater_programs::HUB_DEGREE;
 /// The ties that are read to explain one score.
 pub const EXPLANATION_TIES_MAX: usize = 250_000;
+
+/// Open feeds of alerts.
+pub const FEEDS_MAX: usize = 64;
+/// The pause between one feed's questions to the workers.
+pub const FEED_PAUSE: Duration = Duration::from_millis(100);
+/// How long a feed runs before its client must show its token again.
+pub const FEED_LIFE: Duration = Duration::from_secs(300);

@@ -1,5 +1,6 @@
 //! What all requests share.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,18 +10,19 @@ use tidewater_api::Wanted;
 use tidewater_engine::{self as engine, Answer, ControlError, ReadError, Reader, Summary};
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
 use crate::http::Intake;
 use crate::inquiry::SharedPins;
-use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
+use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, FEEDS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
 use crate::metrics::Metrics;
 use crate::parse::Clock;
 use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::Audit;
 use crate::streaming::Slots;
+use crate::timeline::Timeline;
 
 /// How long a write waits for a cluster that is just starting.
 const START_WAIT: Duration = Duration::from_secs(5);
@@ -38,6 +40,8 @@ pub struct Shared {
     pub parsers: Semaphore,
     pub chunk_checks: Semaphore,
     pub exports: Slots,
+    pub feeds: Arc<Semaphore>,
+    pub timeline: Timeline,
     pub pins: Pins,
     pub shared_pins: SharedPins,
     admission: Mutex<Admission>,
@@ -57,6 +61,8 @@ impl Shared {
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             exports: Slots::default(),
+            feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
+            timeline: Timeline::default(),
             pins: Pins::default(),
             shared_pins: SharedPins::default(),
             admission: Mutex::default(),
@@ -71,10 +77,15 @@ impl Shared {
             Err(error) => return error,
         };
         assert!(self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
+        tokio::select! {
+            failure = self.timeline.follow(&reader) => failure,
+            never = self.sweep() => match never {},
+        }
+    }
+
+    async fn sweep(&self) -> Infallible {
         loop {
-            if let Ok(failure) = timeout(SWEEP_EVERY, reader.control().failure()).await {
-                return failure;
-            }
+            sleep(SWEEP_EVERY).await;
             self.pins.release_idle(Instant::now());
             self.shared_pins.release_idle();
         }

@@ -170,7 +170,13 @@ mod tests {
 
     fn claim(number: u64, nonce: u64) -> ControlRecord {
         let member = Member { name: "a".into(), machine: "m".into(), address: "a:1".into(), incarnation: 1 };
-        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members: vec![member], settings: Settings::default() }))
+        ControlRecord::Claim(Arc::new(Epoch {
+            number,
+            nonce,
+            members: vec![member],
+            settings: Settings::default(),
+            reason: String::new(),
+        }))
     }
 
     fn declare(epoch: u64, superstep: Superstep, cutoff: Position) -> ControlRecord {

@@ -139,7 +139,7 @@ impl Node {
                 Decision::Claim { members, reason } => {
                     self.check_window(control)?;
                     tracing::info!(epoch = epoch + 1, workers = members.len(), "claiming an epoch: {reason}");
-                    control.propose(&self.claim(epoch + 1, members)).await?;
+                    control.propose(&self.claim(epoch + 1, members, reason)).await?;
                     backoff.note_attempt(runtime.now());
                 }
                 Decision::Halt(reason) => {
@@ -150,9 +150,9 @@ impl Node {
         }
     }
 
-    fn claim(&self, number: u64, members: Vec<Member>) -> ControlRecord {
-        let nonce = mix_all([self.config.seed, number]);
-        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members, settings: self.config.settings.clone() }))
+    fn claim(&self, number: u64, members: Vec<Member>, reason: String) -> ControlRecord {
+        let (nonce, settings) = (mix_all([self.config.seed, number]), self.config.settings.clone());
+        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members, settings, reason }))
     }
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {

@@ -3,6 +3,7 @@
 //! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even its
 //! own restart can take it back. After that its floor is whatever it last answered from.
 
+mod crossings;
 mod pin;
 
 use std::sync::Arc;

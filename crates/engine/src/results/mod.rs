@@ -1,5 +1,6 @@
 //! Published results: what homes keep, and what readers are told.
 
+mod history;
 mod pins;
 mod shelf;
 mod table;
@@ -12,6 +13,7 @@ use tidewater_model::{Position, Rank, Superstep, VertexId};
 use tidewater_placement::Standing;
 use tidewater_programs::{Row, Schema};
 
+pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
 pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
 pub(crate) use self::shelf::{News, Proof, Published, Shelf};

@@ -12,6 +12,7 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 
+use super::history::History;
 use super::{Layout, VertexResult};
 use crate::computation::RankChange;
 use crate::error::EpochError;
@@ -31,10 +32,11 @@ pub(crate) struct Table {
     fields: Vec<Range<usize>>,
     /// For each program, its groups by rank and key. Empty except at the ranking's home and its backup.
     rankings: Vec<RedBlackTreeMapSync<(Reverse<u64>, u64), Row>>,
+    pub history: History,
 }
 
 impl Table {
-    pub(crate) fn new(layout: &Arc<Layout>) -> Self {
+    pub(crate) fn new(layout: &Arc<Layout>, rank: Rank) -> Self {
         let mut record_bytes = OWNER_BYTES;
         let mut field = |schema: &Schema| {
             record_bytes += schema.row_bytes();
@@ -49,6 +51,7 @@ impl Table {
             record_bytes,
             fields,
             rankings,
+            history: History::new(layout, rank),
         }
     }
 
@@ -91,7 +94,7 @@ impl Table {
                     let (slot, _) = self.index.insert(id);
                     self.record_mut(slot)[..OWNER_BYTES].copy_from_slice(&(owner as u16).to_le_bytes());
                 }
-                (_, (id, false)) => self.index.slot(id).into_iter().for_each(|slot| self.index.remove(slot)),
+                (_, (id, false)) => self.index.slot(id).into_iter().for_each(|slot| self.remove(id, slot)),
             }
         }
         for (program, field) in self.fields.clone().into_iter().enumerate() {
@@ -101,7 +104,7 @@ impl Table {
                     let (id, row) = item.ok_or(FormatError::Malformed("letter"))?;
                     let slot = self.index.slot(VertexId::from_le_bytes(*id));
                     let slot = slot.ok_or(EpochError::Inconsistent("a result came for a vertex that nobody holds"))?;
-                    self.record_mut(slot)[field.clone()].copy_from_slice(row);
+                    self.write(VertexId::from_le_bytes(*id), slot, program, row);
                 }
             }
             for item in inbox.items(Lane::Ranks(program as u8)) {
@@ -118,6 +121,22 @@ impl Table {
     fn record(&self, slot: Slot) -> &[u8] {
         &self.pages[slot as usize / PAGE_RECORDS][slot as usize % PAGE_RECORDS * self.record_bytes..]
             [..self.record_bytes]
+    }
+
+    #[inline]
+    fn write(&mut self, id: VertexId, slot: Slot, program: usize, row: &[u8]) {
+        let (page, field) = (slot as usize / PAGE_RECORDS, self.fields[program].clone());
+        let before = &self.pages[page][slot as usize % PAGE_RECORDS * self.record_bytes..][field.clone()];
+        self.history.note(id, program, before, row);
+        self.record_mut(slot)[field].copy_from_slice(row);
+    }
+
+    /// The rows fall to zero, which is also what the slot's next vertex must start from.
+    fn remove(&mut self, id: VertexId, slot: Slot) {
+        for program in 0..self.fields.len() {
+            self.write(id, slot, program, &[0; size_of::<Row>()][..self.fields[program].len()]);
+        }
+        self.index.remove(slot);
     }
 
     fn record_mut(&mut self, slot: Slot) -> &mut [u8] {

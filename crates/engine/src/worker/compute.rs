@@ -65,7 +65,7 @@ impl Run {
     pub(super) fn forget_results(&mut self) -> Result<(), EpochError> {
         self.computations =
             self.node.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.members.len())?;
-        self.table = Table::new(&Arc::clone(self.table.layout()));
+        self.table = Table::new(&Arc::clone(self.table.layout()), self.partition.rank());
         self.partition.regard_all_as_created();
         Ok(())
     }

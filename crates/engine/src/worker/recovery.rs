@@ -68,7 +68,7 @@ impl Run {
             computations: Vec::new(),
             saver: Saver::new(host, epoch),
             directory,
-            table: Table::new(&Arc::new(layout)),
+            table: Table::new(&Arc::new(layout), rank),
             backups: epoch.backups(),
             policy: match &node.config.policy {
                 Some(make) => make(rank, epoch.nonce),

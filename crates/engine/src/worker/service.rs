@@ -42,6 +42,11 @@ impl Node {
                 let published = self.shelf.at_least(proof);
                 respond(&published.map(|published| (published.summary.stamp, published.table.ranking(program, limit))))
             }
+            ToWorker::Crossings { proof, threshold, after } => {
+                let history = self.shelf.at_least(proof).map(|published| published.table.history.clone());
+                let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
+                self.host.runtime.offload(search).await
+            }
             ToWorker::Pin { epoch, is_afresh } => respond(&self.desk.pin(epoch, is_afresh, self.pins.count()).await),
             ToWorker::Pinned { pin, query } => match self.pins.find(pin, &query, self.host.runtime.now()) {
                 Some(pinned) => self.host.runtime.offload(move || pinned.answer(&query)).await,

@@ -60,6 +60,7 @@ impl Run {
         let summary = Arc::new(self.audit(&order, &inbox)?);
 
         self.table.absorb(&inbox)?;
+        self.table.history.close(summary.stamp);
         self.publish(&order, &summary).await?;
         if let Some(lead) = &mut self.lead {
             lead.conclude(&summary, &inbox);

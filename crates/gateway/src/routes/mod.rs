@@ -1,6 +1,7 @@
 //! Every route, under the role that it needs. The OpenAPI document is collected from the same list.
 
 mod admin;
+mod alerts;
 mod exports;
 mod health;
 mod inquiries;
@@ -45,7 +46,9 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .routes(routes!(inquiries::explanation))
         .routes(routes!(inquiries::ring_of))
         .routes(routes!(inquiries::ring))
+        .routes(routes!(alerts::alerts))
         .routes(routes!(status::status))
+        .routes(routes!(status::timeline))
         .routes(routes!(exports::export))
         .routes(routes!(exports::pin))
         .routes(routes!(exports::release))

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{ProgramInfo, Stamped, Status, Wanted, WorkerStatus};
+use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus};
 use tidewater_engine::{Answer, ControlState, Layout, Member, Summary, Traffic, WorkerReport};
 use utoipa::IntoParams;
 
@@ -37,6 +38,25 @@ pub async fn status(
         status.workers = layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect();
     }
     Ok(stamped(stamp, status))
+}
+
+/// How much of the timeline.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// Only the samples after this time.
+    #[serde(default)]
+    after_ms: u64,
+}
+
+/// What this gateway has seen lately
+///
+/// Freshness, cut, moves and recoveries over the last ten minutes. It answers during a recovery too.
+#[utoipa::path(get, path = "/v1/timeline", tag = "Reads", params(Since),
+    responses((status = OK, description = "The timeline", body = Timeline)),
+)]
+pub async fn timeline(State(shared): State<Arc<Shared>>, Query(since): Query<Since>) -> Json<Timeline> {
+    Json(shared.timeline.since(since.after_ms))
 }
 
 fn describe(summary: &Summary, layout: &Layout, control: &ControlState) -> Status {

@@ -86,7 +86,9 @@ async fn admit(shared: &Shared, clock: Clock, latest_insert: Option<Time>) -> Re
 }
 
 async fn append(shared: &Shared, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
+    let began = Instant::now();
     let position = shared.host.updates.append(record).await?;
+    shared.timeline.acknowledged(position, updates, began);
     shared.admission().acknowledged(position, updates, Instant::now());
     shared.metrics.updates.inc_by(updates);
     Ok(Json(Acknowledgement { position }))

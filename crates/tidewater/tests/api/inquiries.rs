@@ -17,7 +17,7 @@ const BUSY: u64 = u64::MAX - 1;
 const PEOPLE: u64 = 1200;
 
 /// Circles of twelve with stray calls between them, a busy subscriber, a hub, and flags close enough to overlap.
-fn town() -> Vec<Change> {
+pub fn town() -> Vec<Change> {
     let draw = |seed: u64, bound: u64| below(mix(seed), bound as usize) as u64;
     let mut changes = Vec::new();
     for id in 0..PEOPLE {
@@ -34,7 +34,7 @@ fn town() -> Vec<Change> {
 }
 
 /// The reference's results, and the same as profiles: highest score first, and then by number.
-fn expected(changes: &[Change]) -> (Fraud, Vec<Profile>) {
+pub fn expected(changes: &[Change]) -> (Fraud, Vec<Profile>) {
     let mut graph = Graph::new(None);
     graph.apply(&Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, changes.to_vec())), &[]);
     let snapshot = graph.snapshot();

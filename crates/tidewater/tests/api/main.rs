@@ -1,6 +1,7 @@
 //! The HTTP API and the commands that use it, against real clusters.
 #![cfg(test)]
 
+mod alerts;
 mod commands;
 mod graphalytics;
 mod inquiries;

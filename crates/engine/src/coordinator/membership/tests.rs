@@ -53,7 +53,13 @@ impl Stage {
             Decision::Wait => return None,
             Decision::Halt(reason) => self.state.apply(0, ControlRecord::Halt { epoch, reason }),
             Decision::Claim { members, .. } => {
-                let claim = Epoch { number: epoch + 1, nonce: 0, members, settings: Settings::default() };
+                let claim = Epoch {
+                    number: epoch + 1,
+                    nonce: 0,
+                    members,
+                    settings: Settings::default(),
+                    reason: String::new(),
+                };
                 self.state.apply(0, ControlRecord::Claim(Arc::new(claim)));
             }
         }

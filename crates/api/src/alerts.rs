@@ -1,0 +1,60 @@
+//! The feed of alerts.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Profile;
+
+/// One event of the feed. Its `type` is the event's name too, and its `superstep` is the event's id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum AlertEvent {
+    /// Every crossing of the threshold in one superstep.
+    Alerts {
+        /// The superstep.
+        superstep: u64,
+        /// The last position of the log that it includes.
+        cutoff: u64,
+        /// By number.
+        alerts: Vec<Alert>,
+    },
+    /// There is nothing more to tell up to here. The feed opens with this, and repeats it when it is quiet.
+    Progress {
+        /// Resume after this.
+        superstep: u64,
+    },
+    /// The crossings of some supersteps are not known. Read the present scores to catch up.
+    Gap {
+        /// The last superstep before them.
+        after: u64,
+        /// The last of them.
+        superstep: u64,
+    },
+}
+
+impl AlertEvent {
+    /// Where to resume after this event.
+    pub fn superstep(&self) -> u64 {
+        let (Self::Alerts { superstep, .. } | Self::Progress { superstep } | Self::Gap { superstep, .. }) = self;
+        *superstep
+    }
+
+    /// Its `type`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Alerts { .. } => "alerts",
+            Self::Progress { .. } => "progress",
+            Self::Gap { .. } => "gap",
+        }
+    }
+}
+
+/// A score that has reached the threshold, or fallen below it. Outside the graph, a subscriber's results are all 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alert {
+    /// The subscriber, as of this superstep.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// Its score in the superstep before.
+    pub previous_score: u64,
+}

@@ -1,0 +1,61 @@
+//! The feed of alerts, resumed on any gateway whenever its connection ends.
+
+use std::time::Duration;
+
+use eventsource_stream::{Event, EventStreamError, Eventsource};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use reqwest::Method;
+use tidewater_api::{AlertEvent, Wanted};
+use tidewater_model::Superstep;
+
+use crate::reads::answer_limit;
+use crate::{Client, Error};
+
+/// A gateway says something every few seconds, so one that is silent for this long is gone.
+const SILENCE_LIMIT: Duration = Duration::from_secs(15);
+
+/// The scores that cross a threshold: each crossing once and in order, or else a gap that covers it.
+pub struct Alerts {
+    client: Client,
+    threshold: u64,
+    after: Superstep,
+    events: Option<BoxStream<'static, Result<Event, EventStreamError<reqwest::Error>>>>,
+}
+
+impl Client {
+    /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
+    pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
+        Alerts { client: self.clone(), threshold, after, events: None }
+    }
+}
+
+impl Alerts {
+    /// Waits for the next event. After an error it can be called again, and goes on where it left off.
+    pub async fn next(&mut self) -> Result<AlertEvent, Error> {
+        loop {
+            let events = match &mut self.events {
+                Some(events) => events,
+                None => self.events.insert(self.connect().await?.bytes_stream().eventsource().boxed()),
+            };
+            let Ok(Some(Ok(Event { data, .. }))) = tokio::time::timeout(SILENCE_LIMIT, events.next()).await else {
+                self.events = None;
+                continue;
+            };
+            let event = serde_json::from_str::<AlertEvent>(&data).map_err(|error| {
+                self.events = None;
+                Error::Unexpected(error.to_string())
+            })?;
+            self.after = event.superstep();
+            self.client.saw(self.after);
+            return Ok(event);
+        }
+    }
+
+    fn connect(&self) -> impl Future<Output = Result<reqwest::Response, Error>> + use<'_> {
+        let query = [("threshold", self.threshold), ("after", self.after)];
+        self.client.persist(answer_limit(Wanted::LATEST), move |gateway| async move {
+            gateway.send(gateway.request(Method::GET, "/v1/alerts").query(&query)).await
+        })
+    }
+}

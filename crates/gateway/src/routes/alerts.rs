@@ -1,0 +1,127 @@
+//! Alerts, as server-sent events.
+//!
+//! A feed is nothing but a threshold and the last superstep that it has told of. It asks the homes for what came after,
+//! at its client's pace, so the gateway buffers nothing and any other gateway can take over.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, Sse};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use tidewater_api::{Alert, AlertEvent, Wanted};
+use tidewater_engine::{self as engine, Crossing, Crossings, Layout, ReadError, Reader, Threshold};
+use tidewater_model::Superstep;
+use tidewater_programs::scoring::SCORE_MAX;
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::IntoParams;
+
+use crate::http::Query;
+use crate::inquiry::{SCORE, fraud_program, profile};
+use crate::limits::{FEED_LIFE, FEED_PAUSE, FEEDS_MAX};
+use crate::refusal::Refusal;
+use crate::state::Shared;
+
+/// A quiet feed reports its progress about this often, by which a client tells it from a dead connection.
+const QUIET_LIMIT: Duration = Duration::from_secs(2);
+
+/// What to be told of.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Subscription {
+    /// Tell of scores that reach this, and of those that fall below it again.
+    #[param(minimum = 1, maximum = 1000)]
+    threshold: u64,
+    /// Start after this superstep, and not after the newest. The header `Last-Event-ID` overrides it.
+    after: Option<u64>,
+}
+
+/// A feed of the scores that cross a threshold
+///
+/// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes, so
+/// that a revoked token does not go on working; clients then resume it.
+#[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
+    params(Subscription, ("Last-Event-ID" = Option<u64>, Header), Wanted),
+    responses((status = OK, description = "The events", content((AlertEvent = "text/event-stream")))),
+)]
+pub async fn alerts(
+    State(shared): State<Arc<Shared>>,
+    Query(Subscription { threshold, after }): Query<Subscription>,
+    Query(wanted): Query<Wanted>,
+    headers: HeaderMap,
+) -> Result<Response, Refusal> {
+    if !(1..=SCORE_MAX).contains(&threshold) {
+        return Err(Refusal::malformed(format!("threshold is from 1 to {SCORE_MAX}")));
+    }
+    let after = last_event_id(&headers)?.or(after);
+    let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
+    let newest = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    fraud_program(&newest.layout)?;
+    let busy = |_| Refusal::busy(format!("this gateway is serving {FEEDS_MAX} feeds"));
+    let feed = Feed {
+        _room: Arc::clone(&shared.feeds).try_acquire_owned().map_err(busy)?,
+        reader: shared.reader(wanted.wait()).await?.clone(),
+        threshold,
+        told: after.unwrap_or(newest.stamp.superstep),
+        opened: Instant::now(),
+    };
+    let opening = vec![AlertEvent::Progress { superstep: feed.told }];
+    let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
+    let events = stream::iter([opening]).chain(rest).flat_map(stream::iter);
+    let frame =
+        |event: AlertEvent| Event::default().event(event.name()).id(event.superstep().to_string()).json_data(event);
+    Ok(Sse::new(events.map(frame)).into_response())
+}
+
+fn last_event_id(headers: &HeaderMap) -> Result<Option<Superstep>, Refusal> {
+    let Some(value) = headers.get("last-event-id") else { return Ok(None) };
+    let superstep = value.to_str().ok().and_then(|text| text.parse().ok());
+    superstep.map(Some).ok_or_else(|| Refusal::malformed("Last-Event-ID is the number of a superstep"))
+}
+
+struct Feed {
+    reader: Reader,
+    threshold: u64,
+    /// The client has been told all that there is to tell up to here.
+    told: Superstep,
+    opened: Instant,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Feed {
+    /// The next events, or `None` at the end. A recovery only makes it wait.
+    async fn next(&mut self) -> Option<Vec<AlertEvent>> {
+        let (value, began) = (self.threshold, Instant::now());
+        let threshold = |layout: &Layout| Ok(Threshold { program: fraud_program(layout)?, column: SCORE, value });
+        let wanted = engine::Wanted { wait: QUIET_LIMIT, ..engine::Wanted::default() };
+        while self.opened.elapsed() < FEED_LIFE {
+            tokio::time::sleep(FEED_PAUSE).await;
+            let events = match self.reader.crossings(self.told, wanted, threshold).await {
+                Ok(run) => self.tell(&run),
+                Err(ReadError::NotYet | ReadError::Unavailable) => Vec::new(),
+                Err(ReadError::UnknownProgram(_)) => return None,
+            };
+            if !events.is_empty() {
+                return Some(events);
+            }
+            if began.elapsed() >= QUIET_LIMIT {
+                return Some(vec![AlertEvent::Progress { superstep: self.told }]);
+            }
+        }
+        None
+    }
+
+    fn tell(&mut self, run: &Crossings) -> Vec<AlertEvent> {
+        let gap = (run.after > self.told).then_some(AlertEvent::Gap { after: self.told, superstep: run.after });
+        self.told = run.through;
+        let alert = |it: &Crossing| Alert { profile: profile(it.id, &it.after), previous_score: it.before[SCORE] };
+        let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
+            let engine::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
+            AlertEvent::Alerts { superstep, cutoff, alerts: crossings.iter().map(alert).collect() }
+        });
+        gap.into_iter().chain(supersteps).collect()
+    }
+}

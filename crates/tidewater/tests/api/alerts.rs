@@ -1,0 +1,105 @@
+//! The feed of alerts, and the gateway's timeline.
+
+use std::collections::BTreeMap;
+
+use tidewater_client::{Alert, AlertEvent, Alerts, Profile};
+use tokio::time::timeout;
+
+use super::inquiries::{expected, town};
+use super::*;
+
+const THRESHOLD: u64 = 150;
+
+/// The crossings between two graphs, by the reference.
+fn crossings(before: &[Change], after: &[Change]) -> Vec<Alert> {
+    let by_id = |changes| BTreeMap::from_iter(expected(changes).1.into_iter().map(|profile| (profile.id, profile)));
+    let (before, mut after) = (by_id(before), by_id(after));
+    for &id in before.keys() {
+        after.entry(id).or_insert(Profile { id, community: 0, risk: 0, score: 0, flagged: false });
+    }
+    let previous_score = |id| before.get(&id).map_or(0, |profile| profile.score);
+    let changes = after.into_values().map(|profile| Alert { profile, previous_score: previous_score(profile.id) });
+    changes.filter(|it| (it.previous_score >= THRESHOLD) != (it.profile.score >= THRESHOLD)).collect()
+}
+
+async fn news(feed: &mut Alerts) -> AlertEvent {
+    let first_news = async {
+        loop {
+            match feed.next().await.unwrap() {
+                AlertEvent::Progress { .. } => {}
+                event => return event,
+            }
+        }
+    };
+    timeout(PATIENCE, first_news).await.unwrap()
+}
+
+async fn superstep(cluster: &Cluster) -> u64 {
+    cluster.client().status(Wanted::LATEST).await.unwrap().superstep
+}
+
+#[tokio::test]
+async fn every_crossing_is_told_once_whether_live_resumed_or_through_another_gateway() {
+    let cluster = start(&["--workers", "3", "--programs", "cdlp:1,fraud"]).await;
+    let mut graph = town();
+    apply(&cluster, "town", &graph).await;
+    let began = superstep(&cluster).await;
+    let (mut live, mut told) = (cluster.client().alerts(THRESHOLD, began), Vec::new());
+    for step in 0..12 {
+        // A loner comes, and the one before goes and leaves its place in the table to a later one.
+        let loners = [Change::Flag(5000 + step), Change::Unflag(4999 + step)];
+        let (circle, before) = (600 + 12 * step, graph.clone());
+        graph.extend(loners.into_iter().chain([0, 1, 2].map(|member| Change::Flag(circle + member))));
+        graph.extend((circle - 120..circle - 108).chain([circle - 12, circle - 11]).map(Change::Unflag));
+        let position = apply(&cluster, &format!("step-{step}"), &graph[before.len()..]).await;
+        let event = news(&mut live).await;
+        let AlertEvent::Alerts { cutoff, alerts, .. } = &event else { panic!("{event:?}") };
+        assert_eq!((*cutoff, alerts), (position, &crossings(&before, &graph)));
+        told.push(event);
+        if step == 3 || step == 7 {
+            let gateway = cluster.node(&format!("gateway-{}", step / 4));
+            gateway.kill();
+            cluster.successor(&gateway);
+        }
+    }
+
+    let mut late = cluster.client().alerts(THRESHOLD, began);
+    for event in &told {
+        assert_eq!(&news(&mut late).await, event);
+    }
+    let resuming = request(&cluster, Method::GET, &format!("/v1/alerts?threshold={THRESHOLD}&after={began}"));
+    let mut response = resuming.header("last-event-id", told[10].superstep()).send().await.unwrap();
+    assert_eq!(response.headers()["content-type"], "text/event-stream");
+    let mut text = String::new();
+    while !text.contains("previous_score") {
+        text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    let (_, first_alerts) = text.split_once("event: alerts\n").unwrap();
+    assert!(first_alerts.starts_with(&format!("id: {}\n", told[11].superstep())), "{text}");
+    get(&cluster, "/v1/alerts?threshold=0").await.assert_refused(400, "from 1 to 1000");
+}
+
+#[tokio::test]
+async fn a_recovery_leaves_a_gap_in_the_feed_and_its_reason_in_the_timeline() {
+    let cluster = start(&["--workers", "3"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    let began = superstep(&cluster).await;
+    let mut feed = cluster.client().alerts(1000, began);
+    feed.next().await.unwrap();
+    cluster.node("worker-1").kill();
+    assert!(
+        matches!(news(&mut feed).await, AlertEvent::Gap { after, superstep } if began <= after && after < superstep)
+    );
+
+    // There may be a second recovery, if the first went ahead without the worker.
+    for id in 100.. {
+        apply(&cluster, &format!("flag-{id}"), &[Change::Flag(id)]).await;
+        if let AlertEvent::Alerts { alerts, .. } = news(&mut feed).await {
+            assert!(alerts.iter().all(|alert| alert.profile.id >= 100 && alert.previous_score == 0));
+            break;
+        }
+    }
+    let timeline = get(&cluster, "/v1/timeline").await.json();
+    let epochs = timeline["epochs"].as_array().unwrap();
+    assert!(epochs.iter().any(|epoch| epoch["reason"].as_str().unwrap().contains("worker-1")), "{epochs:?}");
+}
