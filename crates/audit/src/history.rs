@@ -1,0 +1,194 @@
+//! All that the clients sent and got, in the order in which it happened.
+//!
+//! A batch enters the history before it is first sent, and an answer after it has arrived. So whatever stands before
+//! a batch in the history really was over before that batch began. On disk, a history is gzipped lines of JSON.
+#![allow(missing_docs)]
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Batch, Edge, VertexId};
+
+/// Microseconds since the recorder started, by its own steady clock.
+pub type Micros = u64;
+
+/// A batch flags a subscriber of its own, its *receipt*, and its writer unflags that this many batches later.
+pub const RECEIPT_BATCHES: usize = 40;
+
+/// One line of a history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// What the cluster held before the first batch. This alone is taken on the cluster's word.
+    Start {
+        gateways: Vec<String>,
+        window: Option<u32>,
+        cutoff: u64,
+        edges: Vec<Edge>,
+        flagged: Vec<VertexId>,
+    },
+    /// A batch is about to be sent for the first time.
+    Sending {
+        name: BatchName,
+        at: Micros,
+        batch: Batch,
+    },
+    /// Its writer is done with it: it was acknowledged, or the recording ended.
+    Sent {
+        name: BatchName,
+        at: Micros,
+        attempts: Vec<Attempt>,
+    },
+    Read(Read),
+    End {
+        at: Micros,
+    },
+}
+
+/// A writer's `index`th batch. A writer has one batch under way at a time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchName {
+    pub writer: usize,
+    pub index: usize,
+}
+
+/// One `POST /v1/updates`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub gateway: usize,
+    /// This was a copy with a bad row, which has to be refused whole.
+    pub spoiled: bool,
+    pub position: Result<u64, Failure>,
+}
+
+/// How a request can end without its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The connection was refused, so nothing was sent.
+    Unreachable,
+    /// It timed out or the connection broke.
+    Silence(String),
+    Refused {
+        status: u16,
+        retry_after: bool,
+        body: String,
+    },
+    /// An answer came whole, but not in the documented shape.
+    Garbled(String),
+}
+
+/// One read, or several exports from one pin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub gateway: usize,
+    pub asked: Micros,
+    pub answered: Micros,
+    /// `min_superstep` and `min_cutoff`.
+    pub at_least: Tag,
+    pub question: Question,
+    pub answer: Result<(Tag, Answer), Failure>,
+}
+
+/// The superstep that an answer names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    pub superstep: u64,
+    pub cutoff: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    Subscriber(VertexId),
+    Receipt(BatchName, VertexId),
+    Rings {
+        limit: usize,
+    },
+    Status,
+    /// Every table, from one pin.
+    Tables,
+    /// The subscribers alone, with no pin.
+    Subscribers,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// Nothing, for a 404.
+    Subscriber(Option<Scores>),
+    Rings(Vec<Ring>),
+    Status {
+        vertices: usize,
+        edges: usize,
+        moves: u64,
+    },
+    Tables(Tables),
+    Subscribers(Vec<Held>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tables {
+    pub subscribers: Vec<Held>,
+    pub edges: Vec<Edge>,
+    pub owners: Vec<(VertexId, u32)>,
+    pub rings: Vec<Ring>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Scores {
+    pub id: VertexId,
+    pub community: VertexId,
+    pub risk: u64,
+    pub score: u64,
+}
+
+/// A subscriber's scores, and the worker that says it holds the vertex.
+pub type Held = (Scores, u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ring {
+    pub label: VertexId,
+    pub score: u64,
+    pub size: u64,
+    pub flagged: u64,
+}
+
+impl Question {
+    /// Exports need every worker, and are few and large. The other reads are many and small.
+    pub fn is_export(self) -> bool {
+        matches!(self, Self::Tables | Self::Subscribers)
+    }
+}
+
+impl Read {
+    /// The superstep that answered, if one did.
+    pub fn tag(&self) -> Option<Tag> {
+        self.answer.as_ref().ok().map(|(tag, _)| *tag)
+    }
+}
+
+/// The events of a file of history.
+pub fn load(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Event>> + use<>> {
+    let lines = BufReader::new(GzDecoder::new(File::open(path)?)).lines();
+    Ok(lines.map(|line| Ok(serde_json::from_str(&line?)?)))
+}
+
+/// A file of history that is being written.
+pub(crate) struct Transcript(BufWriter<GzEncoder<File>>);
+
+impl Transcript {
+    pub fn create(path: &Path) -> io::Result<Self> {
+        Ok(Self(BufWriter::new(GzEncoder::new(File::create(path)?, Compression::fast()))))
+    }
+
+    pub fn add(&mut self, event: &Event) -> io::Result<()> {
+        serde_json::to_writer(&mut self.0, event)?;
+        self.0.write_all(b"\n")
+    }
+
+    pub fn close(self) -> io::Result<()> {
+        self.0.into_inner()?.finish().map(drop)
+    }
+}

@@ -1,0 +1,141 @@
+//! Holds a history against each promise, event by event, so that an hour takes little more memory than a minute.
+//!
+//! Order, tags, monotonic reads and refusals are judged at once. What a read said is judged at the next export, when
+//! the batches around its cutoff have been answered. Every export and every receipt is judged. Recomputing is too slow
+//! for every superstep, so other reads are judged at a few cutoffs between exports: those next to a pause in the
+//! supersteps, where faults do their harm.
+
+mod exactness;
+mod ledger;
+mod monotonic;
+mod progress;
+mod receipts;
+mod refusals;
+mod replay;
+mod tags;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use self::ledger::Ledger;
+use self::monotonic::Monotonic;
+use self::progress::Progress;
+use self::replay::Replay;
+use self::tags::Tags;
+use crate::history::{Answer, Event, Question, Read};
+use crate::{Check, Verdict};
+
+/// Between two exports, this many of the most read cutoffs are recomputed, and the one after each.
+const PAUSES_RECOMPUTED: usize = 2;
+/// While writes are stuck, exports wait for their answers only until there are this many.
+const EXPORTS_WAITING_MAX: usize = 4;
+
+/// Give it every event of a history, in order, and then ask for the verdict.
+pub struct Judge {
+    ledger: Ledger,
+    replay: Replay,
+    tags: Tags,
+    monotonic: Monotonic,
+    progress: Progress,
+    /// Reads whose content is yet to be judged, by cutoff.
+    reads: BTreeMap<u64, Vec<Read>>,
+    /// The cutoffs of the exports among them.
+    exports: VecDeque<u64>,
+    verdict: Verdict,
+}
+
+impl Default for Judge {
+    fn default() -> Self {
+        Self {
+            ledger: Ledger::default(),
+            replay: Replay::new(None, 0, &[], &[]),
+            tags: Tags::default(),
+            monotonic: Monotonic::default(),
+            progress: Progress::default(),
+            reads: BTreeMap::new(),
+            exports: VecDeque::new(),
+            verdict: Verdict::default(),
+        }
+    }
+}
+
+impl Judge {
+    /// Takes the history's next event.
+    pub fn observe(&mut self, event: Event) {
+        match event {
+            Event::Start { gateways, window, cutoff, edges, flagged } => {
+                self.ledger = Ledger::starting_at(cutoff);
+                self.replay = Replay::new(window, cutoff, &edges, &flagged);
+                self.progress = Progress::new(gateways.len());
+            }
+            Event::Sending { name, at, batch } => {
+                self.ledger.sending(name);
+                self.progress.sending(name, at, batch.updates.len());
+                self.replay.sending(name, batch);
+            }
+            Event::Sent { name, at, attempts } => {
+                self.verdict.note(Check::Order, self.ledger.sent(name, &attempts));
+                attempts.iter().for_each(|attempt| self.verdict.note(Check::Refusals, refusals::check_write(attempt)));
+                self.progress.sent(name, at, &attempts);
+            }
+            Event::Read(read) => self.read(read),
+            Event::End { at } => self.progress.end(at),
+        }
+        while let Some(&cutoff) = self.exports.front()
+            && (self.ledger.is_settled(cutoff) || self.exports.len() > EXPORTS_WAITING_MAX)
+        {
+            self.exports.pop_front();
+            self.judge_reads_until(cutoff);
+        }
+    }
+
+    /// The first few violations of each check, so far.
+    pub fn violations(&self) -> &[(Check, String)] {
+        &self.verdict.violations
+    }
+
+    /// Judges whatever is left.
+    pub fn verdict(mut self) -> Verdict {
+        self.judge_reads_until(u64::MAX);
+        self.verdict.note(Check::Progress, self.progress.check(self.ledger.acknowledged()));
+        Verdict { service: self.progress.service(), ..self.verdict }
+    }
+
+    fn read(&mut self, read: Read) {
+        self.progress.read(&read);
+        match &read.answer {
+            Err(failure) => {
+                let blame = |what| format!("{:?} on gateway {} {what}", read.question, read.gateway);
+                self.verdict.note(Check::Refusals, refusals::check(failure).map_err(blame));
+            }
+            &Ok((tag, _)) => {
+                self.verdict.note(Check::Tags, self.tags.check(tag));
+                self.verdict.note(Check::Monotonic, self.monotonic.check(&read, tag));
+                self.exports.extend(read.question.is_export().then_some(tag.cutoff));
+                self.reads.entry(tag.cutoff).or_default().push(read);
+            }
+        }
+    }
+
+    fn judge_reads_until(&mut self, last: u64) {
+        let due: Vec<_> = self.reads.extract_if(..=last, |_, _| true).collect();
+        for read in due.iter().flat_map(|(_, reads)| reads) {
+            if let (Question::Receipt(name, id), &Ok((tag, Answer::Subscriber(seen)))) = (read.question, &read.answer) {
+                self.verdict.note(Check::Durability, receipts::check(&mut self.ledger, name, id, tag, seen));
+            }
+        }
+        let due = &due[due.partition_point(|(cutoff, _)| *cutoff < self.replay.cutoff())..];
+        for (cutoff, reads) in worth_recomputing(due).into_iter().map(|index| &due[index]) {
+            exactness::check(&mut self.replay, &mut self.ledger, *cutoff, reads, &mut self.verdict);
+        }
+    }
+}
+
+/// Readers go at a steady pace, so the cutoffs read most are those at which the supersteps paused.
+fn worth_recomputing(due: &[(u64, Vec<Read>)]) -> BTreeSet<usize> {
+    let mut most_read: Vec<_> = (0..due.len()).collect();
+    most_read.sort_by_key(|&index| Reverse(due[index].1.len()));
+    let around_pauses = most_read.into_iter().take(PAUSES_RECOMPUTED).flat_map(|index| [index, index + 1]);
+    let exported = (0..due.len()).filter(|&index| due[index].1.iter().any(|read| read.question.is_export()));
+    around_pauses.chain(exported).filter(|&index| index < due.len()).collect()
+}

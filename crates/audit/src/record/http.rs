@@ -1,0 +1,235 @@
+//! The HTTP API as its documents describe it, with no retries, no failing over and no memory.
+
+use std::fmt::Write;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tidewater_model::{Batch, Change, Edge, VertexId};
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+use crate::history::{Answer, Failure, Held, Question, Ring, Scores, Tables, Tag};
+
+/// Short, so that writers often give up on a batch that the cluster goes on to take.
+const WRITE_PATIENCE: Duration = Duration::from_secs(5);
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+const EXPORT_PATIENCE: Duration = Duration::from_secs(60);
+const WAIT_MS: u64 = 2000;
+
+/// One gateway.
+pub struct Gateway {
+    url: String,
+    token: Option<String>,
+    agent: Agent,
+}
+
+/// An answer that arrived whole.
+struct Reply {
+    status: u16,
+    retry_after: bool,
+    tag: Option<Tag>,
+    body: Vec<u8>,
+}
+
+impl Gateway {
+    pub fn new(url: &str, token: Option<String>) -> Self {
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        let config = config.max_idle_connections(16).max_idle_connections_per_host(16);
+        let agent = config.timeout_connect(Some(Duration::from_secs(2))).build().into();
+        Self { url: url.trim_end_matches('/').into(), token, agent }
+    }
+
+    /// Sends updates as CSV, and gives their position.
+    pub fn write(&self, csv: &str) -> Result<u64, Failure> {
+        #[derive(Deserialize)]
+        struct Acknowledgement {
+            position: u64,
+        }
+        Ok(self.request("POST", "/v1/updates", csv, WRITE_PATIENCE)?.accepted()?.json::<Acknowledgement>()?.position)
+    }
+
+    pub fn read(&self, question: Question, at_least: Tag) -> Result<(Tag, Answer), Failure> {
+        #[derive(Deserialize)]
+        struct Rings {
+            rings: Vec<Ring>,
+        }
+        #[derive(Deserialize)]
+        struct Status {
+            vertices: usize,
+            edges: usize,
+            moves: u64,
+        }
+        let query = query(at_least);
+        let get = |path: String| self.request("GET", &path, "", READ_PATIENCE);
+        match question {
+            Question::Subscriber(id) | Question::Receipt(_, id) => {
+                let reply = get(format!("/v1/subscribers/{id}?{query}"))?;
+                if reply.status == 404 {
+                    return Ok((reply.tag_twice()?, Answer::Subscriber(None)));
+                }
+                let reply = reply.accepted()?;
+                Ok((reply.tag_twice()?, Answer::Subscriber(Some(reply.json()?))))
+            }
+            Question::Rings { limit } => {
+                let reply = get(format!("/v1/rings?limit={limit}&{query}"))?.accepted()?;
+                Ok((reply.tag_twice()?, Answer::Rings(reply.json::<Rings>()?.rings)))
+            }
+            Question::Status => {
+                let reply = get(format!("/v1/status?{query}"))?.accepted()?;
+                let Status { vertices, edges, moves } = reply.json()?;
+                Ok((reply.tag_twice()?, Answer::Status { vertices, edges, moves }))
+            }
+            Question::Subscribers => {
+                let reply = self.export("subscribers", &query)?;
+                Ok((reply.tag()?, Answer::Subscribers(reply.subscribers()?)))
+            }
+            Question::Tables => self.pinned(at_least, |pin| {
+                Ok(Answer::Tables(Tables {
+                    subscribers: pin("subscribers", "")?.subscribers()?,
+                    edges: pin("edges", "")?.rows()?,
+                    owners: pin("owners", "")?.rows()?,
+                    rings: pin("rings", "")?.rows()?,
+                }))
+            }),
+        }
+    }
+
+    /// The cluster's window, in seconds.
+    pub fn window(&self) -> Result<Option<u32>, Failure> {
+        #[derive(Deserialize)]
+        struct Status {
+            window_s: Option<u32>,
+        }
+        Ok(self.request("GET", "/v1/status", "", READ_PATIENCE)?.accepted()?.json::<Status>()?.window_s)
+    }
+
+    /// The edges and the flagged subscribers.
+    pub fn graph(&self, at_least: Tag) -> Result<(Tag, Vec<Edge>, Vec<VertexId>), Failure> {
+        #[derive(Deserialize)]
+        struct Row {
+            id: VertexId,
+            flagged: u64,
+        }
+        let (tag, (edges, rows)) = self
+            .pinned(at_least, |pin| Ok((pin("edges", "")?.rows()?, pin("subscribers", "&raw=true")?.rows::<Row>()?)))?;
+        Ok((tag, edges, rows.iter().filter(|row| row.flagged != 0).map(|row| row.id).collect()))
+    }
+
+    /// Pins a superstep, and lends `take` a way to export its tables.
+    fn pinned<T>(
+        &self,
+        at_least: Tag,
+        take: impl FnOnce(&dyn Fn(&str, &str) -> Result<Reply, Failure>) -> Result<T, Failure>,
+    ) -> Result<(Tag, T), Failure> {
+        #[derive(Deserialize)]
+        struct Pin {
+            pin: String,
+        }
+        let reply = self.request("POST", &format!("/v1/pins?{}", query(at_least)), "", READ_PATIENCE)?.accepted()?;
+        let (tag, Pin { pin }) = (reply.tag_twice()?, reply.json()?);
+        let taken = take(&|table, options| match self.export(table, &format!("pin={pin}{options}")) {
+            Ok(reply) if reply.tag != Some(tag) => {
+                Err(Failure::Garbled(format!("a pin of {tag:?} gave {table} of {:?}", reply.tag)))
+            }
+            Err(Failure::Refused { status: 404 | 410, .. }) => Err(Failure::Silence("the pin was lost".into())),
+            other => other,
+        });
+        // A pin that cannot be released lapses by itself.
+        drop(self.request("DELETE", &format!("/v1/pins/{pin}"), "", READ_PATIENCE));
+        Ok((tag, taken?))
+    }
+
+    fn export(&self, table: &str, query: &str) -> Result<Reply, Failure> {
+        self.request("GET", &format!("/v1/export/{table}?{query}"), "", EXPORT_PATIENCE)?.accepted()
+    }
+
+    fn request(&self, method: &str, path: &str, csv: &str, patience: Duration) -> Result<Reply, Failure> {
+        let send = || {
+            let mut request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.url));
+            if let Some(token) = &self.token {
+                request = request.header("Authorization", format!("Bearer {token}"));
+            }
+            let request = self.agent.configure_request(request.header("Content-Type", "text/csv").body(csv)?);
+            Reply::receive(self.agent.run(request.timeout_global(Some(patience)).build())?)
+        };
+        send().map_err(|error| match error {
+            ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => Failure::Unreachable,
+            other => Failure::Silence(other.to_string()),
+        })
+    }
+}
+
+impl Reply {
+    fn receive(mut response: Response<Body>) -> Result<Self, ureq::Error> {
+        let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
+        let tag = number("Tidewater-Superstep").zip(number("Tidewater-Cutoff"));
+        Ok(Self {
+            status: response.status().as_u16(),
+            retry_after: number("Retry-After").is_some(),
+            tag: tag.map(|(superstep, cutoff)| Tag { superstep, cutoff }),
+            body: response.body_mut().with_config().limit(u64::MAX).read_to_vec()?,
+        })
+    }
+
+    fn accepted(self) -> Result<Self, Failure> {
+        if self.status == 200 {
+            return Ok(self);
+        }
+        let body = String::from_utf8_lossy(&self.body).into();
+        Err(Failure::Refused { status: self.status, retry_after: self.retry_after, body })
+    }
+
+    fn tag(&self) -> Result<Tag, Failure> {
+        self.tag.ok_or_else(|| Failure::Garbled("the headers name no superstep".into()))
+    }
+
+    /// JSON answers name their superstep in the headers and again in the body.
+    fn tag_twice(&self) -> Result<Tag, Failure> {
+        match (self.tag()?, self.json::<Tag>()?) {
+            (headers, body) if headers == body => Ok(body),
+            (headers, body) => Err(Failure::Garbled(format!("the headers say {headers:?} and the body {body:?}"))),
+        }
+    }
+
+    fn json<T: DeserializeOwned>(&self) -> Result<T, Failure> {
+        let garbled = |error| Failure::Garbled(format!("{error} in {}", String::from_utf8_lossy(&self.body)));
+        serde_json::from_slice(&self.body).map_err(garbled)
+    }
+
+    fn rows<T: DeserializeOwned>(&self) -> Result<Vec<T>, Failure> {
+        let rows: Result<_, _> = csv::Reader::from_reader(&self.body[..]).deserialize().collect();
+        rows.map_err(|error| Failure::Garbled(error.to_string()))
+    }
+
+    fn subscribers(&self) -> Result<Vec<Held>, Failure> {
+        let held = |(id, community, risk, score, worker)| (Scores { id, community, risk, score }, worker);
+        Ok(self.rows()?.into_iter().map(held).collect())
+    }
+}
+
+fn query(Tag { superstep, cutoff }: Tag) -> String {
+    let mut query = format!("wait_ms={WAIT_MS}");
+    for (name, least) in [("min_superstep", superstep), ("min_cutoff", cutoff)] {
+        if least > 0 {
+            _ = write!(query, "&{name}={least}");
+        }
+    }
+    query
+}
+
+/// The body of a write.
+pub fn csv(batch: &Batch) -> String {
+    let mut text = String::from("source,seq,op,src,dst,weight,time\n");
+    for update in &batch.updates {
+        _ = write!(text, "{},{},", batch.sources[usize::from(update.source)], update.seq);
+        _ = match update.change {
+            Change::Insert(Edge { src, dst, weight, time }) => writeln!(text, "insert,{src},{dst},{weight},{time}"),
+            Change::Expire { src, dst } => writeln!(text, "expire,{src},{dst},,"),
+            Change::Flag(id) => writeln!(text, "flag,{id},,,"),
+            Change::Unflag(id) => writeln!(text, "unflag,{id},,,"),
+        };
+    }
+    text
+}

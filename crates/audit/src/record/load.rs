@@ -1,0 +1,147 @@
+//! What the writers send: a changing call graph, built so that it can be judged without the cluster's log.
+//!
+//! A batch whose first answer was lost may be in the log earlier than its acknowledgement says, and nobody outside can
+//! tell where. So batches that are under way together must commute. Every edge and flag is one of three kinds:
+//!
+//! - *owned*: one writer does anything to it;
+//! - *shared*: all writers insert it at once, and only the window removes it;
+//! - *relayed*: any writer does anything to it, but only while that writer holds the baton.
+//!
+//! The window is the other thing that could tell two orders apart. A batch opens with an insert at its [`Clock`] time
+//! T, and stream time cannot pass T + 1 until the batch is acknowledged. An edge's times all fall on one of four
+//! *phases*, and a batch leaves alone the edges whose phase would leave the window at T + 1.
+//!
+//! [`Clock`]: super::clock::Clock
+
+use fastrand::Rng;
+use tidewater_model::{Change, Edge, Time, VertexId};
+
+use crate::history::{BatchName, RECEIPT_BATCHES};
+
+const CIRCLE: u64 = 24;
+const CONTACTS: u64 = 8;
+const PHASES: u32 = 4;
+/// The shortest window that keeps the latest time of every phase well inside it.
+pub const WINDOW_MIN: u32 = 2 * PHASES;
+/// How often a subscriber changes circles, which keeps vertices migrating.
+const ERA_SECONDS: u64 = 90;
+
+/// The subscribers, and who calls whom.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// Makes this run's subscribers differ from those of earlier runs on the same cluster.
+    pub run: u64,
+    pub subscribers: u64,
+    pub writers: usize,
+    pub window: Option<u32>,
+}
+
+/// What a batch is allowed to do.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub name: BatchName,
+    pub time: Time,
+    pub has_baton: bool,
+}
+
+enum Right {
+    Anything,
+    Insert,
+    Nothing,
+}
+
+impl Load {
+    /// A batch's changes: its writer's tally, its receipt, and `count` more.
+    pub fn changes(&self, turn: Turn, count: usize, rng: &mut Rng) -> Vec<Change> {
+        let BatchName { writer, index } = turn.name;
+        // The tally's ends change with time, so that it is never renewed just as the window takes it.
+        let tally = |end: u64| self.id(1 << 62 | (writer as u64) << 40 | u64::from(turn.time) << 1 | end);
+        let mut changes = vec![
+            Change::Insert(Edge { src: tally(0), dst: tally(1), weight: 1, time: turn.time }),
+            Change::Flag(self.receipt(turn.name)),
+        ];
+        let lapsed = index.checked_sub(RECEIPT_BATCHES);
+        changes.extend(lapsed.map(|index| Change::Unflag(self.receipt(BatchName { writer, index }))));
+        changes.extend(std::iter::repeat_with(|| self.draw(turn, rng)).flatten().take(count));
+        changes
+    }
+
+    pub fn receipt(&self, name: BatchName) -> VertexId {
+        self.id(1 << 63 | (name.writer as u64) << 40 | name.index as u64)
+    }
+
+    /// A subscriber, who may or may not be in the graph.
+    pub fn anyone(&self, rng: &mut Rng) -> VertexId {
+        self.id(rng.u64(..self.subscribers))
+    }
+
+    /// A change, unless the one drawn is not this batch's to make.
+    fn draw(&self, turn: Turn, rng: &mut Rng) -> Option<Change> {
+        let caller = rng.u64(..self.subscribers);
+        let src = self.id(caller);
+        if rng.u8(..100) == 0 {
+            let change = if rng.u8(..12) == 0 { Change::Flag(src) } else { Change::Unflag(src) };
+            return matches!(self.right(turn, scramble(src)), Right::Anything).then_some(change);
+        }
+        let is_expiry = rng.u8(..100) < 35;
+        let era = (u64::from(turn.time) + scramble(caller) % ERA_SECONDS) / ERA_SECONDS;
+        let side = if is_expiry { rng.u64(..2) } else { era % 2 };
+        let dst = self.id(self.contact(caller, side, rng.u64(..CONTACTS)));
+        let key = scramble(scramble(src) ^ dst);
+        let phase = (key >> 32) as u32 % PHASES;
+        if self.window.is_some_and(|window| (turn.time + 1).wrapping_sub(window) % PHASES == phase) {
+            return None;
+        }
+        let time = turn.time - (turn.time - phase) % PHASES;
+        let weight = if rng.u16(..5000) == 0 { u32::MAX - 1 } else { rng.u32(1..=3) };
+        match self.right(turn, key) {
+            Right::Anything if is_expiry => Some(Change::Expire { src, dst }),
+            Right::Anything if rng.u8(..20) == 0 => {
+                let late = PHASES * rng.u32(..=self.window.unwrap_or(0).min(1 << 20) / 2);
+                Some(Change::Insert(Edge { src, dst, weight, time: time - late }))
+            }
+            Right::Anything | Right::Insert if !is_expiry => Some(Change::Insert(Edge { src, dst, weight, time })),
+            _ => None,
+        }
+    }
+
+    fn right(&self, turn: Turn, key: u64) -> Right {
+        match key % 16 {
+            0 => Right::Insert,
+            1 | 2 if turn.has_baton => Right::Anything,
+            3.. if (key >> 8) as usize % self.writers == turn.name.writer => Right::Anything,
+            _ => Right::Nothing,
+        }
+    }
+
+    /// The first contact is a hub or a busy number, the second a stranger, and the rest are in the caller's circle,
+    /// where they may be the caller. A fifth of the subscribers have two circles, one for each `side`.
+    fn contact(&self, caller: u64, side: u64, which: u64) -> u64 {
+        let dice = scramble(caller * CONTACTS + which);
+        let among = |one_in: u64| (dice >> 8) % (self.subscribers / one_in + 1);
+        match which {
+            0 if dice.is_multiple_of(2) => among(4000),
+            0 => among(200),
+            1 => among(1),
+            _ => {
+                let near = if side == 1 && caller.is_multiple_of(5) { scramble(caller) } else { caller };
+                near % self.subscribers / CIRCLE * CIRCLE + dice % CIRCLE
+            }
+        }
+    }
+
+    fn id(&self, number: u64) -> VertexId {
+        match number {
+            300 => 0,
+            400 => u64::MAX,
+            _ => scramble(number ^ self.run),
+        }
+    }
+}
+
+/// A bijection that mixes well: MurmurHash3's finaliser.
+fn scramble(mut x: u64) -> u64 {
+    x = (x ^ x >> 33).wrapping_mul(0xFF51_AFD7_ED55_8CCD);
+    x = (x ^ x >> 33).wrapping_mul(0xC4CE_B9FE_1A85_EC53);
+    x ^ x >> 33
+}

@@ -1,0 +1,73 @@
+//! The readers, one for each way that a client may read.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+
+use super::Shared;
+use crate::history::{BatchName, Question, RECEIPT_BATCHES, Tag};
+
+const READ_EVERY: Duration = Duration::from_millis(15);
+
+/// Stays on one gateway and passes nothing, so that only the gateway keeps it from going back.
+pub fn stay(shared: &Shared, gateway: usize, mut rng: Rng) {
+    repeat(shared, || _ = shared.read(gateway, question(shared, &mut rng), Tag::default()));
+}
+
+/// Hops between gateways, passing the last superstep that it saw.
+pub fn hop(shared: &Shared, mut rng: Rng) {
+    let mut superstep = 0;
+    repeat(shared, || {
+        let gateway = rng.usize(..shared.gateways.len());
+        let tag = shared.read(gateway, question(shared, &mut rng), Tag { superstep, cutoff: 0 });
+        superstep = tag.map_or(superstep, |tag| tag.superstep);
+    });
+}
+
+/// Asks any gateway for the receipt of the latest acknowledged batch, passing its position.
+pub fn read_own_writes(shared: &Shared, mut rng: Rng) {
+    repeat(shared, || {
+        let (name, cutoff) = *shared.latest.lock();
+        let question = Question::Receipt(name, shared.load.receipt(name));
+        shared.read(rng.usize(..shared.gateways.len()), question, Tag { superstep: 0, cutoff });
+    });
+}
+
+/// Exports from each gateway in turn. It never goes back, so the judge needs only one copy of the graph.
+pub fn export(shared: &Shared, mut rng: Rng) {
+    let (mut superstep, mut gateway, mut due) = (0, 0, Instant::now());
+    repeat(shared, || {
+        let closing = shared.closing_cutoff();
+        if (closing.is_none() && Instant::now() < due) || shared.judge_is_behind() {
+            return;
+        }
+        gateway = (gateway + 1) % shared.gateways.len();
+        let question = if closing.is_none() && rng.u8(..4) == 0 { Question::Subscribers } else { Question::Tables };
+        if let Some(tag) = shared.read(gateway, question, Tag { superstep, cutoff: closing.unwrap_or(0) }) {
+            (superstep, due) = (tag.superstep, Instant::now() + shared.plan.export_every);
+        }
+    });
+}
+
+fn question(shared: &Shared, rng: &mut Rng) -> Question {
+    match rng.u8(..10) {
+        0 => Question::Status,
+        1 => Question::Rings { limit: rng.usize(1..=50) },
+        2..=4 => {
+            // One that is just appearing, or just lapsing, shows a cutoff that is off by a single batch.
+            let BatchName { writer, index } = shared.latest.lock().0;
+            let back = rng.usize(..4) + if rng.bool() { RECEIPT_BATCHES } else { 0 };
+            let name = BatchName { writer, index: (index + 2).saturating_sub(back) };
+            Question::Receipt(name, shared.load.receipt(name))
+        }
+        _ => Question::Subscriber(shared.load.anyone(rng)),
+    }
+}
+
+fn repeat(shared: &Shared, mut read: impl FnMut()) {
+    while !shared.is_over() {
+        read();
+        thread::sleep(READ_EVERY);
+    }
+}

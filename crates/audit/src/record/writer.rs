@@ -1,0 +1,130 @@
+//! A writer: sends each batch until it is acknowledged, and misbehaves in every way that the API allows.
+//!
+//! It retries on another gateway, sends a batch to two at once, numbers its updates out of order and with gaps, repeats
+//! other writers' ids from moments or ages ago with the same or another content, and now and then sends a bad row.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use tidewater_model::{Batch, Change, Update};
+
+use super::load::Turn;
+use super::{Shared, http};
+use crate::history::{Attempt, BatchName, Event};
+
+const BATCH_EVERY: Duration = Duration::from_millis(50);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const BATCH_CHANGES_MAX: usize = 5000;
+const REMEMBERED: usize = 4096;
+
+/// Acknowledged updates, for any writer to send again.
+#[derive(Default)]
+pub struct Echoes {
+    /// An even sample of the whole run.
+    old: Vec<Update>,
+    offered: usize,
+    latest: Vec<Update>,
+}
+
+impl Echoes {
+    fn remember(&mut self, updates: &[Update], rng: &mut Rng) {
+        self.latest = updates.iter().copied().take(100).collect();
+        self.offered += 1;
+        let sample = updates[rng.usize(..updates.len())];
+        match self.old.get_mut(rng.usize(..self.offered)).filter(|_| self.offered > REMEMBERED) {
+            Some(place) => *place = sample,
+            None if self.offered <= REMEMBERED => self.old.push(sample),
+            None => {}
+        }
+    }
+
+    fn draw(&self, rng: &mut Rng) -> Option<Update> {
+        let from = if rng.bool() { &self.old } else { &self.latest };
+        rng.choice(from).copied()
+    }
+}
+
+struct Writer<'a> {
+    shared: &'a Shared,
+    rng: Rng,
+    gateway: usize,
+    numbered: u64,
+}
+
+pub fn write(shared: &Shared, writer: usize, rng: Rng) {
+    let mut this = Writer { shared, rng, gateway: writer % shared.gateways.len(), numbered: 0 };
+    let (started, mut made) = (Instant::now(), 0);
+    let rate = shared.plan.rate as f64 / shared.plan.writers as f64;
+    for index in (0..).take_while(|_| shared.is_writing()) {
+        let began = Instant::now();
+        let count = ((started.elapsed().as_secs_f64() * rate) as usize - made).min(BATCH_CHANGES_MAX);
+        made += count;
+
+        let (name, baton) = (BatchName { writer, index }, shared.baton.try_lock());
+        let turn = Turn { name, time: shared.clock.lock().next(writer), has_baton: baton.is_some() };
+        let batch = this.compose(turn, count);
+        shared.record(Event::Sending { name, at: shared.now(), batch: batch.clone() });
+        let attempts = this.deliver(&batch);
+        let position = attempts.iter().filter_map(|attempt| attempt.position.as_ref().ok().copied()).min();
+        shared.record(Event::Sent { name, at: shared.now(), attempts });
+        drop(baton);
+
+        if let Some(position) = position {
+            shared.echoes.lock().remember(&batch.updates, &mut this.rng);
+            shared.acknowledged(name, position);
+        }
+        thread::sleep(BATCH_EVERY.saturating_sub(began.elapsed()));
+    }
+}
+
+impl Writer<'_> {
+    fn compose(&mut self, turn: Turn, count: usize) -> Batch {
+        let source = turn.name.writer as u16;
+        let mut updates = Vec::new();
+        for change in self.shared.load.changes(turn, count, &mut self.rng) {
+            let shuffled = (2 * self.numbered) ^ 0x2B5;
+            self.numbered += 1;
+            updates.push(Update { source, seq: if source == 1 { u64::MAX - shuffled } else { shuffled }, change });
+            if self.rng.u8(..30) == 0 {
+                let repeat = if self.rng.u8(..4) == 0 { None } else { self.shared.echoes.lock().draw(&mut self.rng) };
+                let mut repeat = repeat.unwrap_or_else(|| updates[self.rng.usize(..updates.len())]);
+                if self.rng.bool() {
+                    repeat.change = Change::Flag(self.rng.u64(..));
+                }
+                updates.push(repeat);
+            }
+        }
+        Batch { sources: self.shared.sources.clone(), updates }
+    }
+
+    fn deliver(&mut self, batch: &Batch) -> Vec<Attempt> {
+        let gateways = &self.shared.gateways;
+        let send =
+            |gateway: usize, csv: &str, spoiled| Attempt { gateway, spoiled, position: gateways[gateway].write(csv) };
+        let (csv, mut attempts) = (http::csv(batch), Vec::new());
+        if self.rng.u8(..50) == 0 {
+            // If any of this were applied, it would leave a stray flag and use up an id of the real batch.
+            let stray = Update { change: Change::Flag(self.rng.u64(..)), ..batch.updates[0] };
+            let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray] });
+            attempts.push(send(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
+        }
+        loop {
+            let (first, second) = (self.gateway, (self.gateway + 1) % gateways.len());
+            let twice = self.rng.u8(..20) == 0;
+            thread::scope(|scope| {
+                let twin = twice.then(|| scope.spawn(|| send(second, &csv, false)));
+                attempts.push(send(first, &csv, false));
+                attempts.extend(twin.map(|twin| twin.join().expect("sending does not panic")));
+            });
+            let done = attempts.iter().any(|attempt| attempt.position.is_ok());
+            if !done || self.rng.u8(..20) == 0 {
+                self.gateway = second;
+            }
+            if done || self.shared.is_over() {
+                return attempts;
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+}
