@@ -3,12 +3,16 @@
 //! The rounds are laid out one after another, not in a loop, so timestamps stay plain integers. One arrangement of the
 //! graph serves every round, each round's labels are produced already arranged for the next, and the first round reads
 //! the graph itself, since a neighbour's first label is its id.
+//!
+//! A reduction reads all of a key's input whenever any of it changes, which is costly for hubs. So a second variant is
+//! told in advance who they are. It divides their votes by label among 63 boxes, whose winners go to a final. That saves
+//! CPU on small batches, but doubles the exchanges, so neither variant is always the better.
 
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 use differential_dataflow::input::InputSession;
 use differential_dataflow::operators::arrange::{Arranged, TraceAgent};
 use differential_dataflow::trace::implementations::{ValBuilder, ValSpine};
@@ -19,19 +23,30 @@ use timely::worker::Worker;
 use crate::figures::{Figures, resident_bytes, timed};
 use crate::task::{Delta, ROUNDS, Rank, Task, digest};
 
-type Spine = ValSpine<Rank, Rank, u32, i32>;
-type ByVertex<'scope> = Arranged<'scope, TraceAgent<Spine>>;
+/// A rank, shifted left past a bit that marks hubs. For a hub's box, the box's number from 1 is above that.
+type Key = u32;
+type Spine = ValSpine<Key, Key, u32, i32>;
+type ByKey<'scope> = Arranged<'scope, TraceAgent<Spine>>;
+
+const VERTEX_BITS: u32 = 26;
+const VERTEX_MASK: Key = (1 << VERTEX_BITS) - 1;
+const HUB_EDGES_MIN: u32 = 1_000;
 
 static DIGEST: AtomicU64 = AtomicU64::new(0);
 
-pub fn run(task: Task, threads: usize) -> Result<Vec<Figures>> {
+pub fn run(task: Task, threads: usize, splits_hubs: bool) -> Result<Vec<Figures>> {
+    ensure!(task.ids.len() <= (VERTEX_MASK >> 1) as usize, "too many vertices for 32-bit keys");
+    let mut degrees = vec![0; task.ids.len()];
+    task.base.iter().flat_map(|&(src, dst)| [src, dst]).for_each(|end| degrees[end as usize] += 1);
+    let key = |rank: Rank| rank << 1 | Key::from(splits_hubs && degrees[rank as usize] >= HUB_EDGES_MIN);
     // Each thread takes its part and frees it once it is fed, so that the input does not count as memory.
-    let parts: Vec<_> = (0..threads).map(|thread| std::sync::Mutex::new(part_of(&task, thread, threads))).collect();
-    drop(task);
+    let parts: Vec<_> =
+        (0..threads).map(|thread| std::sync::Mutex::new(part_of(&task, key, thread, threads))).collect();
+    drop((task, degrees));
     let together = Barrier::new(threads);
     let workers = timely::execute(timely::Config::process(threads), move |worker| {
         let phases = std::mem::take(&mut *parts[worker.index()].lock().expect("no thread has panicked"));
-        let mut dataflow = Dataflow::new(worker);
+        let mut dataflow = Dataflow::new(worker, splits_hubs);
         let measure = |batches: Vec<Vec<Delta>>| {
             let commit = |batch| {
                 together.wait();
@@ -47,26 +62,36 @@ pub fn run(task: Task, threads: usize) -> Result<Vec<Figures>> {
 }
 
 /// One thread's share of every batch, with the base graph as a first phase.
-fn part_of(task: &Task, thread: usize, threads: usize) -> Vec<Vec<Vec<Delta>>> {
-    let base = task.base.iter().skip(thread).step_by(threads).map(|&edge| (edge, 1)).collect();
-    let share = |batch: &Vec<Delta>| batch.iter().skip(thread).step_by(threads).copied().collect();
+fn part_of(task: &Task, key: impl Fn(Rank) -> Key, thread: usize, threads: usize) -> Vec<Vec<Vec<Delta>>> {
+    let keyed = |((src, dst), sign): Delta| ((key(src), key(dst)), sign);
+    let base = task.base.iter().skip(thread).step_by(threads).map(|&edge| keyed((edge, 1))).collect();
+    let share = |batch: &Vec<Delta>| batch.iter().skip(thread).step_by(threads).copied().map(keyed).collect();
     [vec![base]].into_iter().chain(task.phases.iter().map(|batches| batches.iter().map(share).collect())).collect()
 }
 
 struct Dataflow {
-    edges: InputSession<u32, (Rank, Rank), i32>,
+    edges: InputSession<u32, (Key, Key), i32>,
     done: ProbeHandle<u32>,
 }
 
 impl Dataflow {
-    fn new(worker: &mut Worker) -> Self {
+    fn new(worker: &mut Worker, splits_hubs: bool) -> Self {
         let (mut edges, done) = (InputSession::new(), ProbeHandle::new());
         worker.dataflow(|scope| {
             let graph = edges.to_collection(scope).flat_map(|(src, dst)| [(src, dst), (dst, src)]).arrange_by_key();
-            let labels = (1..ROUNDS).fold(commonest(graph.clone()), |labels, _| {
-                commonest(graph.clone().join_core(labels, |_, &hearer, &label| [(hearer, label)]).arrange_by_key())
+            let first = (commonest(graph.clone()), None);
+            let (labels, hub_labels) = (1..ROUNDS).fold(first, |(labels, hub_labels), _| {
+                let vote = |_: &Key, &hearer: &Key, &label: &Key| Some((ballot_box(hearer, label), label));
+                let cast = |labels| ByKey::join_core(graph.clone(), labels, vote);
+                let votes = hub_labels.map(cast).into_iter().fold(cast(labels), |all, more| all.concat(more));
+                let winners = commonest(votes.arrange_by_key());
+                let finalist = |&key: &Key, &label: &Key| (key > VERTEX_MASK).then_some((key & VERTEX_MASK, label));
+                let finals = splits_hubs.then(|| commonest(winners.clone().flat_map_ref(finalist).arrange_by_key()));
+                (winners, finals)
             });
-            let digests = labels.as_collection(|&vertex, &label| digest(vertex, label));
+            let term = |&key: &Key, &label: &Key| (key <= VERTEX_MASK).then(|| digest(key >> 1, label >> 1));
+            let digests =
+                hub_labels.into_iter().fold(labels.flat_map_ref(term), |all, hubs| all.concat(hubs.flat_map_ref(term)));
             let add_up = digests.inspect_batch(|_, changes| {
                 let terms = changes.iter().map(|&(term, _, sign)| term.wrapping_mul(i64::from(sign) as u64));
                 DIGEST.fetch_add(terms.fold(0, u64::wrapping_add), Ordering::SeqCst);
@@ -85,16 +110,22 @@ impl Dataflow {
     }
 }
 
-/// For each vertex, the label that it heard most often. Labels arrive in order, and the smallest wins a draw.
-fn commonest(heard: ByVertex<'_>) -> ByVertex<'_> {
+fn ballot_box(hearer: Key, label: Key) -> Key {
+    if hearer & 1 == 0 { hearer } else { hearer | (1 + (label >> 1) % (Key::MAX >> VERTEX_BITS)) << VERTEX_BITS }
+}
+
+/// For each key, the label that it heard most often. Labels arrive in order, and the smallest wins a draw.
+/// The winner in one of a hub's boxes keeps its number of votes.
+fn commonest(heard: ByKey<'_>) -> ByKey<'_> {
     heard.reduce_abelian::<_, ValBuilder<_, _, _, _>, Spine, _, _>(
         "Commonest",
-        |_, tallies, winner| {
-            winner.extend(tallies.iter().rev().max_by_key(|(_, votes)| *votes).map(|(label, _)| (**label, 1)))
+        |&key, tallies, winner| {
+            let most = tallies.iter().rev().max_by_key(|(_, votes)| *votes);
+            winner.extend(most.map(|&(&label, votes)| (label, if key > VERTEX_MASK { votes } else { 1 })));
         },
-        |batch, &vertex, changes| {
+        |batch, &key, changes| {
             batch.clear();
-            batch.extend(changes.drain(..).map(|(label, time, sign)| ((vertex, label), time, sign)));
+            batch.extend(changes.drain(..).map(|(label, time, sign)| ((key, label), time, sign)));
         },
     )
 }

@@ -46,6 +46,7 @@ struct Arguments {
 enum Contender {
     Tidewater,
     Differential,
+    DifferentialHubs,
     Plain,
 }
 
@@ -82,27 +83,27 @@ fn compare(arguments: &Arguments) -> Result<()> {
         ensure!(output.status.success(), "{name} failed");
         Ok((name, serde_json::from_slice::<Vec<Figures>>(&output.stdout)?))
     };
-    let results = [run("tidewater")?, run("differential")?, run("plain")?];
+    let results = [run("tidewater")?, run("differential")?, run("differential-hubs")?, run("plain")?];
 
     println!("{} edges, seed {}, on cores {}\n", task.base.len(), arguments.seed, arguments.cores);
     tabulate(&results)
 }
 
-fn tabulate(results: &[(&str, Vec<Figures>); 3]) -> Result<()> {
+fn tabulate(results: &[(&str, Vec<Figures>); 4]) -> Result<()> {
     let row = |title: &str, name: &str, Figures { latency, cpu, memory_bytes, digest }| {
         let [latency, cpu] = [latency, cpu].map(|time| time.as_secs_f64() * 1e3);
-        println!("{title:<18}{name:<14}{latency:>12.1}{cpu:>12.1}{:>12}  {digest:016x}", memory_bytes >> 20);
+        println!("{title:<18}{name:<19}{latency:>12.1}{cpu:>12.1}{:>12}  {digest:016x}", memory_bytes >> 20);
     };
-    println!("{:<32}{:>12}{:>12}{:>12}  labels", "", "latency ms", "CPU ms", "memory MiB");
+    println!("{:<37}{:>12}{:>12}{:>12}  labels", "", "latency ms", "CPU ms", "memory MiB");
     let titles = ["from nothing".into()].into_iter().chain(PHASES.map(|(size, _)| format!("{size} changes")));
     for (phase, title) in titles.enumerate() {
-        for ((name, figures), title) in results.iter().zip([title.as_str(), "", ""]) {
+        for ((name, figures), title) in results.iter().zip([title.as_str(), "", "", ""]) {
             row(title, name, figures[phase]);
         }
         ensure!(results.iter().all(|it| it.1[phase].digest == results[0].1[phase].digest), "the labels differ");
     }
 
-    let [(name, tidewater), _, (_, plain)] = results;
+    let [(name, tidewater), .., (_, plain)] = results;
     let (&[.., restart, one_round], &[.., rerun]) = (&tidewater[..], &plain[..]) else { bail!("phases are missing") };
     row("restart", name, restart);
     row("restart, 1 round", name, one_round);
@@ -127,7 +128,8 @@ fn contend(contender: Contender, task: Task, placement: &str) -> Result<()> {
                 .build()?
                 .block_on(cluster::run(&task, &binary, &options))
         }
-        Contender::Differential => differential::run(task, cores),
+        Contender::Differential => differential::run(task, cores, false),
+        Contender::DifferentialHubs => differential::run(task, cores, true),
         Contender::Plain => plain::run(&task),
     };
     println!("{}", serde_json::to_string(&figures?)?);

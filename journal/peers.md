@@ -1,0 +1,27 @@
+# Label propagation against differential dataflow and a plain loop
+
+The aim: a quarter of differential dataflow's CPU and half its latency in less memory, and a full run for at most twice
+the CPU of a plain loop. `benchmarks/peers` has the command and says what each figure includes.
+
+## First figures
+
+1M subscribers, 7.5M edges, ten rounds, eight cores, seed 22. All labels were equal after every phase. The cores were shared
+with other work (load average 60 to 140 on 32), so the latencies say little; the CPU times are steadier.
+
+| CPU ms / latency ms / MiB | Tidewater | Differential | Differential, hubs split | Plain loop |
+|---|---|---|---|---|
+| From nothing | 40,950 / 9,768 / 1,531 | 49,712 / 10,904 / 1,831 | 46,169 / 9,532 / 1,898 | 2,908 / 1,020 / 206 |
+| 500 changes | 169 / 83 / 1,113 | 435 / 157 / 1,898 | 331 / 163 / 1,909 | 3,041 / 1,378 / 217 |
+| 5,000 | 836 / 310 / 1,143 | 2,437 / 650 / 2,499 | 2,312 / 1,197 / 2,481 | 3,314 / 1,167 / 216 |
+| 50,000 | 4,340 / 1,705 / 1,173 | 12,851 / 3,000 / 3,067 | 11,332 / 4,435 / 3,035 | 2,954 / 873 / 220 |
+
+That is a miss. Tidewater takes 0.34 to 0.39 of differential's CPU, and 0.36 to 0.51 of the variant's. A restart from a
+checkpoint took 13.5 s of CPU, and 4.7 s with one round, so the ten rounds cost about 3.3 times the plain loop. An earlier
+run (seed 21, an older commit, a load average of several hundred) gave 0.39 to 0.45, and 5.7 times.
+
+## Making the peer stronger
+
+A reduction rereads all of a hub's votes when one changes. I expected that counting them in two stages would win
+everywhere. In three alternating pairs of runs it cut the CPU of 500 changes from 353, 357 and 414 ms to 278, 298 and 296,
+but made 5,000 changes slower every time (428, 324 and 434 ms against 712, 1,073 and 603), presumably because it doubles the
+exchanges. Neither variant is the better, so both run, and Tidewater should be held to the best of each column.
