@@ -16,6 +16,7 @@ const TOOLS: &[(&str, &str)] = &[
     ("python3", "python3-venv"),
     ("ip", "iproute2"),
     ("nft", "nftables"),
+    ("npm", "npm"),
     ("chromium", "chromium"),
 ];
 

@@ -1,6 +1,7 @@
 //! The project's own chores. `cargo xtask test` is all that CI runs, so passing here predicts passing there.
 
 mod acceptance;
+mod console;
 mod install;
 
 use std::path::Path;
@@ -19,6 +20,8 @@ enum Task {
     Install,
     /// Check formatting, lints and documentation
     Lint,
+    /// Check the web console, and test it in a browser
+    Console,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,
 }
@@ -29,11 +32,13 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Install => install::missing_tools(&shell),
         Task::Lint => lint(&shell),
+        Task::Console => console::test(&shell),
         Task::Accept => acceptance::run(&shell),
         Task::Test => {
             stage("install", || install::missing_tools(&shell))?;
             stage("lint", || lint(&shell))?;
             stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
+            stage("console", || console::test(&shell))?;
             if acceptance::is_available(&shell) {
                 stage("acceptance", || acceptance::run(&shell))?;
             }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod alerts;
+mod console;
 mod exports;
 mod health;
 mod inquiries;
@@ -72,6 +73,7 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
     let (router, document) = all.merge(readers).merge(writers).merge(admins).merge(anyone).split_for_parts();
     let document = Arc::new(completed(document));
     router
+        .merge(console::files())
         .route("/openapi.json", get(async move || Json(document)))
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"))

@@ -104,7 +104,7 @@ impl Stage<'_> {
             [format!("curl {gateway}/v1/subscribers/{subscriber}"), format!("curl '{gateway}/v1/rings?limit=3'")];
         let mut screen = stdout().is_terminal().then(Screen::open).transpose()?;
         if screen.is_none() {
-            writeln!(stdout(), "Try: {}\nTry: {}", commands[0], commands[1])?;
+            writeln!(stdout(), "The console is at {gateway}/\nTry: {}\nTry: {}", commands[0], commands[1])?;
         }
         let mut ticks = interval(Duration::from_millis(if screen.is_some() { 200 } else { 1_000 }));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -113,7 +113,7 @@ impl Stage<'_> {
             // While the cluster recovers from whatever the viewer did to it, the last picture stays.
             let scene = timeout(Duration::from_secs(1), self.look()).await.ok().flatten();
             match (&mut screen, scene) {
-                (Some(screen), Some(scene)) => screen.draw(&scene, &commands)?,
+                (Some(screen), Some(scene)) => screen.draw(&scene, gateway, &commands)?,
                 (None, Some(scene)) => writeln!(stdout(), "{}", scene.line())?,
                 (_, None) => {}
             }

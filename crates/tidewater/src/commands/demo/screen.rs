@@ -41,8 +41,8 @@ impl Screen {
         Ok(false)
     }
 
-    pub fn draw(&mut self, scene: &Scene, commands: &[String]) -> io::Result<()> {
-        self.0.draw(|frame| draw(frame, scene, commands)).map(drop)
+    pub fn draw(&mut self, scene: &Scene, gateway: &str, commands: &[String]) -> io::Result<()> {
+        self.0.draw(|frame| draw(frame, scene, gateway, commands)).map(drop)
     }
 }
 
@@ -52,7 +52,7 @@ impl Drop for Screen {
     }
 }
 
-fn draw(frame: &mut Frame, scene: &Scene, commands: &[String]) {
+fn draw(frame: &mut Frame, scene: &Scene, gateway: &str, commands: &[String]) {
     let rows = [Length(2), Length(3), Fill(1), Fill(1), Length(commands.len() as u16 + 1)];
     let [title, figures, charts, rings, footer] = Layout::vertical(rows).horizontal_margin(1).areas(frame.area());
     let doing =
@@ -68,10 +68,8 @@ fn draw(frame: &mut Frame, scene: &Scene, commands: &[String]) {
     frame.render_widget(ring_table(scene), rings);
 
     let lines = commands.iter().map(|command| Line::from(format!("  {command}")).yellow());
-    frame.render_widget(
-        Text::from_iter([Line::from("Try, in another terminal:").dim()].into_iter().chain(lines)),
-        footer,
-    );
+    let invitation = ["Open the console at ".into(), format!("{gateway}/").bold().cyan(), " or try:".into()];
+    frame.render_widget(Text::from_iter([Line::from(invitation.to_vec())].into_iter().chain(lines)), footer);
 }
 
 fn draw_figures(frame: &mut Frame, area: Rect, scene: &Scene) {

@@ -117,6 +117,7 @@ async fn operate(
     let scheme = if settings.gateway.certificate.is_some() { "https" } else { "http" };
     let gateways = addresses.gateways.map(|address| format!("{scheme}://{address}"));
     tracing::info!("{workers} workers are up in {}, behind {}", folder.path().display(), gateways.join(" and "));
+    tracing::info!("the console is at {}/", gateways[0]);
 
     let roster = supervisor.roster();
     tokio::select! {

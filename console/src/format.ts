@@ -1,0 +1,17 @@
+// Figures, as people like to read them.
+
+const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const count = (value: number) => whole.format(value);
+export const compact = (value: number) => brief.format(value);
+export const percent = (share: number) => `${(100 * share).toFixed(1)}%`;
+export const clock = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");
+
+export function duration(ms: number): string {
+  return ms < 1000 ? `${Number(ms.toFixed(ms < 10 ? 1 : 0))} ms` : `${(ms / 1000).toFixed(1)} s`;
+}
+
+export function bytes(size: number): string {
+  return size < 2 ** 30 ? `${count(size / 2 ** 20)} MiB` : `${(size / 2 ** 30).toFixed(1)} GiB`;
+}

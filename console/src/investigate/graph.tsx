@@ -1,0 +1,116 @@
+// A community, drawn. The layout is settled before it is shown, and members keep their places as it changes.
+
+import { forceCollide, forceLink, forceManyBody, forceSimulation, forceX, forceY } from "d3-force";
+import type { SimulationNodeDatum } from "d3-force";
+import { useMemo, useRef } from "preact/hooks";
+import { toneOf } from "../parts";
+import { linkTo } from "../route";
+import type { Community, Id } from "../shapes";
+
+const RADIUS = 17;
+const MARGIN = 2 * RADIUS;
+/** Small communities are not blown up to fill the frame. */
+const FRAME_MIN = { width: 620, height: 360 };
+const TICKS = 250;
+
+type Node = SimulationNodeDatum & { id: Id; x: number; y: number };
+interface Tie {
+  source: Id;
+  target: Id;
+  calls: number;
+}
+
+/** Both directions of a pair as one. */
+function tiesOf({ edges }: Community): Map<string, Tie> {
+  const ties = new Map<string, Tie>();
+  for (const { src, dst, weight } of edges) {
+    const key = [src, dst].sort().join(" ");
+    ties.set(key, { source: src, target: dst, calls: weight + (ties.get(key)?.calls ?? 0) });
+  }
+  return ties;
+}
+
+function layOut(ids: Id[], ties: Tie[], earlier: Map<Id, Node>): Map<Id, Node> {
+  const nodes = ids.map((id) => ({ ...earlier.get(id), id }) as Node);
+  const isFamiliar = ids.filter((id) => earlier.has(id)).length > ids.length / 2;
+  const links = forceLink<Node, Tie>(ties.map((tie) => ({ ...tie }))).id(({ id }) => id);
+  forceSimulation(nodes)
+    .alpha(isFamiliar ? 0.2 : 1)
+    .force("ties", links.distance(110))
+    .force("apart", forceManyBody().strength(-700))
+    .force("clear", forceCollide(1.6 * RADIUS))
+    // Screens are wider than they are tall.
+    .force("x", forceX().strength(0.02))
+    .force("y", forceY().strength(0.25))
+    .stop()
+    .tick(TICKS);
+  return new Map(nodes.map((node) => [node.id, node]));
+}
+
+function span(values: number[], least: number): [start: number, length: number] {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  const length = Math.max(high - low + 2 * MARGIN, least);
+  return [(low + high - length) / 2, length];
+}
+
+export function Graph({ community, selected }: { community: Community; selected: Id }) {
+  const [ids, ties] = [community.members.map(({ id }) => id).sort(), tiesOf(community)];
+  const places = useRef(new Map<Id, Node>());
+  const shape = [...ids, ...[...ties.keys()].sort()].join();
+  const nodes = useMemo(() => (places.current = layOut(ids, [...ties.values()], places.current)), [shape]);
+  const [left, width] = span(
+    [...nodes.values()].map(({ x }) => x),
+    FRAME_MIN.width,
+  );
+  const [top, height] = span(
+    [...nodes.values()].map(({ y }) => y),
+    FRAME_MIN.height,
+  );
+  const isSelected = ({ source, target }: Tie) => source === selected || target === selected;
+  const selectedLast = [...ties].sort(([, one], [, other]) => Number(isSelected(one)) - Number(isSelected(other)));
+  return (
+    <figure class="graph">
+      <svg viewBox={`${left} ${top} ${width} ${height}`} role="group" aria-label="Calls among the members">
+        {selectedLast.map(([key, tie]) => {
+          const [from, to] = [nodes.get(tie.source)!, nodes.get(tie.target)!];
+          return (
+            <line
+              key={key}
+              class={isSelected(tie) ? "selected" : ""}
+              x1={from.x}
+              y1={from.y}
+              x2={to.x}
+              y2={to.y}
+              stroke-width={Math.min(4, 0.6 + 0.45 * Math.log2(tie.calls))}
+            >
+              <title>{tie.calls} calls</title>
+            </line>
+          );
+        })}
+        {community.members.map(({ id, score, flagged }) => (
+          <a key={id} href={linkTo(id)} aria-label={flagged ? `${id}, flagged` : id} aria-current={id === selected}>
+            <g
+              class={flagged ? "flagged" : toneOf(score)}
+              transform={`translate(${nodes.get(id)!.x} ${nodes.get(id)!.y})`}
+            >
+              <title>{`${id}: score ${score}`}</title>
+              {id === selected && <circle class="halo" r={RADIUS + 5} />}
+              <circle r={RADIUS} />
+              {flagged ? <path d="M-5 8V-8H7L4-4L7 0H-5" /> : <text>{score}</text>}
+              <text class="digits" y={RADIUS + 12}>
+                {id.length > 5 ? `…${id.slice(-4)}` : id}
+              </text>
+            </g>
+          </a>
+        ))}
+      </svg>
+      <figcaption>
+        <span class="key flagged">flagged</span>
+        <span class="key high">score 500 or more</span>
+        <span class="key raised">200 or more</span>
+        <span class="key low">lower</span>
+        <span class="faint">Thicker lines are more calls.</span>
+      </figcaption>
+    </figure>
+  );
+}

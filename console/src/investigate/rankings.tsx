@@ -1,0 +1,102 @@
+// Where an investigation starts: the ring list, and the suspects whom nobody has flagged yet.
+
+import { useEffect, useState } from "preact/hooks";
+import { read } from "../api";
+import { useLive } from "../live";
+import { Card, Empty, Profiles, Score, Tabs, Trouble } from "../parts";
+import { linkTo } from "../route";
+import type { Community, Id, Profile, Ring } from "../shapes";
+
+const LISTED = 50;
+
+export function Rankings({ label, subscriber }: { label?: Id; subscriber: Id | null }) {
+  const [tab, setTab] = useState<"Rings" | "Suspects">("Rings");
+  return (
+    <Card
+      name="Rankings"
+      title={<Tabs names={["Rings", "Suspects"]} chosen={tab} choose={setTab} />}
+      aside={tab === "Rings" ? "highest score first" : "not yet flagged"}
+    >
+      {tab === "Rings" ? <Rings shown={label} isIdle={subscriber === null} /> : <Suspects selected={subscriber} />}
+    </Card>
+  );
+}
+
+/** A link to the member who most deserves a look: the unflagged one with the highest score. */
+async function wayInto(label: Id): Promise<string> {
+  const { members } = await read<Community>(`rings/${label}`);
+  return linkTo((members.find(({ flagged }) => !flagged) ?? members[0]!).id);
+}
+
+function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
+  const live = useLive("rings", () => read<{ rings: Ring[] }>("rings", { limit: LISTED }));
+  const [refusal, setRefusal] = useState<string>();
+  const rings = live.value?.rings;
+  const open = (label: Id) =>
+    wayInto(label).then(
+      (link) => {
+        setRefusal(undefined);
+        location.hash = link;
+      },
+      (error) => setRefusal(error.message),
+    );
+
+  // With nothing chosen, show the top ring. If that fails, the next list brings another try.
+  useEffect(() => {
+    const from = location.hash;
+    if (isIdle && rings?.[0])
+      wayInto(rings[0].label).then(
+        (link) => location.hash === from && location.replace(link),
+        () => {},
+      );
+  }, [isIdle, rings]);
+
+  return (
+    <div class="scroll">
+      <Trouble live={live} />
+      {refusal && <p class="notice">{refusal}</p>}
+      {rings?.length === 0 && <Empty>No rings yet. A community is listed once one of its members is flagged.</Empty>}
+      {!!rings?.length && (
+        <table>
+          <thead>
+            <tr>
+              <th>Label</th>
+              <th class="number">Flagged</th>
+              <th class="number">Score</th>
+            </tr>
+          </thead>
+          <tbody>
+            {rings.map(({ label, flagged, size, score }) => (
+              <tr key={label} aria-current={label === shown}>
+                <td>
+                  <button class="id" onClick={() => open(label)}>
+                    {label}
+                  </button>
+                </td>
+                <td class="number">
+                  {flagged}
+                  <span class="faint"> of {size}</span>
+                </td>
+                <td class="number">
+                  <Score score={score} />
+                </td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      )}
+    </div>
+  );
+}
+
+function Suspects({ selected }: { selected: Id | null }) {
+  const live = useLive("suspects", () => read<{ suspects: Profile[] }>("suspects", { limit: LISTED }));
+  const suspects = live.value?.suspects;
+  return (
+    <div class="scroll">
+      <Trouble live={live} />
+      {suspects?.length === 0 && <Empty>No unflagged subscriber scores above 0.</Empty>}
+      {!!suspects?.length && <Profiles profiles={suspects} selected={selected} />}
+    </div>
+  );
+}

@@ -1,0 +1,123 @@
+// The frame around both pages: navigation, search, the cluster's pulse, and the request for a token.
+
+import { render } from "preact";
+import { useState } from "preact/hooks";
+import { access, read, signIn, toId } from "./api";
+import { Cluster } from "./cluster/page";
+import { count } from "./format";
+import { Investigate } from "./investigate/page";
+import { type Live, useLive } from "./live";
+import { linkTo, route } from "./route";
+import type { Stamp, Status } from "./shapes";
+import { useSignal } from "./signal";
+
+function Console() {
+  const state = useSignal(access);
+  return state === "granted" ? <Pages /> : <SignIn isRefused={state === "refused"} />;
+}
+
+function Pages() {
+  const at = useSignal(route);
+  const workers = String(at.page === "cluster");
+  const status = useLive(`status ${workers}`, () => read<Status>("status", { workers }));
+  return (
+    <>
+      <header class="masthead">
+        <Brand />
+        <nav>
+          <a href="#/" aria-current={at.page === "investigate"}>
+            Investigate
+          </a>
+          <a href="#/cluster" aria-current={at.page === "cluster"}>
+            Cluster
+          </a>
+        </nav>
+        <Search />
+        <Pulse status={status} />
+      </header>
+      {status.value?.halted && (
+        <p class="notice" role="alert">
+          The cluster has halted: {status.value.halted}
+        </p>
+      )}
+      {at.page === "cluster" ? <Cluster status={status} /> : <Investigate subscriber={at.subscriber} />}
+    </>
+  );
+}
+
+function Brand() {
+  return (
+    <h1 class="brand">
+      <img src="console/icon.svg" alt="" />
+      Tidewater
+    </h1>
+  );
+}
+
+function Search() {
+  const [text, setText] = useState("");
+  const id = toId(text);
+  const submit = (event: Event) => {
+    event.preventDefault();
+    if (id !== null) location.hash = linkTo(id);
+  };
+  return (
+    <form role="search" onSubmit={submit}>
+      <input
+        type="search"
+        placeholder="Find a subscriber by number"
+        aria-label="Find a subscriber by number"
+        value={text}
+        onInput={({ currentTarget: input }) => {
+          setText(input.value);
+          input.setCustomValidity(
+            toId(input.value) === null ? "A subscriber's number has digits only, and is below 2^64." : "",
+          );
+        }}
+      />
+    </form>
+  );
+}
+
+function Pulse({ status: { value, error } }: { status: Live<Status & Stamp> }) {
+  const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
+  return (
+    <span class={`pulse ${value && !error ? "good" : "raised"}`} title={error?.message}>
+      {text}
+    </span>
+  );
+}
+
+function SignIn({ isRefused }: { isRefused: boolean }) {
+  const [token, setToken] = useState("");
+  const submit = (event: Event) => {
+    event.preventDefault();
+    signIn(token.trim());
+  };
+  return (
+    <form class="card sign-in" onSubmit={submit}>
+      <Brand />
+      <p>
+        This gateway needs a token. An operator can make one with <code>tidewater token</code>.
+      </p>
+      <input
+        type="password"
+        aria-label="Token"
+        placeholder="tw_…"
+        required
+        pattern="\s*[!-~]+\s*"
+        autofocus
+        value={token}
+        onInput={(event) => setToken(event.currentTarget.value)}
+      />
+      {isRefused && (
+        <p class="notice" role="alert">
+          That token is unknown, or has been revoked.
+        </p>
+      )}
+      <button class="primary">Sign in</button>
+    </form>
+  );
+}
+
+render(<Console />, document.body);

@@ -1,0 +1,117 @@
+// The small pieces that every page is made of.
+
+import type { ComponentChildren } from "preact";
+import type { Live } from "./live";
+import { linkTo } from "./route";
+import type { Id, Profile } from "./shapes";
+
+interface CardProps {
+  /** What screen readers call it. It is also the heading, unless there is a `title`. */
+  name: string;
+  title?: ComponentChildren;
+  aside?: ComponentChildren;
+  children: ComponentChildren;
+}
+
+export function Card({ name, title, aside, children }: CardProps) {
+  return (
+    <section class="card" aria-label={name}>
+      <header>
+        <h2>{title ?? name}</h2>
+        <div class="aside">{aside}</div>
+      </header>
+      {children}
+    </section>
+  );
+}
+
+export function Tabs<Name extends string>(props: { names: Name[]; chosen: Name; choose: (name: Name) => void }) {
+  return (
+    <span class="tabs" role="tablist">
+      {props.names.map((name) => (
+        <button role="tab" aria-selected={name === props.chosen} onClick={() => props.choose(name)}>
+          {name}
+        </button>
+      ))}
+    </span>
+  );
+}
+
+export function Figure({ name, value, note }: { name: string; value: ComponentChildren; note?: string }) {
+  return (
+    <dl class="figure" aria-label={name}>
+      <dt>{name}</dt>
+      <dd class="value">{value}</dd>
+      {note && <dd class="note">{note}</dd>}
+    </dl>
+  );
+}
+
+/** A bar that is `share` full. */
+export function Bar({ share, tone = "accent" }: { share: number; tone?: string }) {
+  return (
+    <span class="bar">
+      <span class={tone} style={{ width: `${100 * Math.min(1, share)}%` }} />
+    </span>
+  );
+}
+
+/** The class that gives a score its colour. */
+export const toneOf = (score: number) => (score >= 500 ? "high" : score >= 200 ? "raised" : "low");
+
+export function Score({ score }: { score: number }) {
+  return (
+    <span class="score">
+      <Bar share={score / 1000} tone={toneOf(score)} />
+      <b>{score}</b>
+    </span>
+  );
+}
+
+export function Subscriber({ id, flagged }: Pick<Profile, "id" | "flagged">) {
+  return (
+    <span class="subscriber">
+      <a class="id" href={linkTo(id)}>
+        {id}
+      </a>
+      {flagged && <span class="badge">flagged</span>}
+    </span>
+  );
+}
+
+export function Empty({ children }: { children: ComponentChildren }) {
+  return <p class="empty">{children}</p>;
+}
+
+/** Stands in for an answer that has not come, or warns that the one shown is old. */
+export function Trouble({ live: { value, error } }: { live: Live<unknown> }) {
+  if (value === undefined) return <Empty>{error?.message ?? "Loading…"}</Empty>;
+  return error ? <p class="notice">Not up to date: {error.message}</p> : null;
+}
+
+export function Profiles({ profiles, selected }: { profiles: Profile[]; selected: Id | null }) {
+  return (
+    <table>
+      <thead>
+        <tr>
+          <th>Subscriber</th>
+          <th class="number">Risk</th>
+          <th class="number">Score</th>
+        </tr>
+      </thead>
+      <tbody>
+        {profiles.map((profile) => (
+          <tr key={profile.id} aria-current={profile.id === selected}>
+            <td>
+              <Subscriber {...profile} />
+            </td>
+            <td class="number">{profile.risk}</td>
+            <td class="number">
+              <Score score={profile.score} />
+            </td>
+          </tr>
+        ))}
+      </tbody>
+    </table>
+  );
+}
