@@ -23,6 +23,10 @@ impl<T: Copy + Default> Column<T> {
         Arc::make_mut(&mut self.pages[index / PAGE_ITEMS])[index % PAGE_ITEMS] = item;
     }
 
+    pub(crate) fn catch_up(&mut self, source: &Self) {
+        share_pages(&mut self.pages, &source.pages);
+    }
+
     pub(crate) fn from_slice(items: &[T]) -> Self {
         let page = |chunk: &[T]| Arc::new(std::array::from_fn(|index| chunk.get(index).copied().unwrap_or_default()));
         Self { pages: items.chunks(PAGE_ITEMS).map(page).collect() }
@@ -36,4 +40,13 @@ impl<T> Index<usize> for Column<T> {
     fn index(&self, index: usize) -> &T {
         &self.pages[index / PAGE_ITEMS][index % PAGE_ITEMS]
     }
+}
+
+/// Makes `pages` a clone of `source`, touching only the pages that differ. A plain clone misses the cache for each page.
+pub fn share_pages<Page: ?Sized>(pages: &mut Vec<Arc<Page>>, source: &[Arc<Page>]) {
+    pages.truncate(source.len());
+    for (page, new) in pages.iter_mut().zip(source).filter(|(page, new)| !Arc::ptr_eq(page, new)) {
+        *page = Arc::clone(new);
+    }
+    pages.extend_from_slice(&source[pages.len()..]);
 }

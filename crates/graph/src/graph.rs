@@ -1,11 +1,13 @@
 //! The data of one partition, and nothing that can be worked out from it.
 
+use std::borrow::Cow;
+
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Rank, VertexId};
 
 use crate::lists::Lists;
-use crate::{End, IdIndex, Link, Place, Slot, Tie};
+use crate::{End, IdIndex, Link, Place, Slot, Tie, prefetch};
 
 /// One worker's vertices, ties and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +62,12 @@ impl Graph {
         self.places[slot as usize]
     }
 
+    /// Prepares for [`Graph::place`].
+    #[inline]
+    pub fn prefetch_place(&self, slot: Slot) {
+        prefetch(&self.places[slot as usize]);
+    }
+
     /// The vertex in a slot, as other workers know it.
     pub fn end(&self, slot: Slot) -> End {
         End { id: self.id(slot), place: self.place(slot) }
@@ -92,6 +100,28 @@ impl Graph {
     #[inline]
     pub fn ties(&self, slot: Slot) -> impl Iterator<Item = &Tie> {
         self.ties.iter(slot)
+    }
+
+    /// The same as one slice, for the loops that matter most. It is a copy if there are over a hundred or so.
+    #[inline]
+    pub fn tie_slice(&self, slot: Slot) -> Cow<'_, [Tie]> {
+        self.ties.slice(slot)
+    }
+
+    /// Goes through owned vertices, having fetched the ties of each some way ahead. `also` is called with each vertex
+    /// and each of its neighbours a little before their turn, to fetch whatever else will be needed of them.
+    #[inline]
+    pub fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
+        const STRIDE: usize = 6;
+        slots.iter().enumerate().map(move |(index, &slot)| {
+            if let Some(ahead) = slots.get(index..=index + 3 * STRIDE) {
+                self.ties.prefetch_page(ahead[3 * STRIDE]);
+                self.ties.prefetch_items(ahead[2 * STRIDE]);
+                also(ahead[STRIDE]);
+                self.ties.short(ahead[STRIDE]).iter().for_each(|tie| also(tie.other));
+            }
+            slot
+        })
     }
 
     /// The edges between an owned vertex and any other.

@@ -7,8 +7,8 @@ use fixedbitset::FixedBitSet;
 use tidewater_model::VertexId;
 use tidewater_model::hash::mix;
 
-use crate::Slot;
 use crate::column::Column;
+use crate::{Slot, prefetch};
 
 const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
@@ -44,6 +44,14 @@ impl IdIndex {
         index
     }
 
+    /// Becomes a clone of `source`, at a cost that depends on how much they differ.
+    pub fn catch_up(&mut self, source: &Self) {
+        self.ids.catch_up(&source.ids);
+        self.buckets.catch_up(&source.buckets);
+        self.used.clone_from(&source.used);
+        (self.bucket_mask, self.length, self.search_from) = (source.bucket_mask, source.length, source.search_from);
+    }
+
     /// The number of slots in use.
     pub fn used_count(&self) -> usize {
         self.length
@@ -76,6 +84,25 @@ impl IdIndex {
     #[inline]
     pub fn slot(&self, id: VertexId) -> Option<Slot> {
         self.probe(id).1
+    }
+
+    /// Prepares for lookups of a batch of ids, and calls `also` with the slots that they probably have.
+    #[inline]
+    pub fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone, mut also: impl FnMut(Slot)) {
+        ids.clone().for_each(|id| prefetch(&self.buckets[mix(id) as usize & self.bucket_mask]));
+        for id in ids {
+            let run = (mix(id) as usize..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
+            if let Some(entry) = run.take_while(|&entry| entry != EMPTY).find(|entry| entry & !SLOT_MASK == tag(id)) {
+                self.prefetch_id(slot_of(entry));
+                also(slot_of(entry));
+            }
+        }
+    }
+
+    /// Prepares for [`IdIndex::id`].
+    #[inline]
+    pub fn prefetch_id(&self, slot: Slot) {
+        prefetch(&self.ids[slot as usize]);
     }
 
     /// The slot of an id, and whether it has only now been given one. The lowest free slot is used first.

@@ -16,15 +16,18 @@ mod index;
 mod journal;
 mod lists;
 mod partition;
+mod prefetch;
 mod slot_set;
 mod snapshot;
 mod tie;
 
+pub use column::share_pages;
 pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, Parcel};
 pub use index::IdIndex;
 pub use journal::Journal;
 pub use partition::{Changes, End, Partition, TieChange};
+pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 pub use tie::{Link, Place, Tie};
 

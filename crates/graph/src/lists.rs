@@ -7,17 +7,19 @@
 //! Each page also knows a time before which none of its items is due. That is the whole index for window expiry.
 
 mod long;
+mod page;
 
-use std::ops::Range;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidewater_model::Time;
 use tidewater_model::hash::Map;
 
 use self::long::LongList;
+use self::page::{PAGE_SLOTS, Page};
 use crate::Slot;
+use crate::prefetch::prefetch_all;
 
-const PAGE_SLOTS: usize = 32;
 const SHORT_ITEMS_MAX: usize = 128;
 const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 
@@ -44,18 +46,10 @@ impl Item for Slot {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lists<T> {
-    pages: Vec<Arc<Page<T>>>,
+    pages: Vec<Page<T>>,
     /// For each page, at most the earliest time of its items.
     earliest: Vec<Time>,
     long: Map<Slot, Arc<LongList<T>>>,
-}
-
-#[derive(Clone, Debug)]
-struct Page<T> {
-    items: Vec<T>,
-    /// A bit for each slot whose list is kept apart.
-    long: u32,
-    starts: [u16; PAGE_SLOTS + 1],
 }
 
 impl<T> Default for Lists<T> {
@@ -68,7 +62,7 @@ impl<T: Item> Lists<T> {
     /// Makes room for `slot_count` lists.
     pub(crate) fn grow(&mut self, slot_count: Slot) {
         while self.pages.len() * PAGE_SLOTS < slot_count as usize {
-            self.pages.push(Arc::new(Page { items: Vec::new(), long: 0, starts: [0; PAGE_SLOTS + 1] }));
+            self.pages.push(Page::new(&[], [0; PAGE_SLOTS + 1], 0));
             self.earliest.push(Time::MAX);
         }
     }
@@ -91,7 +85,7 @@ impl<T: Item> Lists<T> {
                 starts[offset + 1] = items.len() as u16;
             }
             lists.earliest.push(earliest(&items));
-            lists.pages.push(Arc::new(Page { items: items.clone(), long, starts }));
+            lists.pages.push(Page::new(&items, starts, long));
             items.clear();
         }
         lists
@@ -102,6 +96,42 @@ impl<T: Item> Lists<T> {
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = &T> {
         let (short, long) = self.parts(slot);
         short.iter().chain(long.map_or(&[][..], LongList::buckets).iter().flat_map(|bucket| bucket.iter()))
+    }
+
+    /// A slot's items as one slice, which for a long list takes a copy.
+    #[inline]
+    pub(crate) fn slice(&self, slot: Slot) -> Cow<'_, [T]> {
+        match self.parts(slot) {
+            (short, None) => Cow::Borrowed(short),
+            (_, Some(long)) => Cow::Owned(long.to_vec()),
+        }
+    }
+
+    /// A slot's items, or none if its list is long.
+    #[inline]
+    pub(crate) fn short(&self, slot: Slot) -> &[T] {
+        let (number, offset) = locate(slot);
+        self.pages[number].list(offset)
+    }
+
+    /// The first step of fetching a list: where it is.
+    #[inline]
+    pub(crate) fn prefetch_page(&self, slot: Slot) {
+        let (number, offset) = locate(slot);
+        self.pages[number].prefetch(offset);
+    }
+
+    /// The second step: its items.
+    #[inline]
+    pub(crate) fn prefetch_items(&self, slot: Slot) {
+        prefetch_all(self.short(slot));
+    }
+
+    /// The second step for a list that is to grow or shrink: its items, and the others that will shift.
+    #[inline]
+    pub(crate) fn prefetch_for_change(&self, slot: Slot) {
+        let (number, offset) = locate(slot);
+        self.pages[number].prefetch_for_change(offset);
     }
 
     #[inline]
@@ -131,34 +161,32 @@ impl<T: Item> Lists<T> {
                 return;
             }
         } else {
-            let page = Arc::make_mut(&mut self.pages[number]);
-            let list = page.range(offset);
-            let found = page.items[list.clone()].iter().position(|item| item.key() == key);
-            let place = found.map_or(list.end..list.end, |index| list.start + index..list.start + index + 1);
-            page.splice(offset, place, item.as_slice());
+            let page = &mut self.pages[number];
+            let list = page.list(offset);
+            let found = list.iter().position(|item| item.key() == key);
+            page.splice(offset, found.map_or(list.len()..list.len(), |index| index..index + 1), item.as_slice());
             self.earliest[number] = self.earliest[number].min(earliest(item.as_slice()));
-            if page.range(offset).len() <= SHORT_ITEMS_MAX {
+            if page.list(offset).len() <= SHORT_ITEMS_MAX {
                 return;
             }
         }
-        let items: Vec<T> = self.iter(slot).copied().collect();
+        let items = self.slice(slot).into_owned();
         self.replace(slot, &items);
     }
 
     /// Replaces a slot's whole list.
     pub(crate) fn replace(&mut self, slot: Slot, items: &[T]) {
         let (number, offset) = locate(slot);
-        let page = Arc::make_mut(&mut self.pages[number]);
+        let page = &mut self.pages[number];
         if page.is_long(offset) {
             self.long.remove(&slot);
-            page.long &= !(1 << offset);
         }
+        page.set_long(offset, items.len() > SHORT_ITEMS_MAX);
         if items.len() > SHORT_ITEMS_MAX {
             self.long.insert(slot, Arc::new(LongList::new(items)));
-            page.long |= 1 << offset;
-            page.splice(offset, page.range(offset), &[]);
+            page.splice(offset, 0..page.list(offset).len(), &[]);
         } else {
-            page.splice(offset, page.range(offset), items);
+            page.splice(offset, 0..page.list(offset).len(), items);
             self.earliest[number] = self.earliest[number].min(earliest(items));
         }
     }
@@ -171,8 +199,7 @@ impl<T: Item> Lists<T> {
             *earliest = Time::MAX;
             for offset in 0..PAGE_SLOTS {
                 let slot = (number * PAGE_SLOTS + offset) as Slot;
-                *earliest =
-                    sift(&page.items[page.range(offset)], horizon, |item| due.push((slot, item))).min(*earliest);
+                *earliest = sift(page.list(offset), horizon, |item| due.push((slot, item))).min(*earliest);
             }
         }
         for (&slot, long) in self.long.iter_mut().filter(|(_, long)| long.earliest() <= horizon) {
@@ -185,37 +212,7 @@ impl<T: Item> Lists<T> {
     fn parts(&self, slot: Slot) -> (&[T], Option<&LongList<T>>) {
         let (number, offset) = locate(slot);
         let page = &self.pages[number];
-        (&page.items[page.range(offset)], page.is_long(offset).then(|| &*self.long[&slot]))
-    }
-}
-
-impl<T: Item> Page<T> {
-    #[inline]
-    fn range(&self, offset: usize) -> Range<usize> {
-        usize::from(self.starts[offset])..usize::from(self.starts[offset + 1])
-    }
-
-    #[inline]
-    fn is_long(&self, offset: usize) -> bool {
-        self.long >> offset & 1 == 1
-    }
-
-    /// Replaces `place`, which lies within the list at `offset`.
-    fn splice(&mut self, offset: usize, place: Range<usize>, items: &[T]) {
-        let length = self.items.len() + items.len() - place.len();
-        let slack = length / 16 + 2;
-        if length > self.items.capacity() {
-            self.items.reserve_exact(length + slack - self.items.len());
-        }
-        let growth = (items.len() as u16).wrapping_sub(place.len() as u16);
-        self.items.splice(place, items.iter().copied());
-        self.starts[offset + 1..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
-        if self.items.capacity() > length + 3 * slack {
-            // A fresh vector, since allocators tend to ignore a request to shrink by so little.
-            let mut smaller = Vec::with_capacity(length + slack);
-            smaller.extend_from_slice(&self.items);
-            self.items = smaller;
-        }
+        (page.list(offset), page.is_long(offset).then(|| &*self.long[&slot]))
     }
 }
 

@@ -8,7 +8,7 @@ use tidewater_model::{Calls, Time, VertexId};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
-use crate::{Counts, Graph, Journal, Link, Parcel, Place, Slot, SlotSet, Tie};
+use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Parcel, Place, Slot, SlotSet, Tie};
 
 /// Renumbering stops the worker for a moment, so it waits until this share of the slots, in percent, is free.
 const FREE_SLOTS_PERCENT_MAX: usize = 20;
@@ -104,6 +104,32 @@ impl Partition {
     #[inline]
     pub fn watchers(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
         self.watchers.iter(mirror).copied()
+    }
+
+    /// Calls `visit` with the watchers of each of a batch of mirrors.
+    pub fn for_each_watcher(&self, mirrors: &[Slot], mut visit: impl FnMut(Slot)) {
+        for batch in mirrors.chunks(PREFETCH_BATCH) {
+            batch.iter().for_each(|&mirror| self.watchers.prefetch_page(mirror));
+            batch.iter().for_each(|&mirror| self.watchers.prefetch_items(mirror));
+            batch.iter().for_each(|&mirror| self.watchers.slice(mirror).iter().copied().for_each(&mut visit));
+        }
+    }
+
+    /// Prepares for changes to the ties of a batch of vertices.
+    pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
+        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
+        self.index.prefetch(ids, |slot| {
+            self.prefetch_place(slot);
+            if self.owns(slot) {
+                self.ties.prefetch_page(slot)
+            } else {
+                self.watchers.prefetch_page(slot)
+            }
+            slots.push(slot);
+        });
+        for slot in slots {
+            if self.owns(slot) { self.ties.prefetch_for_change(slot) } else { self.watchers.prefetch_for_change(slot) }
+        }
     }
 
     /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.

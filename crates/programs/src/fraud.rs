@@ -45,41 +45,52 @@ pub struct Outcome {
     flagged: u8,
 }
 
-/// The calls and the value of each neighbour over a live tie. A busy subscriber keeps only repeated contacts.
+/// Each neighbour's value, with the calls that count: none over a tie that is not live. A busy subscriber keeps only
+/// repeated contacts.
 #[inline]
-fn live_ties(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = (u64, Value)> {
+fn live_calls(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = (u64, Value)> {
     let class = vertex.value().class;
-    let neighbours = (class != HUB).then(|| vertex.neighbours()).into_iter().flatten();
-    neighbours.map(|(calls, neighbour)| (calls.total(), neighbour)).filter(move |(calls, neighbour)| {
-        match class.max(neighbour.class) {
-            ORDINARY => true,
-            BUSY => *calls >= BUSY_CALLS_MIN,
-            _ => false,
-        }
+    vertex.neighbours().map(move |(calls, neighbour)| {
+        let class = class.max(neighbour.class);
+        let is_live = (class == ORDINARY) | (class == BUSY) & (calls.total() >= BUSY_CALLS_MIN);
+        (calls.total() * u64::from(is_live), neighbour)
     })
 }
 
+#[inline]
 fn strength(calls: u64) -> u64 {
     calls.min(2)
 }
 
 /// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two.
 fn first_label(vertex: &impl Surroundings<Value>) -> u64 {
-    let closest = live_ties(vertex).map(|(calls, neighbour)| (calls.leading_zeros(), neighbour.label)).min();
-    closest.map_or(u64::MAX, |(_, label)| label).min(vertex.value().label)
+    let own = vertex.value().label;
+    // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
+    let rank = |(calls, neighbour): (u64, Value)| u128::from(calls.leading_zeros()) << 64 | u128::from(neighbour.label);
+    let closest = live_calls(vertex).map(rank).fold(u128::from(u64::BITS) << 64, u128::min);
+    if closest >> 64 == u128::from(u64::BITS) { own } else { own.min(closest as u64) }
 }
 
 fn elected_label(vertex: &impl Surroundings<Value>) -> u64 {
     let own = Vote { key: vertex.value().label, amount: 1 };
-    let votes = live_ties(vertex).map(|(calls, neighbour)| Vote { key: neighbour.label, amount: strength(calls) });
+    let votes = live_calls(vertex).map(|(calls, neighbour)| Vote { key: neighbour.label, amount: strength(calls) });
     plurality(votes.chain([own])).unwrap_or(own.key)
 }
 
 fn spread_risk(vertex: &impl Surroundings<Value>) -> u8 {
-    let (exposure, total) = live_ties(vertex).fold((0, 0), |(exposure, total), (calls, neighbour)| {
+    let (exposure, total) = live_calls(vertex).fold((0, 0), |(exposure, total), (calls, neighbour)| {
         (exposure + strength(calls) * u64::from(neighbour.risk), total + strength(calls))
     });
     (exposure / total.max(TOTAL_FLOOR)) as u8
+}
+
+/// The strength of a vertex's ties within its community, and of all of them.
+fn strengths(vertex: &impl Surroundings<Value>) -> (u16, u16) {
+    let label = vertex.value().label;
+    live_calls(vertex).fold((0, 0), |(inside, total), (calls, neighbour)| {
+        let strength = strength(calls) as u16;
+        (inside + strength * u16::from(neighbour.label == label), total + strength)
+    })
 }
 
 impl Program for Fraud {
@@ -116,6 +127,9 @@ impl Program for Fraud {
 
     fn step(&self, round: usize, vertex: &impl Surroundings<Value>) -> Value {
         let own = vertex.value();
+        if own.class == HUB {
+            return own;
+        }
         let label = match round {
             1 => first_label(vertex),
             ONE_WAY_ROUND => elected_label(vertex).min(own.label),
@@ -126,11 +140,8 @@ impl Program for Fraud {
     }
 
     fn finish(&self, vertex: &impl Surroundings<Value>) -> Outcome {
-        let Value { label, risk, .. } = vertex.value();
-        let (inside, total) = live_ties(vertex).fold((0, 0), |(inside, total), (calls, neighbour)| {
-            let strength = strength(calls) as u16;
-            (inside + strength * u16::from(neighbour.label == label), total + strength)
-        });
+        let Value { label, risk, class } = vertex.value();
+        let (inside, total) = if class == HUB { (0, 0) } else { strengths(vertex) };
         Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
     }
 

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 
 use smallvec::SmallVec;
 
-/// Up to this many votes, comparing every pair without a branch is quicker than sorting.
-const PAIRWISE_VOTES_MAX: usize = 20;
+/// The size of the table in which a few votes find the earlier ones for the same key. More votes than this are sorted.
+const BUCKETS: usize = 256;
+const HASHED_VOTES_MAX: usize = BUCKETS / 2;
 
 /// Some votes for one key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,21 +26,38 @@ pub struct Vote {
 /// ```
 #[inline]
 pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<u64> {
-    // Gathering first lets the reads of neighbours' values, which mostly miss the cache, overlap.
-    let mut cast = SmallVec::<[Vote; 128]>::new();
-    votes.for_each(|vote| cast.push(vote));
-    let cast = cast.as_mut_slice();
-    let best = if cast.len() <= PAIRWISE_VOTES_MAX {
-        // The first vote for a key sees the key's whole sum; later ones see less, and so cannot win instead.
-        let sum_from = |first: usize| {
-            let key = cast[first].key;
-            (cast[first..].iter().map(|vote| u64::from(vote.key == key) * vote.amount).sum::<u64>(), Reverse(key))
+    // Gathering first lets the reads of neighbours' values overlap.
+    let mut cast = SmallVec::<[Vote; HASHED_VOTES_MAX]>::new();
+    cast.extend(votes);
+    let (amount, Reverse(key)) =
+        if cast.len() <= HASHED_VOTES_MAX { by_hashing(&mut cast) } else { by_sorting(&mut cast) };
+    (amount > 0).then_some(key)
+}
+
+/// Adds each vote to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
+fn by_hashing(votes: &mut [Vote]) -> (u64, Reverse<u64>) {
+    const NONE: u8 = u8::MAX;
+    let (mut firsts, mut best) = ([NONE; BUCKETS], 0_u128);
+    for index in 0..votes.len() {
+        let Vote { key, amount } = votes[index];
+        let mut bucket = (key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8;
+        let first = loop {
+            let first = firsts[usize::from(bucket)].min(index as u8);
+            if votes[usize::from(first)].key == key {
+                break first;
+            }
+            bucket = bucket.wrapping_add(1);
         };
-        (0..cast.len()).map(sum_from).max()
-    } else {
-        cast.sort_unstable_by_key(|vote| vote.key);
-        let sum = |votes: &[Vote]| (votes.iter().map(|vote| vote.amount).sum(), Reverse(votes[0].key));
-        cast.chunk_by(|first, second| first.key == second.key).map(sum).max()
-    };
-    best.filter(|(amount, _)| *amount > 0).map(|(_, Reverse(key))| key)
+        firsts[usize::from(bucket)] = first;
+        votes[index].amount = 0;
+        votes[usize::from(first)].amount += amount;
+        best = best.max(u128::from(votes[usize::from(first)].amount) << 64 | u128::from(!key));
+    }
+    ((best >> 64) as u64, Reverse(!(best as u64)))
+}
+
+fn by_sorting(votes: &mut [Vote]) -> (u64, Reverse<u64>) {
+    votes.sort_unstable_by_key(|vote| vote.key);
+    let sum = |votes: &[Vote]| (votes.iter().map(|vote| vote.amount).sum(), Reverse(votes[0].key));
+    votes.chunk_by(|first, second| first.key == second.key).map(sum).max().unwrap_or_default()
 }

@@ -4,6 +4,7 @@
 //! exchange, and would make groups something that migration has to carry.
 
 use serde::{Deserialize, Serialize};
+use tidewater_graph::{PREFETCH_BATCH, prefetch_all};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 use tidewater_programs::{Program, Row, Schema};
@@ -86,8 +87,13 @@ impl<P: Program> Groups<P> {
         }
         news.sort_unstable_by_key(|news| (news.key, news.id));
 
-        let mut merged = Vec::new();
-        for news in news.chunk_by(|first, second| first.key == second.key) {
+        let (groups, mut merged): (Vec<_>, _) =
+            (news.chunk_by(|first, second| first.key == second.key).collect(), Vec::new());
+        for (index, &news) in groups.iter().enumerate() {
+            if index % PREFETCH_BATCH == 0 {
+                let batch = groups[index..].iter().take(PREFETCH_BATCH);
+                batch.filter_map(|news| self.0.get(&news[0].key)).for_each(|members| prefetch_all(members));
+            }
             let key = news[0].key;
             let members = self.0.entry(key).or_default();
             merge(members, news, &mut merged);

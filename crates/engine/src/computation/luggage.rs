@@ -2,7 +2,7 @@
 
 use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Program, Vote};
@@ -28,7 +28,11 @@ impl<P: Program> Incremental<P> {
         wanted.sort_unstable();
         wanted.dedup();
         let (mut drafts, mut history) = (Drafts::default(), Vec::new());
-        for (slot, rank) in wanted {
+        for (index, &(slot, rank)) in wanted.iter().enumerate() {
+            if let Some(&(ahead, _)) = wanted.get(index + PREFETCH_BATCH / 4) {
+                partition.index().prefetch_id(ahead);
+                self.prefetch_all_rounds(ahead);
+            }
             history.clear();
             history.extend(self.values.iter().map(|values| values[slot as usize]));
             drafts.write_plain(rank, &partition.id(slot));
@@ -46,18 +50,32 @@ impl<P: Program> Incremental<P> {
         partition: &Partition,
         inbox: &Inbox,
     ) -> Result<(), EpochError> {
+        let (rounds, mut ids, mut histories) = (self.values.len(), Vec::new(), Vec::new());
         for (_, mut body) in inbox.letters(lane) {
             while !body.is_empty() {
-                let slot = known_slot(partition, take_plain(&mut body)?)?;
-                let mut rounds = self.values.as_mut_slice();
-                while !rounds.is_empty() {
+                ids.push(take_plain::<VertexId>(&mut body)?);
+                while histories.len() < ids.len() * rounds {
                     let (length, value): (u8, P::Value) = (take_plain(&mut body)?, take_plain(&mut body)?);
-                    let run = rounds.split_off_mut(..usize::from(length)).ok_or(MALFORMED)?;
-                    run.iter_mut().for_each(|values| values[slot as usize] = value);
+                    histories.extend(std::iter::repeat_n(value, length.into()));
+                }
+                if histories.len() > ids.len() * rounds {
+                    return Err(MALFORMED.into());
+                }
+                if ids.len() == PREFETCH_BATCH || body.is_empty() {
+                    partition.index().prefetch(ids.iter().copied(), |slot| self.prefetch_all_rounds(slot));
+                    for (id, history) in ids.drain(..).zip(histories.chunks(rounds)) {
+                        let slot = known_slot(partition, id)? as usize;
+                        self.values.iter_mut().zip(history).for_each(|(values, value)| values[slot] = *value);
+                    }
+                    histories.clear();
                 }
             }
         }
         Ok(())
+    }
+
+    fn prefetch_all_rounds(&self, slot: Slot) {
+        self.values.iter().for_each(|values| prefetch(&values[slot as usize]));
     }
 
     pub(super) fn pack_luggage(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {

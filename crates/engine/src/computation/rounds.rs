@@ -1,18 +1,27 @@
 //! One round of one program: recompute what is due, and tell those who need to know.
 
-use tidewater_graph::{Partition, Slot};
+use std::borrow::Cow;
+
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
 use tidewater_model::{Calls, Rank};
-use tidewater_programs::{Hubs, Program, Totals};
+use tidewater_programs::{HUB_DEGREE, Hubs, Program, Totals, Word};
 
 use super::surroundings::Around;
 use super::tally::{Tally, VoteChanges};
-use super::{Incremental, Keyed, known_slot};
+use super::{Incremental, Keyed, Work, known_slot};
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 
 /// Once one slot in this many has changed, nearly every vertex is due anyway.
 const SWEEP_SLOTS_PER_CHANGE: usize = 6;
+
+/// A vertex's new value or outcome, and its old one unless it has just been created.
+struct Changed<T> {
+    slot: Slot,
+    old: Option<T>,
+    new: T,
+}
 
 /// What one round sends.
 struct Sending {
@@ -54,20 +63,18 @@ impl<P: Program> Incremental<P> {
             Sending { values: Drafts::default(), votes: VoteChanges::default(), totals: [0; 2], last_sent };
         self.retract(round, partition, &mut sending);
 
-        let mut changed = Vec::new();
-        for slot in self.take_due(partition) {
-            let value = match round {
-                0 => self.program.start(&self.around(0, slot, partition)),
-                _ => self.program.step(round, &self.around(round - 1, slot, partition)),
-            };
-            let old = std::mem::replace(&mut self.values[round][slot as usize], value);
-            let old = (!partition.changes().created.contains(slot)).then_some(old);
-            if old != Some(value) {
-                self.spread(slot, old, value, partition, &mut sending);
-                changed.push(slot);
-            }
+        let due = self.take_due(partition);
+        let changed = match round {
+            0 => self.recompute(&due, 0, &self.values[0], partition, |vertex| self.program.start(vertex)),
+            _ => self
+                .recompute(&due, round - 1, &self.values[round], partition, |vertex| self.program.step(round, vertex)),
+        };
+        self.work.is_sweep = changed.len() * SWEEP_SLOTS_PER_CHANGE > partition.counts().vertices as usize;
+        let slots: Vec<Slot> = changed.iter().map(|change| change.slot).collect();
+        for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
+            self.values[round][slot as usize] = change.new;
+            self.spread(change, partition, &mut sending);
         }
-        self.work.due.extend(changed);
 
         outbox.post(Lane::Values(self.number), sending.values);
         outbox.post(Lane::Votes(self.number), sending.votes.combined(partition));
@@ -86,17 +93,20 @@ impl<P: Program> Incremental<P> {
             self.work.is_sweep |= change != 0;
         }
 
-        let mut mirrors = Vec::new();
+        let (values, mut mirrors) = (&mut self.values[round], Vec::new());
         for letter in inbox.plain_items::<Keyed<P::Value>>(Lane::Values(self.number)) {
-            for &Keyed { id, data } in letter? {
-                let slot = known_slot(partition, id)?;
-                self.values[round][slot as usize] = data;
-                mirrors.push(slot);
+            for batch in letter?.chunks(PREFETCH_BATCH) {
+                partition.index().prefetch(batch.iter().map(|item| item.id), |slot| prefetch(&values[slot as usize]));
+                for &Keyed { id, data } in batch {
+                    let slot = known_slot(partition, id)?;
+                    values[slot as usize] = data;
+                    mirrors.push(slot);
+                }
             }
         }
         self.work.is_sweep |= mirrors.len() * SWEEP_SLOTS_PER_CHANGE > partition.index().used_count();
         if !self.work.is_sweep {
-            mirrors.into_iter().for_each(|mirror| self.work.due.extend(partition.watchers(mirror)));
+            partition.for_each_watcher(&mirrors, |watcher| self.work.due.insert(watcher));
         }
 
         let mut hubs = Vec::new();
@@ -126,13 +136,15 @@ impl<P: Program> Incremental<P> {
         for slot in std::mem::take(&mut self.work.vanished) {
             self.program.group(self.outcomes[slot as usize]).into_iter().for_each(|key| leave(key, slot));
         }
-        for slot in self.take_due(partition) {
-            let outcome = self.program.finish(&self.around(self.schema.rounds - 1, slot, partition));
-            let old = std::mem::replace(self.outcome_mut(slot), outcome);
-            let old = (!partition.changes().created.contains(slot)).then_some(old);
-            if old == Some(outcome) {
-                continue;
-            }
+        let due = self.take_due(partition);
+        if let Some(&last) = due.last() {
+            self.outcome_mut(last);
+        }
+        let finish = |vertex: &Around<'_, P>| self.program.finish(vertex);
+        for Changed { slot, old, new: outcome } in
+            self.recompute(&due, self.schema.rounds - 1, &self.outcomes, partition, finish)
+        {
+            self.outcomes[slot as usize] = outcome;
             let (id, group) = (partition.id(slot), self.program.group(outcome));
             if let Some(former) = old.and_then(|old| self.program.group(old)).filter(|&former| Some(former) != group) {
                 leave(former, slot);
@@ -159,10 +171,31 @@ impl<P: Program> Incremental<P> {
         self.work.due.take_sorted()
     }
 
-    #[inline]
-    fn around<'a>(&'a self, round: usize, slot: Slot, partition: &'a Partition) -> Around<'a, P> {
-        let (values, totals) = (&self.values[round], self.totals[round]);
-        Around { program: &self.program, graph: partition, slot, round, values, totals, tallies: &self.tallies }
+    /// Computes something for each vertex from the values of `round`, and returns where that differs from `current`.
+    /// Nearly all of a superstep's time is spent here.
+    fn recompute<T: Word>(
+        &self,
+        due: &[Slot],
+        round: usize,
+        current: &[T],
+        partition: &Partition,
+        compute: impl Fn(&Around<'_, P>) -> T,
+    ) -> Vec<Changed<T>> {
+        let (program, graph, values) = (&self.program, &**partition, self.values[round].as_slice());
+        let (totals, tallies, mut changed) = (self.totals[round], &self.tallies, Vec::new());
+        for slot in graph.prefetching(due, |slot| prefetch(&values[slot as usize])) {
+            prefetch(&current[slot as usize]);
+            // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
+            let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
+            let ties = if is_deaf { Cow::default() } else { graph.tie_slice(slot) };
+            let new = compute(&Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies });
+            let old = (!partition.changes().created.contains(slot)).then_some(current[slot as usize]);
+            if old != Some(new) {
+                graph.index().prefetch_id(slot);
+                changed.push(Changed { slot, old, new });
+            }
+        }
+        changed
     }
 
     /// Takes back what the old values counted for along ties that have changed, and for vertices that are gone.
@@ -186,18 +219,12 @@ impl<P: Program> Incremental<P> {
 
     /// Passes on a changed value: once to each worker with a neighbour that listens, and as votes to tallied hubs.
     #[inline]
-    fn spread(
-        &mut self,
-        slot: Slot,
-        old: Option<P::Value>,
-        new: P::Value,
-        partition: &Partition,
-        sending: &mut Sending,
-    ) {
-        let (program, due) = (&self.program, &mut self.work.due);
+    fn spread(&mut self, Changed { slot, old, new }: Changed<P::Value>, partition: &Partition, sending: &mut Sending) {
+        let (program, Work { due, is_sweep, .. }) = (&self.program, &mut self.work);
+        due.insert(slot);
         sending.count(old.map_or([0; 2], |old| program.totals(old)), program.totals(new));
         let message = Keyed { id: partition.id(slot), data: new };
-        partition.ties(slot).for_each(|tie| {
+        for tie in &*partition.tie_slice(slot) {
             let place = partition.place(tie.other);
             if !Self::listens(place) {
                 if P::HUBS == Hubs::Tallied {
@@ -205,11 +232,13 @@ impl<P: Program> Incremental<P> {
                     sending.votes.replace(tie.other, old.map(vote), Some(vote(new)));
                 }
             } else if place.owner() == partition.rank() {
-                due.insert(tie.other);
+                if !*is_sweep {
+                    due.insert(tie.other);
+                }
             } else if std::mem::replace(&mut sending.last_sent[place.owner()], slot) != slot {
                 sending.values.write_plain(place.owner(), &message);
             }
-        });
+        }
     }
 }
 

@@ -1,17 +1,21 @@
 //! What a program sees of one vertex. Everything is looked up only if the program asks for it.
 
-use tidewater_graph::{Graph, Slot};
+use std::borrow::Cow;
+
+use tidewater_graph::{Graph, Slot, Tie};
 use tidewater_model::hash::Map;
 use tidewater_model::{Calls, VertexId};
 use tidewater_programs::{Hubs, Program, Surroundings, Totals, Vertex, Vote, plurality};
 
-use super::Incremental;
 use super::tally::Tally;
 
 pub(super) struct Around<'a, P: Program> {
     pub program: &'a P,
     pub graph: &'a Graph,
     pub slot: Slot,
+    /// A hub that does not listen is given no ties.
+    pub is_deaf: bool,
+    pub ties: Cow<'a, [Tie]>,
     /// The round that the values come from.
     pub round: usize,
     pub values: &'a [P::Value],
@@ -22,7 +26,7 @@ pub(super) struct Around<'a, P: Program> {
 impl<P: Program> Around<'_, P> {
     #[inline]
     fn is_tallied(&self) -> bool {
-        P::HUBS == Hubs::Tallied && self.graph.place(self.slot).is_hub()
+        P::HUBS == Hubs::Tallied && self.is_deaf
     }
 
     fn tally(&self) -> Option<&Tally> {
@@ -65,11 +69,8 @@ impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
 
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
-        assert!(
-            Incremental::<P>::listens(self.graph.place(self.slot)),
-            "a program that looks at a hub's neighbours must declare `Hubs::Scanned`"
-        );
-        self.graph.ties(self.slot).map(|tie| (tie.link.calls, self.values[tie.other as usize]))
+        assert!(!self.is_deaf, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
+        self.ties.iter().map(|tie| (tie.link.calls, self.values[tie.other as usize]))
     }
 
     #[inline]

@@ -6,6 +6,7 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidewater_graph::PREFETCH_BATCH;
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
@@ -216,6 +217,25 @@ impl Inbox {
                 (!body.is_empty()).then(|| take(&mut body).inspect_err(|_| body = &[]).map(|item| (from, item)))
             })
         })
+    }
+
+    /// Hands over a lane's items a few at a time, so that what they refer to can be prefetched.
+    pub(crate) fn for_each_batch<T: DeserializeOwned>(
+        &self,
+        lane: Lane,
+        mut use_batch: impl FnMut(Rank, &[T]),
+    ) -> Result<(), FormatError> {
+        let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+        for (from, mut body) in self.letters(lane) {
+            while !body.is_empty() {
+                batch.push(take(&mut body)?);
+                if batch.len() == PREFETCH_BATCH || body.is_empty() {
+                    use_batch(from, &batch);
+                    batch.clear();
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The items of a lane, a letter at a time. They must be packed, so that any address will do.

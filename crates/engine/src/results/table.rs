@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
-use tidewater_graph::{IdIndex, Slot};
+use tidewater_graph::{IdIndex, PREFETCH_BATCH, Slot, prefetch, share_pages};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
@@ -18,7 +18,7 @@ use crate::computation::RankChange;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Lane};
 
-const PAGE_RECORDS: usize = 128;
+const PAGE_RECORDS: usize = 32;
 const OWNER_BYTES: usize = size_of::<u16>();
 
 #[derive(Clone)]
@@ -55,6 +55,14 @@ impl Table {
         }
     }
 
+    /// Becomes a clone of a later table of the same epoch, at a cost that depends on how much has changed.
+    pub(crate) fn catch_up(&mut self, source: &Self) {
+        self.index.catch_up(&source.index);
+        share_pages(&mut self.pages, &source.pages);
+        self.rankings.clone_from(&source.rankings);
+        self.history.clone_from(&source.history);
+    }
+
     pub(crate) fn layout(&self) -> &Arc<Layout> {
         &self.layout
     }
@@ -88,24 +96,20 @@ impl Table {
 
     /// Takes in a superstep's changes. A vertex is in the table for as long as some worker says that it holds it.
     pub(crate) fn absorb(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for item in inbox.items(Lane::Owners) {
-            match item? {
-                (owner, (id, true)) => {
+        inbox.for_each_batch(Lane::Owners, |owner, batch: &[(VertexId, bool)]| {
+            self.prefetch(batch.iter().map(|&(id, _)| id));
+            for &(id, is_held) in batch {
+                if is_held {
                     let (slot, _) = self.index.insert(id);
                     self.record_mut(slot)[..OWNER_BYTES].copy_from_slice(&(owner as u16).to_le_bytes());
+                } else if let Some(slot) = self.index.slot(id) {
+                    self.remove(id, slot);
                 }
-                (_, (id, false)) => self.index.slot(id).into_iter().for_each(|slot| self.remove(id, slot)),
             }
-        }
-        for (program, field) in self.fields.clone().into_iter().enumerate() {
+        })?;
+        for program in 0..self.fields.len() {
             for (_, body) in inbox.letters(Lane::Rows(program as u8)) {
-                for item in body.chunks(size_of::<VertexId>() + field.len()) {
-                    let item = item.split_first_chunk().filter(|(_, row)| row.len() == field.len());
-                    let (id, row) = item.ok_or(FormatError::Malformed("letter"))?;
-                    let slot = self.index.slot(VertexId::from_le_bytes(*id));
-                    let slot = slot.ok_or(EpochError::Inconsistent("a result came for a vertex that nobody holds"))?;
-                    self.write(VertexId::from_le_bytes(*id), slot, program, row);
-                }
+                self.absorb_rows(program, body)?;
             }
             for item in inbox.items(Lane::Ranks(program as u8)) {
                 let (_, RankChange { key, old_rank, new_rank, summary }) = item?;
@@ -116,6 +120,31 @@ impl Table {
             }
         }
         Ok(())
+    }
+
+    fn absorb_rows(&mut self, program: usize, body: &[u8]) -> Result<(), EpochError> {
+        let item_bytes = size_of::<VertexId>() + self.fields[program].len();
+        if !body.len().is_multiple_of(item_bytes) {
+            return Err(FormatError::Malformed("letter").into());
+        }
+        for batch in body.chunks(item_bytes * PREFETCH_BATCH) {
+            let items = batch.chunks(item_bytes).filter_map(<[u8]>::split_first_chunk);
+            self.prefetch(items.clone().map(|(id, _)| VertexId::from_le_bytes(*id)));
+            for (id, row) in items {
+                let slot = self.index.slot(VertexId::from_le_bytes(*id));
+                let slot = slot.ok_or(EpochError::Inconsistent("a result came for a vertex that nobody holds"))?;
+                self.write(VertexId::from_le_bytes(*id), slot, program, row);
+            }
+        }
+        Ok(())
+    }
+
+    fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone) {
+        self.index.prefetch(ids, |slot| {
+            // A page's count of references lies just before its first record.
+            prefetch(&self.pages[slot as usize / PAGE_RECORDS][0]);
+            prefetch(&self.record(slot)[0]);
+        });
     }
 
     fn record(&self, slot: Slot) -> &[u8] {

@@ -5,8 +5,10 @@
 
 use tidewater_graph::{End, Link, Place};
 use tidewater_host::{Host, StoreError};
+use tidewater_model::format::FormatError;
 use tidewater_model::{BulkChunk, Change, Edge};
 
+use super::laps::Laps;
 use super::superstep::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
@@ -27,7 +29,7 @@ impl Run {
             let wave = inbox.items::<Wave>(Lane::Order).next();
             let (_, wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
             if std::mem::take(&mut is_first) {
-                self.superstep_began = self.node.host.runtime.now();
+                self.laps = Laps::start(&self.node.host.runtime);
                 if wave.is_afresh {
                     self.forget_results()?;
                 }
@@ -64,28 +66,32 @@ impl Run {
         Ok(updates)
     }
 
-    fn place_callees(&mut self, inbox: Inbox) -> Result<Drafts, EpochError> {
+    fn place_callees(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
         let mut updates = Drafts::default();
-        for item in inbox.items::<Sequenced>(Lane::Updates) {
-            let (_, update) = item?;
-            let (src, dst) = ends(update.change);
-            if let Some(callee) = self.place(dst, update.change, None) {
-                updates.write(home(src, self.epoch.members.len()), &(update, callee));
+        inbox.for_each_batch(Lane::Updates, |_, batch: &[Sequenced]| {
+            self.directory.prefetch(batch.iter().map(|update| ends(update.change).1));
+            for update in batch {
+                let (src, dst) = ends(update.change);
+                if let Some(callee) = self.place(dst, update.change, None) {
+                    updates.write(home(src, self.epoch.members.len()), &(update, callee));
+                }
             }
-        }
+        })?;
         Ok(updates)
     }
 
-    fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, EpochError> {
+    fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
         let mut updates = Drafts::default();
-        for item in inbox.items::<(Sequenced, Place)>(Lane::Updates) {
-            let (_, (update, callee)) = item?;
-            let Some(caller) = self.place(ends(update.change).0, update.change, Some(callee)) else { continue };
-            updates.write(caller.owner(), &(update, caller, callee));
-            if callee.owner() != caller.owner() {
-                updates.write(callee.owner(), &(update, caller, callee));
+        inbox.for_each_batch(Lane::Updates, |_, batch: &[(Sequenced, Place)]| {
+            self.directory.prefetch(batch.iter().map(|(update, _)| ends(update.change).0));
+            for &(update, callee) in batch {
+                let Some(caller) = self.place(ends(update.change).0, update.change, Some(callee)) else { continue };
+                updates.write(caller.owner(), &(update, caller, callee));
+                if callee.owner() != caller.owner() {
+                    updates.write(callee.owner(), &(update, caller, callee));
+                }
             }
-        }
+        })?;
         Ok(updates)
     }
 
@@ -97,21 +103,23 @@ impl Run {
         }
     }
 
-    fn change_partition(&mut self, inbox: Inbox) -> Result<(), EpochError> {
-        for item in inbox.items::<(Sequenced, Place, Place)>(Lane::Updates) {
-            let (_, (Sequenced { change, horizon }, caller, callee)) = item?;
-            let (src, dst) = ends(change);
-            let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
-            match change {
-                Change::Insert(edge) => {
-                    self.partition.edit_edge(src, dst, |link| link.with_calls_made(edge.weight, edge.time, horizon));
+    fn change_partition(&mut self, inbox: Inbox) -> Result<(), FormatError> {
+        let partition = &mut self.partition;
+        inbox.for_each_batch(Lane::Updates, |_, batch: &[(Sequenced, Place, Place)]| {
+            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(ends(update.change))));
+            for &(Sequenced { change, horizon }, caller, callee) in batch {
+                let (src, dst) = ends(change);
+                let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
+                match change {
+                    Change::Insert(edge) => {
+                        partition.edit_edge(src, dst, |link| link.with_calls_made(edge.weight, edge.time, horizon));
+                    }
+                    Change::Expire { .. } => partition.edit_edge(src, dst, Link::without_made),
+                    Change::Flag(_) => partition.set_flag(src, true),
+                    Change::Unflag(_) => partition.set_flag(src, false),
                 }
-                Change::Expire { .. } => self.partition.edit_edge(src, dst, Link::without_made),
-                Change::Flag(_) => self.partition.set_flag(src, true),
-                Change::Unflag(_) => self.partition.set_flag(src, false),
             }
-        }
-        Ok(())
+        })
     }
 }
 

@@ -1,7 +1,6 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{End, Place, owner_checksum};
-use tidewater_model::hash::Map;
+use tidewater_graph::{End, IdIndex, Place, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
@@ -18,7 +17,8 @@ const NEWCOMER_LOAD: u64 = 8;
 pub(super) struct Directory {
     rank: Rank,
     worker_count: usize,
-    places: Map<VertexId, Place>,
+    index: IdIndex,
+    places: Vec<Place>,
     checksum: u64,
     /// For each worker, how many new vertices this home may still send there in this superstep.
     vacancies: Vec<u64>,
@@ -28,7 +28,7 @@ impl Directory {
     pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
         let worker_count = epoch.members.len();
         let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; worker_count] };
-        Self { rank, worker_count, places: Map::default(), checksum: 0, vacancies }
+        Self { rank, worker_count, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
     }
 
     /// Letters that tell vertices' homes where they are.
@@ -44,7 +44,11 @@ impl Directory {
     }
 
     pub(super) fn find(&self, id: VertexId) -> Option<Place> {
-        self.places.get(&id).copied()
+        self.index.slot(id).map(|slot| self.places[slot as usize])
+    }
+
+    pub(super) fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone) {
+        self.index.prefetch(ids, |slot| prefetch(&self.places[slot as usize]));
     }
 
     /// A new vertex joins its counterparty, if that is known, no hub, and on a worker with room. Otherwise it stays here.
@@ -72,12 +76,12 @@ impl Directory {
 
     /// Takes in the new places on a lane, which may be meant for mirrors too, and forgets the vertices that vanished.
     pub(super) fn absorb(&mut self, lane: Lane, inbox: &Inbox) -> Result<(), EpochError> {
-        for item in inbox.items(lane) {
-            let (_, End { id, place }) = item?;
-            if home(id, self.worker_count) == self.rank {
-                self.set(id, Some(place));
-            }
-        }
+        let (rank, worker_count) = (self.rank, self.worker_count);
+        inbox.for_each_batch(lane, |_, batch: &[End]| {
+            let homed = batch.iter().filter(|vertex| home(vertex.id, worker_count) == rank);
+            self.prefetch(homed.clone().map(|vertex| vertex.id));
+            homed.for_each(|vertex| self.set(vertex.id, Some(vertex.place)));
+        })?;
         for item in inbox.items(Lane::Vanished) {
             self.set(item?.1, None);
         }
@@ -85,10 +89,13 @@ impl Directory {
     }
 
     fn set(&mut self, id: VertexId, place: Option<Place>) {
-        let old = match place {
-            Some(place) => self.places.insert(id, place),
-            None => self.places.remove(&id),
-        };
+        let (slot, is_new) = self.index.insert(id);
+        self.places.resize(self.index.slot_count() as usize, Place::default());
+        let old = (!is_new).then_some(self.places[slot as usize]);
+        match place {
+            Some(place) => self.places[slot as usize] = place,
+            None => self.index.remove(slot),
+        }
         let checksum = |place: Option<Place>| place.map_or(0, |place| owner_checksum(id, place.owner()));
         self.checksum = self.checksum.wrapping_sub(checksum(old)).wrapping_add(checksum(place));
     }

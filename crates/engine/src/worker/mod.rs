@@ -3,6 +3,7 @@
 mod apply;
 mod compute;
 mod directory;
+mod laps;
 mod migrate;
 mod publish;
 mod recovery;

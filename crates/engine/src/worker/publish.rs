@@ -88,7 +88,7 @@ impl Run {
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),
             is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
             is_placing: self.is_placing,
-            duration: self.node.host.runtime.now() - self.superstep_began,
+            duration: self.laps.elapsed(),
             workers,
         })
     }

@@ -13,6 +13,7 @@ use tidewater_placement::Strategy;
 
 use super::Node;
 use super::directory::Directory;
+use super::laps::Laps;
 use super::superstep::Run;
 use crate::checkpoint::{Loader, Saver};
 use crate::epoch::home;
@@ -69,6 +70,8 @@ impl Run {
             saver: Saver::new(host, epoch),
             directory,
             table: Table::new(&Arc::new(layout), rank),
+            published: None,
+            recycled: None,
             backups: epoch.backups(),
             policy: match &node.config.policy {
                 Some(make) => make(rank, epoch.nonce),
@@ -79,7 +82,7 @@ impl Run {
             stirred: Vec::new(),
             moves: 0,
             epoch_began,
-            superstep_began: epoch_began,
+            laps: Laps::start(&host.runtime),
         })
     }
 }

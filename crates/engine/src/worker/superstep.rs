@@ -9,6 +9,7 @@ use tidewater_placement::Policy;
 
 use super::Node;
 use super::directory::Directory;
+use super::laps::Laps;
 use crate::checkpoint::Saver;
 use crate::computation::Computation;
 use crate::error::EpochError;
@@ -33,6 +34,9 @@ pub(super) struct Run {
     /// As a home: who owns each vertex, the published results, and where each home's second copy goes.
     pub directory: Directory,
     pub table: Table,
+    /// The last published results, and a recycled table from which the next are made.
+    pub published: Option<Arc<Published>>,
+    pub recycled: Option<Table>,
     pub backups: Vec<Option<Rank>>,
 
     pub policy: Box<dyn Policy<Partition>>,
@@ -42,15 +46,17 @@ pub(super) struct Run {
     pub stirred: Vec<Slot>,
     pub moves: u64,
 
-    /// When the epoch began here, and when the present superstep did. Only for reports.
+    /// Only for reports.
     pub epoch_began: Duration,
-    pub superstep_began: Duration,
+    pub laps: Laps,
 }
 
 impl Run {
     pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {
         let order = self.apply_updates().await?;
+        self.laps.end("apply");
         self.compute_rounds().await?;
+        self.laps.end("compute");
 
         let mut outbox = self.address_results();
         self.tidy();
@@ -58,6 +64,7 @@ impl Run {
         self.report(&mut outbox);
         let inbox = self.exchange.exchange(outbox).await?;
         let summary = Arc::new(self.audit(&order, &inbox)?);
+        self.laps.end("account");
 
         self.table.absorb(&inbox)?;
         self.table.history.close(summary.stamp);
@@ -65,8 +72,12 @@ impl Run {
         if let Some(lead) = &mut self.lead {
             lead.conclude(&summary, &inbox);
         }
+        self.laps.end("publish");
 
-        self.migrate(&order, &summary).await
+        self.migrate(&order, &summary).await?;
+        self.laps.end("migrate");
+        self.laps.log(&order);
+        Ok(())
     }
 
     /// Frees what this superstep's updates left unused, and tells the policy where to look.
@@ -85,7 +96,9 @@ impl Run {
 
     /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
     async fn publish(&mut self, order: &Order, summary: &Arc<Summary>) -> Result<(), EpochError> {
-        let published = Arc::new(Published { summary: Arc::clone(summary), table: self.table.clone() });
+        let mut table = self.recycled.take().unwrap_or_else(|| self.table.clone());
+        table.catch_up(&self.table);
+        let published = Arc::new(Published { summary: Arc::clone(summary), table });
         self.node.shelf.stage(Arc::clone(&published));
         self.node.pins.add(&order.pins, &published, &self.partition, self.node.host.runtime.now());
         if let Some(lead) = &mut self.lead {
@@ -96,6 +109,10 @@ impl Run {
         let inbox = self.exchange.exchange(barrier).await?;
         self.audit_rows(summary, &inbox)?;
         self.node.shelf.complete(published.proof());
+
+        self.recycled = self.published.replace(published).and_then(Arc::into_inner).map(|superseded| superseded.table);
+        // At once, so that an idle worker does not hold on to the superseded pages.
+        self.recycled.iter_mut().for_each(|table| table.catch_up(&self.table));
         Ok(())
     }
 }

@@ -52,6 +52,12 @@ impl<T: Item> LongList<T> {
         &self.buckets
     }
 
+    pub(super) fn to_vec(&self) -> Vec<T> {
+        let mut items = Vec::with_capacity(self.length);
+        self.buckets.iter().for_each(|bucket| items.extend_from_slice(bucket));
+        items
+    }
+
     /// The only items that can have this key.
     pub(super) fn bucket(&self, key: Slot) -> &[T] {
         &self.buckets[number(key, self.buckets.len())]
@@ -74,7 +80,7 @@ impl<T: Item> LongList<T> {
         }
         let fitting = self.buckets.len() * BUCKET_ITEMS;
         if self.length > fitting * 3 || self.length < fitting / 3 {
-            *self = Self::new(&self.buckets.iter().flat_map(|bucket| bucket.iter().copied()).collect::<Vec<_>>());
+            *self = Self::new(&self.to_vec());
         }
     }
 
