@@ -201,17 +201,19 @@ impl Graph {
         self.ties.replace(slot, &[]);
     }
 
-    /// The same graph in dense slots, owned vertices first, without the mirrors that nothing refers to.
+    /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that nothing refers to.
     /// Also, for each new slot, the old one.
     pub(crate) fn compacted(&self) -> (Self, Vec<Slot>) {
         const UNSEEN: Slot = Slot::MAX;
-        let mut old_slots: Vec<Slot> = self.owned().collect();
+        let mut old_slots = self.owned_by_closeness();
         let owned_count = old_slots.len();
         let mut new_slots = vec![UNSEEN; self.places.len()];
         old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
-        let ties = Lists::build(owned_count as Slot, |slot, ties| {
-            self.ties(old_slots[slot as usize]).for_each(|tie| {
+        let order = old_slots.clone();
+        let mut sources = self.prefetching(&order, |_| {});
+        let ties = Lists::build(owned_count as Slot, |_, ties| {
+            sources.next().into_iter().flat_map(|source| self.ties(source)).for_each(|tie| {
                 let other = &mut new_slots[tie.other as usize];
                 if *other == UNSEEN {
                     *other = old_slots.len() as Slot;

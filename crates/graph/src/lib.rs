@@ -15,6 +15,7 @@ mod graph;
 mod index;
 mod journal;
 mod lists;
+mod order;
 mod partition;
 mod prefetch;
 mod slot_set;

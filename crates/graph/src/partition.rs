@@ -10,10 +10,6 @@ use crate::journal::Entry;
 use crate::lists::Lists;
 use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Parcel, Place, Slot, SlotSet, Tie};
 
-/// Renumbering stops the worker for a moment, so it waits until this share of the slots, in percent, is free.
-const FREE_SLOTS_PERCENT_MAX: usize = 20;
-const FREE_SLOTS_TOLERATED: usize = 64;
-
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -57,6 +53,9 @@ pub struct Partition {
     /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::tidy`].
     neglected: SlotSet,
     journal: Journal,
+    /// The load at the last renumbering, and that of the vertices that have arrived since.
+    ordered_load: u64,
+    arrived_load: u64,
 }
 
 impl Deref for Partition {
@@ -82,7 +81,7 @@ impl Partition {
         let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
         neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
         let (changes, journal) = Default::default();
-        Self { graph, watchers, counts, changes, neglected, journal }
+        Self { graph, watchers, counts, changes, neglected, journal, ordered_load: counts.load(), arrived_load: 0 }
     }
 
     /// The running totals.
@@ -220,6 +219,7 @@ impl Partition {
         self.watchers.replace(slot, &[]);
         self.graph.ties.replace(slot, &ties);
         self.graph.owned.insert(slot as usize);
+        self.arrived_load += self.load(slot);
         Some(slot)
     }
 
@@ -244,18 +244,25 @@ impl Partition {
         touched
     }
 
-    /// Renumbers the slots of a tidy partition if many are free, as they are once a good placement has made most
-    /// mirrors needless. Returns, for each new slot, the old one.
-    pub fn compact_if_sparse(&mut self) -> Option<Vec<Slot>> {
-        let slots = self.index.slot_count() as usize;
-        if slots - self.index.used_count() <= FREE_SLOTS_TOLERATED + slots * FREE_SLOTS_PERCENT_MAX / 100 {
-            return None;
-        }
+    /// How many slots are free, as most are once a good placement has made their mirrors needless.
+    pub fn free_slots(&self) -> usize {
+        self.index.slot_count() as usize - self.index.used_count()
+    }
+
+    /// How much of the load the last renumbering knew nothing of: net growth, and the vertices that have moved here.
+    pub fn unordered_load(&self) -> u64 {
+        self.counts.load().saturating_sub(self.ordered_load).max(self.arrived_load)
+    }
+
+    /// Renumbers a tidy partition's slots: densely, and with neighbours close together. It takes about a second for
+    /// each million vertices. Returns, for each new slot, the old one.
+    pub fn renumber(&mut self) -> Vec<Slot> {
         self.watchers = Lists::default();
         let (graph, old_slots) = self.graph.compacted();
         self.graph = graph;
         self.watchers = find_watchers(&self.graph);
-        Some(old_slots)
+        (self.ordered_load, self.arrived_load) = (self.counts.load(), 0);
+        old_slots
     }
 
     /// The slot of one end of an update. An end that its home has placed here is created if need be.

@@ -57,8 +57,8 @@ pub(crate) trait Computation: Send {
     /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
 
-    /// Follows a renumbering, given the old slot for each new one.
-    fn renumber(&mut self, old_slots: &[Slot]);
+    /// Follows a renumbering, given the old slot for each new one. The owned vertices come first.
+    fn renumber(&mut self, old_slots: &[Slot], owned_count: usize);
 }
 
 /// An id with some plain data, as it travels.
@@ -127,14 +127,12 @@ impl<P: Program> Incremental<P> {
 
     fn make_room(&mut self, partition: &Partition) {
         let slot_count = partition.index().slot_count() as usize;
-        self.values.iter_mut().for_each(|values| values.resize(slot_count, Zeroable::zeroed()));
+        self.values.iter_mut().for_each(|values| lengthen(values, slot_count));
     }
 
     /// Outcomes reach only as far as the last owned slot, which after a renumbering leaves out the mirrors.
     fn outcome_mut(&mut self, slot: Slot) -> &mut P::Outcome {
-        if slot as usize >= self.outcomes.len() {
-            self.outcomes.resize(slot as usize + 1, Zeroable::zeroed());
-        }
+        lengthen(&mut self.outcomes, slot as usize + 1);
         &mut self.outcomes[slot as usize]
     }
 }
@@ -200,12 +198,9 @@ impl<P: Program> Computation for Incremental<P> {
         self.unpack_luggage(partition, inbox)
     }
 
-    fn renumber(&mut self, old_slots: &[Slot]) {
-        for values in &mut self.values {
-            *values = old_slots.iter().map(|&old| values[old as usize]).collect();
-        }
-        let outcomes = old_slots.iter().map_while(|&old| self.outcomes.get(old as usize).copied());
-        self.outcomes = outcomes.collect();
+    fn renumber(&mut self, old_slots: &[Slot], owned_count: usize) {
+        self.values.iter_mut().for_each(|values| permute(values, old_slots));
+        permute(&mut self.outcomes, &old_slots[..owned_count]);
         let mut tallies = std::mem::take(&mut self.tallies);
         if !tallies.is_empty() {
             self.tallies.extend((0..).zip(old_slots).filter_map(|(new, old)| Some((new, tallies.remove(old)?))));
@@ -215,4 +210,20 @@ impl<P: Program> Computation for Incremental<P> {
 
 fn known_slot(partition: &Partition, id: VertexId) -> Result<Slot, EpochError> {
     partition.index().slot(id).ok_or(EpochError::Inconsistent("a value came for a vertex that is not known here"))
+}
+
+/// Reserves twice the room. Memory that is never touched costs nothing, and moving a column would hold up a superstep.
+fn lengthen<T: Pod>(column: &mut Vec<T>, length: usize) {
+    if length > column.capacity() {
+        column.reserve(2 * length - column.len());
+    }
+    if length > column.len() {
+        column.resize(length, T::zeroed());
+    }
+}
+
+fn permute<T: Pod>(column: &mut Vec<T>, old_slots: &[Slot]) {
+    let mut permuted = Vec::with_capacity(2 * old_slots.len());
+    permuted.extend(old_slots.iter().map(|&old| column[old as usize]));
+    *column = permuted;
 }

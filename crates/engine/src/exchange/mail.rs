@@ -92,6 +92,7 @@ pub(crate) enum Sum {
     Moves,
     Bytes(Traffic),
     FullWorkers,
+    Renumberings,
     UnsavedDeltas,
     UnsavedBases,
     Gaps,

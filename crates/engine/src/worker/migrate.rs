@@ -17,7 +17,6 @@ use crate::lead::Order;
 
 impl Run {
     pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<(), EpochError> {
-        self.compact();
         if order.load_allowance == 0 {
             if let Some(lead) = &mut self.lead {
                 lead.note_placement_put_off();
@@ -112,12 +111,5 @@ impl Run {
         // Mirrors that only the departed needed must go now: their workers no longer send them anything.
         self.partition.tidy();
         Ok(())
-    }
-
-    fn compact(&mut self) {
-        if let Some(old_slots) = self.partition.compact_if_sparse() {
-            self.computations.iter_mut().for_each(|computation| computation.renumber(&old_slots));
-            self.policy.forget_slots();
-        }
     }
 }

@@ -7,6 +7,7 @@ mod laps;
 mod migrate;
 mod publish;
 mod recovery;
+mod renumber;
 mod service;
 mod superstep;
 

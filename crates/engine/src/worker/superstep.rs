@@ -74,6 +74,8 @@ impl Run {
         }
         self.laps.end("publish");
 
+        self.renumber_if_asked(&inbox);
+        drop(inbox);
         self.migrate(&order, &summary).await?;
         self.laps.end("migrate");
         self.laps.log(&order);
