@@ -96,6 +96,18 @@ impl Lead {
     /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
     /// there is something to do.
     pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
+        let outcome = self.make_wave().await;
+        if outcome.as_ref().is_err_and(EpochError::is_fatal) {
+            // A lead that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
+            self.control.propose(&ControlRecord::Marker).await?;
+            if self.control.read(ControlState::epoch_number) > self.epoch.number {
+                return Err(EpochError::Superseded);
+            }
+        }
+        outcome
+    }
+
+    async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
         if self.waves == 0 {
             let began = self.host.runtime.now();
             self.await_work().await?;

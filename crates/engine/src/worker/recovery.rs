@@ -99,12 +99,13 @@ async fn inherit(
     for checkpoint in &control.checkpoints {
         let outcome = read_share(&loader, checkpoint, epoch, rank).await;
         let mut outbox = Outbox::default();
-        if let Err(error) = &outcome {
-            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
-            outbox.add(Sum::FailedLoads, true);
-        }
+        outbox.add(Sum::FailedLoads, outcome.is_err());
         if exchange.exchange(outbox).await?.sum(Sum::FailedLoads) == 0 {
             return outcome;
+        }
+        // Only now is it news: a worker that is cut off in an epoch long gone finds its checkpoints collected.
+        if let Err(error) = outcome {
+            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
         }
     }
     Ok(Inheritance::nothing(epoch, rank))
