@@ -156,11 +156,10 @@ impl Partition {
         }
     }
 
-    /// Flags or unflags an owned vertex.
+    /// Flags or unflags a vertex, if it is owned here.
     pub fn set_flag(&mut self, vertex: End, is_flagged: bool) {
         let slot = self.admit(vertex);
-        assert!(self.owns(slot), "a flag goes to its vertex's owner");
-        if self.is_flagged(slot) != is_flagged {
+        if self.owns(slot) && self.is_flagged(slot) != is_flagged {
             self.graph.flagged.set(slot as usize, is_flagged);
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);

@@ -1,5 +1,6 @@
 //! A whole graph as bytes: the base of a checkpoint. Ties refer to slots, so reading one back hashes each id only once.
 
+use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
 use crate::lists::Lists;
@@ -40,6 +41,22 @@ impl Graph {
             return Err(MALFORMED);
         }
         let owned = (0..slot_count).filter(|&slot| vertices[slot as usize].place.owner() == rank);
-        Ok(Self::assemble(rank, &vertices, owned, flagged.into_iter(), ties))
+        let graph = Self::assemble(rank, &vertices, owned, flagged.into_iter(), ties);
+        let are_distinct = vertices.iter().zip(0..).all(|(vertex, slot)| graph.index.slot(vertex.id) == Some(slot));
+        if are_distinct { Ok(graph) } else { Err(MALFORMED) }
+    }
+
+    /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
+    pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
+        let mut last_tied_to = vec![Slot::MAX; self.places.len()];
+        let is_sound = |slot: Slot| {
+            let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
+            last_tied_to[slot as usize] = slot;
+            let is_first = |tie: &Tie| {
+                !tie.link.is_empty() && std::mem::replace(&mut last_tied_to[tie.other as usize], slot) != slot
+            };
+            !is_misplaced && self.exists(slot) == self.owns(slot) && self.ties(slot).all(is_first)
+        };
+        if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
 }

@@ -60,8 +60,9 @@ impl Program for PageRank {
 
     fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
         let [vertices, dangling] = vertex.totals();
-        let received = vertex.vote_total() + dangling / vertices;
-        ((100 - DAMPING_PERCENT) * ONE + DAMPING_PERCENT * received + 50) / 100
+        // The bounds matter only if a peer has sent nonsense, which must not bring this worker down.
+        let received = vertex.vote_total().saturating_add(dangling / vertices.max(1));
+        DAMPING_PERCENT.saturating_mul(received).saturating_add((100 - DAMPING_PERCENT) * ONE + 50) / 100
     }
 
     fn row(&self, rank: u64, _summary: &Row) -> Row {

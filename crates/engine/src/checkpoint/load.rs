@@ -33,15 +33,16 @@ impl<'a> Loader<'a> {
 
     /// The graph that the worker `rank` held.
     pub(crate) async fn graph(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Graph, EpochError> {
-        let deltas = (checkpoint.base + 1..=checkpoint.head).map(|cut| key(&checkpoint.epoch, cut, Kind::Delta(rank)));
-        let keys: Vec<String> =
-            [key(&checkpoint.epoch, checkpoint.base, Kind::Base(rank))].into_iter().chain(deltas).collect();
-        let mut objects = stream::iter(keys).map(|key| self.fetch(key)).buffered(FETCHES_AT_ONCE);
+        let deltas = (checkpoint.base..=checkpoint.head).skip(1).map(|cut| (cut, Kind::Delta(rank)));
+        let parts = [(checkpoint.base, Kind::Base(rank))].into_iter().chain(deltas);
+        let mut objects = stream::iter(parts)
+            .map(|(cut, kind)| self.fetch(key(&checkpoint.epoch, cut, kind)))
+            .buffered(FETCHES_AT_ONCE);
         let mut graph = Graph::read(&objects.next().await.expect("there is a base")?)?;
         while let Some(delta) = objects.next().await {
             graph.replay(&delta?)?;
         }
-        Ok(graph)
+        Ok(graph.checked(rank)?)
     }
 
     pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {

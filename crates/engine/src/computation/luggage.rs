@@ -88,7 +88,7 @@ impl<P: Program> Incremental<P> {
                 let elsewhere = partition.ties(slot).filter(|tie| partition.place(tie.other).owner() != place.owner());
                 wanted.extend(elsewhere.map(|tie| (tie.other, place.owner())));
             }
-            let outcome = bytemuck::bytes_of(&self.outcomes[slot as usize]).to_vec();
+            let outcome = bytemuck::bytes_of(self.outcome_mut(slot)).to_vec();
             let tallies = self.tallies.remove(&slot).unwrap_or_default();
             let tallies = tallies.iter().map(|tally| tally.votes().collect()).collect();
             belongings.write(place.owner(), &Belongings { id: partition.id(slot), outcome, tallies });

@@ -124,6 +124,9 @@ impl Exchange {
             if senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
+            if frame.letters.iter().any(|letter| letter.from >= self.epoch.members.len()) {
+                return Err(EpochError::Inconsistent("a letter from nobody"));
+            }
             letters.extend(frame.letters);
             frame.sums.into_iter().for_each(|(sum, amount)| mail::add(&mut sums, sum, amount));
         }

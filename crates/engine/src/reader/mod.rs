@@ -256,7 +256,8 @@ impl Shared {
     }
 
     fn learn(&self, News { summary, layout }: News, known: Option<Newest>) {
-        let Some(layout) = layout.or(known.map(|known| known.layout)) else { return };
+        let layout = layout.or(known.map(|known| known.layout));
+        let Some(layout) = layout.filter(|layout| !layout.epoch.members.is_empty()) else { return };
         self.view.update(|view| {
             let seen =
                 view.newest.as_ref().map(|newest| newest.stamp).filter(|seen| seen.superstep > summary.stamp.superstep);

@@ -118,8 +118,11 @@ impl Run {
         self.directory.absorb(lane, inbox)?;
         let mut slots = Vec::new();
         for item in inbox.items(lane) {
-            let (_, End { id, place }) = item?;
+            let (from, End { id, place }) = item?;
             if let Some(slot) = self.partition.index().slot(id) {
+                if self.partition.owns(slot) && from != self.partition.rank() {
+                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
+                }
                 self.partition.set_place(slot, place);
                 slots.push(slot);
             }

@@ -67,6 +67,9 @@ impl Run {
             moves.extend(vertices.iter().map(|&slot| (slot, *to)));
         }
         moves.sort_unstable();
+        if moves.array_windows().any(|[(first, _), (second, _)]| first == second) {
+            return Err(EpochError::Inconsistent("a vertex was granted two moves"));
+        }
         Ok((moves, inbox.sum(Sum::Granted)))
     }
 
