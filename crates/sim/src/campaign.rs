@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use tidewater_model::hash::mix_all;
 
+use crate::checks::Verdict;
+use crate::scenario::fuzz;
 use crate::world::World;
-use crate::{Coverage, Scenario, Violation};
+use crate::{Coverage, Fuzz, Scenario, Violation};
 
 /// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,13 +40,7 @@ impl Scenario {
     /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
         let world = World::new(mix_all([seed, self as u64]), is_traced);
-        let verdict = catch_unwind(AssertUnwindSafe(|| world.run(self.play(&world)))).unwrap_or_else(|panic| {
-            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
-        });
-        world.witness.count("seeds", 1_u64);
-        world.witness.count("virtual seconds", world.now().as_secs());
-        Report { violation: verdict.err(), digest: world.end(), coverage: world.witness.coverage.lock().clone() }
+        report(&world, self.play(&world))
     }
 
     /// Runs many seeds, on so many threads.
@@ -59,6 +55,24 @@ impl Scenario {
         std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
         campaign.into_inner()
     }
+}
+
+impl Fuzz {
+    /// Runs the cluster of one seed, and garbles its bytes.
+    pub fn run(self, seed: u64) -> Report {
+        let world = World::new(seed, false);
+        report(&world, fuzz::run(&world, self))
+    }
+}
+
+fn report(world: &World, main: impl Future<Output = Verdict>) -> Report {
+    let verdict = catch_unwind(AssertUnwindSafe(|| world.run(main))).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
+    });
+    world.witness.count("seeds", 1_u64);
+    world.witness.count("virtual seconds", world.now().as_secs());
+    Report { violation: verdict.err(), digest: world.end(), coverage: world.witness.coverage.lock().clone() }
 }
 
 impl Campaign {

@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
-use tidewater_engine::{Answer, ReadError, Reader, Wanted};
+use tidewater_engine::{Answer, Control, ReadError, Reader, Steering, Wanted};
 use tidewater_host::Host;
 use tidewater_model::{Position, VertexId};
 
 use crate::cluster::Cluster;
 use crate::history::{Acknowledgement, Export, Read, Seen};
 use crate::stream::Write;
+use crate::world::Process;
 
+/// The number of the node from which an operator gives orders.
+const OPERATOR: usize = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,13 @@ impl Cluster {
             }
             self.world.sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Gives orders, as an operator does.
+    pub(crate) async fn steer(&self, change: impl Fn(&mut Steering)) {
+        let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
+        let steering = async { Control::connect(&host).await?.steer(change).await };
+        steering.await.expect("the control log is sound");
     }
 
     /// Asks a gateway. The wait is endless if the gateway dies meanwhile.

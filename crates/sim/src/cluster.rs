@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_engine::{
-    Catalog, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Member, Reader, Worker, WorkerConfig,
+    Catalog, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Worker, WorkerConfig,
 };
 use tidewater_host::{Address, Host};
 
@@ -125,6 +125,17 @@ impl Cluster {
             state.apply(position, ControlRecord::decode(&record.payload).expect("only the engine writes there"));
         }
         state
+    }
+
+    /// Waits for the next claim to reach the control log.
+    pub(crate) async fn next_epoch(&self) -> Arc<Epoch> {
+        let mut position = self.world.control.end();
+        loop {
+            position += 1;
+            if let Ok(ControlRecord::Claim(epoch)) = ControlRecord::decode(&self.world.control.record(position).await) {
+                return epoch;
+            }
+        }
     }
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {

@@ -5,14 +5,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidewater_engine::{Control, Epoch, Route, Steering};
+use tidewater_engine::{Epoch, Route};
 
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, address, name};
 use crate::plan::pick;
-use crate::world::{Condition, Effect, Parties, Process, Shelves};
+use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Shelves};
 
-/// The number of the machine from which an operator gives orders.
-const OPERATOR: usize = 60;
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
 
 #[derive(Clone, Debug)]
@@ -114,15 +112,15 @@ impl Fault {
                 output
             }
             Self::Retirement(node) => {
-                steer(cluster, |orders| _ = orders.retired.insert(name(node))).await;
+                cluster.steer(|orders| _ = orders.retired.insert(name(node))).await;
                 let output = meanwhile.await;
-                steer(cluster, |orders| _ = orders.retired.remove(&name(node))).await;
+                cluster.steer(|orders| _ = orders.retired.remove(&name(node))).await;
                 output
             }
             Self::MigrationCap(rate) => {
-                steer(cluster, |orders| orders.migration_bytes_per_second = Some(rate)).await;
+                cluster.steer(|orders| orders.migration_bytes_per_second = Some(rate)).await;
                 let output = meanwhile.await;
-                steer(cluster, |orders| orders.migration_bytes_per_second = None).await;
+                cluster.steer(|orders| orders.migration_bytes_per_second = None).await;
                 output
             }
             Self::NewWorker => {
@@ -208,7 +206,7 @@ fn damage_checkpoints(cluster: &Cluster) {
 /// Removes a checkpoint object, flips one of its bits, cuts it short, or puts another in its place.
 fn damage_one(shelves: &Shelves, dice: &mut Rng) {
     let mut objects = shelves.objects.lock();
-    let keys: Vec<String> = objects.keys().filter(|key| key.starts_with("checkpoints/")).cloned().collect();
+    let keys: Vec<String> = objects.keys().filter(|key| key.starts_with(CHECKPOINTS)).cloned().collect();
     let (Some(key), Some(other)) = (dice.choice(&keys), dice.choice(&keys)) else { return };
     let mut bytes = objects[key].to_vec();
     let place = dice.usize(..=bytes.len());
@@ -226,12 +224,6 @@ async fn outage<T>(shelves: &Shelves, meanwhile: impl Future<Output = T>) -> T {
     let output = meanwhile.await;
     shelves.outages.fetch_sub(1, Ordering::Relaxed);
     output
-}
-
-async fn steer(cluster: &Cluster, change: impl Fn(&mut Steering)) {
-    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
-    let steering = async { Control::connect(&host).await?.steer(change).await };
-    steering.await.expect("the control log is sound");
 }
 
 /// Stops everything, and starts again with another number of workers and other settings.

@@ -27,4 +27,4 @@ mod world;
 pub use campaign::{Campaign, Report};
 pub use checks::Violation;
 pub use scenario::Scenario;
-pub use world::Coverage;
+pub use world::{Channel, Coverage, Fuzz, Garble};

@@ -49,6 +49,11 @@ fn the_two_sides_of_a_partition_do_not_take_turns() {
 }
 
 #[test]
+fn workers_that_were_given_up_for_dead_show_nothing() {
+    passes(Scenario::ZombieEpoch, 100, &["epochs given up: superseded"]);
+}
+
+#[test]
 fn a_worker_that_keeps_crashing_is_left_out() {
     passes(Scenario::CrashLoop, 20, &[]);
 }

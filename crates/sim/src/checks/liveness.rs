@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_engine::{Answer, Checkpoint, Wanted};
 
-use super::{Verdict, Violation, require};
+use super::{Verdict, Violation, folder, require};
 use crate::client::Question;
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::load::Load;
@@ -40,6 +40,8 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
     loop {
         progress(load, GATEWAYS[1]).await?;
         let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        // A cut takes a superstep, after which random moves call for another cut. Only a pause makes sure of idleness.
+        cluster.steer(|orders| orders.migration_bytes_per_second = Some(0)).await;
         world.sleep(QUIET).await;
         let number = cluster.control().epoch_number();
         require!(
@@ -65,7 +67,7 @@ fn litter(cluster: &Cluster) -> Option<String> {
         return Some("this epoch has no checkpoint".into());
     }
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
-        (base..=head).map(move |cut| format!("checkpoints/{}-{:016x}/{cut}.", epoch.number, epoch.nonce))
+        (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
     let kept: Vec<String> = control.checkpoints.into_iter().flat_map(prefixes).chain(["imports/".into()]).collect();
     let objects = cluster.world.store.objects.lock();

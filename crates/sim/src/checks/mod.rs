@@ -6,11 +6,14 @@ mod promises;
 
 use std::fmt;
 
+use tidewater_engine::Epoch;
+
 pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
-use self::promises::{durable, exact, forwards, once, one_owner, tagged, whole};
+use self::promises::{durable, exact, forwards, once, one_owner, saved, tagged, whole};
 use crate::cluster::Cluster;
 use crate::faults::DAMAGED_CHECKPOINTS;
+use crate::world::CHECKPOINTS;
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
@@ -58,6 +61,7 @@ pub(crate) use require;
 pub(crate) fn judge(cluster: &Cluster) -> Verdict {
     let (world, reads) = (&cluster.world, cluster.history.reads.lock());
     durable(&cluster.history.acknowledgements.lock(), &world.updates.records())?;
+    saved(&world.control.records(), &world.store.past.lock())?;
     tagged(&reads, &world.control.records())?;
     forwards(&reads)?;
     let mut by_cutoff: Vec<_> = reads.iter().map(|read| &read.answer).collect();
@@ -85,4 +89,9 @@ pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
         excuse.inspect(|(_, what)| witness.count(what, 1_u64));
     }
     Ok(())
+}
+
+/// Where an epoch's checkpoints are in the store.
+fn folder(epoch: &Epoch) -> String {
+    format!("{CHECKPOINTS}{}-{:016x}/", epoch.number, epoch.nonce)
 }

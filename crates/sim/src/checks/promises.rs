@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_engine::{Answer, ControlRecord, Stamp};
 use tidewater_graph::edge_checksum;
 use tidewater_model::VertexId;
 
 use super::oracle::Truth;
-use super::{Verdict, require};
+use super::{Verdict, folder, require};
 use crate::history::{Acknowledgement, Read, Seen};
 use crate::world::Logged;
 
@@ -17,6 +19,29 @@ pub(super) fn durable(acknowledgements: &[Acknowledgement], log: &[Logged]) -> V
     for Acknowledgement { payload, position } in acknowledgements {
         let logged = log.get((*position as usize).wrapping_sub(1)).map(|logged| &logged.payload);
         require!("durable", logged == Some(payload), "the record acknowledged at {position} is not there");
+    }
+    Ok(())
+}
+
+/// Every part of a checkpoint was in the store before the control log said so. The log may be trimmed on its word.
+pub(super) fn saved(control_log: &[Logged], puts: &[(Duration, String, Bytes)]) -> Verdict {
+    let stored_at: BTreeMap<&str, Duration> = puts.iter().rev().map(|(at, key, _)| (&**key, *at)).collect();
+    let mut claims = BTreeMap::new();
+    for Logged { at, payload } in control_log {
+        match ControlRecord::decode(payload) {
+            Ok(ControlRecord::Claim(epoch)) => _ = claims.entry(epoch.number).or_insert(epoch),
+            Ok(ControlRecord::Checkpoint { epoch, base, head, .. }) => {
+                let of_rank = |rank| {
+                    let deltas = (base + 1..=head).map(move |cut| format!("{cut}.delta-{rank}"));
+                    deltas.chain([format!("{base}.base-{rank}")])
+                };
+                for part in (0..claims[&epoch].members.len()).flat_map(of_rank).chain([format!("{head}.sequencer")]) {
+                    let key = folder(&claims[&epoch]) + &part;
+                    require!("saved", stored_at.get(&*key).is_some_and(|stored| stored <= at), "{key} was not there");
+                }
+            }
+            _ => {}
+        }
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod calm;
 mod drills;
+pub(crate) mod fuzz;
 mod storm;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use self::drills::{nodes, storage};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -30,6 +32,8 @@ pub enum Scenario {
     EstrangedWorker,
     /// Two sides that cannot reach each other do not take turns
     SplitCluster,
+    /// Workers that were given up for dead carry on, and show nothing
+    ZombieEpoch,
     /// A worker that keeps crashing is left out
     CrashLoop,
     /// Losing the active coordinator costs no epoch
@@ -55,17 +59,18 @@ impl Scenario {
         let outcome = match self {
             Self::Calm => calm::run(load).await,
             Self::Storm => storm::run(load).await,
-            Self::LostMachine => drills::lost_machine(load).await,
-            Self::EstrangedWorker => drills::estranged_worker(load).await,
-            Self::SplitCluster => drills::split_cluster(load).await,
-            Self::CrashLoop => drills::crash_loop(load).await,
-            Self::LostCoordinator => drills::lost_coordinator(load).await,
-            Self::DeadStore => drills::dead_store(load).await,
-            Self::Operations => drills::operations(load).await,
-            Self::ChangedLog => drills::changed_log(load).await,
-            Self::LostImport => drills::lost_import(load).await,
-            Self::OnlyCopy => drills::only_copy(load).await,
-            Self::WipedControlLog => drills::wiped_control_log(load).await,
+            Self::LostMachine => nodes::lost_machine(load).await,
+            Self::EstrangedWorker => nodes::estranged_worker(load).await,
+            Self::SplitCluster => nodes::split_cluster(load).await,
+            Self::ZombieEpoch => nodes::zombie_epoch(load).await,
+            Self::CrashLoop => nodes::crash_loop(load).await,
+            Self::LostCoordinator => nodes::lost_coordinator(load).await,
+            Self::DeadStore => storage::dead_store(load).await,
+            Self::Operations => nodes::operations(load).await,
+            Self::ChangedLog => storage::changed_log(load).await,
+            Self::LostImport => storage::lost_import(load).await,
+            Self::OnlyCopy => storage::only_copy(load).await,
+            Self::WipedControlLog => storage::wiped_control_log(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.

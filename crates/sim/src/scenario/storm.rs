@@ -22,6 +22,9 @@ pub(super) async fn run(load: &Load) -> Verdict {
             world.sleep_between(GAPS.0, GAPS.1).await;
             // Supersteps take a small share of the time, so a fault that did not wait for one would seldom hit one.
             let most = 1 << dice.u32(..9);
+            if dice.u8(..3) == 0 && world.within(AIM_LIMIT, cluster.next_epoch()).await.is_some() {
+                world.witness.count("faults aimed at a recovery", 1_u64);
+            }
             world.within(AIM_LIMIT, world.activity(dice.usize(..=most))).await;
             Fault::draw(cluster, &mut dice).during(cluster, world.sleep_between(LENGTHS.0, LENGTHS.1)).await;
         }

@@ -1,5 +1,6 @@
 //! Everything outside the engine: time, wires, logs and disks, each as unkind as its interface allows.
 
+mod garbler;
 mod log;
 mod network;
 mod process;
@@ -19,11 +20,13 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
+use self::garbler::Garbler;
+pub use self::garbler::{Channel, Fuzz, Garble};
 pub(crate) use self::log::{Ledger, Logged};
 use self::network::Switchboard;
 pub(crate) use self::process::Process;
 use self::scheduler::{Scheduler, Thread};
-pub(crate) use self::store::Shelves;
+pub(crate) use self::store::{CHECKPOINTS, Shelves};
 use self::weather::Weather;
 pub(crate) use self::weather::{Condition, Effect, Parties};
 pub use self::witness::Coverage;
@@ -39,6 +42,7 @@ pub(crate) struct World {
     thread: Thread,
     dice: Mutex<Rng>,
     pub weather: Weather,
+    pub garbler: Garbler,
     switchboard: Switchboard,
     pub updates: Arc<Ledger>,
     pub control: Arc<Ledger>,
@@ -55,6 +59,7 @@ impl World {
             thread: scheduler.new_thread(),
             dice: Mutex::new(Rng::with_seed(seed)),
             weather: Weather::default(),
+            garbler: Garbler::default(),
             switchboard: Switchboard::default(),
             updates: Arc::new(Ledger::new(Parties::UPDATES)),
             control: Arc::new(Ledger::new(Parties::CONTROL)),

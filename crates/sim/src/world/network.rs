@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Address, Network, Service, Unreachable};
 
 use super::scheduler::Thread;
-use super::{Parties, World};
+use super::{Channel, Parties, World};
 
 /// Who listens where.
 #[derive(Default)]
@@ -96,7 +96,7 @@ impl Network for Wires {
         let (world, mut connections) = (&self.world, self.connections.lock());
         let (to, connection) = connections.entry(address.clone()).or_insert_with(|| self.connect(address));
         let arrival = world.now() + world.weather.latency(self.party, *to, &mut world.dice());
-        drop(connection.unbounded_send((arrival, message)));
+        drop(connection.unbounded_send((arrival, world.garbler.pass(Channel::Frames, message))));
         world.activity.notify(usize::MAX);
     }
 
@@ -112,11 +112,11 @@ impl Network for Wires {
 async fn carry_call(world: Arc<World>, from: Parties, address: Address, request: Bytes) -> Option<Bytes> {
     let to = world.switchboard.party(&address);
     world.travel(from, to).await.then_some(())?;
-    let (reply, response) = oneshot::channel();
+    let (request, (reply, response)) = (world.garbler.pass(Channel::Requests, request), oneshot::channel());
     let answering = world.switchboard.listener(&address).map(|Listener { thread, service, .. }| {
         world.scheduler.spawn(thread, async move { drop(reply.send(service.answer(request).await)) }.boxed());
         response
     });
-    let response = answering?.await.ok();
+    let response = answering?.await.ok().map(|response| world.garbler.pass(Channel::Responses, response));
     world.travel(to, from).await.then_some(response?)
 }

@@ -11,8 +11,9 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 
-use super::{Parties, World};
+use super::{Channel, Parties, World};
 
+pub(crate) const CHECKPOINTS: &str = "checkpoints/";
 const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(10));
 
 /// The objects themselves.
@@ -21,15 +22,16 @@ pub(crate) struct Shelves {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// While there are any, everything fails.
     pub outages: AtomicUsize,
-    /// Everything that was ever put, in order.
-    past: Mutex<Vec<(String, Bytes)>>,
+    /// Everything that was ever put, and when, in order.
+    pub past: Mutex<Vec<(Duration, String, Bytes)>>,
 }
 
 impl Shelves {
     /// Goes back to some earlier moment, and brings back what had been deleted by then too.
     pub(crate) fn roll_back(&self, dice: &mut Rng) {
         let past = self.past.lock();
-        *self.objects.lock() = past[..dice.usize(..=past.len())].iter().cloned().collect();
+        *self.objects.lock() =
+            past[..dice.usize(..=past.len())].iter().cloned().map(|(_, key, object)| (key, object)).collect();
     }
 }
 
@@ -63,14 +65,18 @@ impl StoreClient {
 #[async_trait]
 impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-        let key = key.to_owned();
-        self.shelves.past.lock().push((key.clone(), object.clone()));
-        self.request(move |objects| drop(objects.insert(key, object))).await
+        let (key, world, shelves) = (key.to_owned(), Arc::clone(&self.world), Arc::clone(&self.shelves));
+        let put = move |objects: &mut BTreeMap<_, _>| {
+            shelves.past.lock().push((world.now(), key.clone(), object.clone()));
+            objects.insert(key, object);
+        };
+        self.request(put).await
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-        let key = key.to_owned();
-        self.request(move |objects| objects.get(&key).cloned().ok_or(StoreError::Missing(key))).await?
+        let (is_checkpoint, key) = (key.starts_with(CHECKPOINTS), key.to_owned());
+        let object = self.request(move |objects| objects.get(&key).cloned().ok_or(StoreError::Missing(key))).await??;
+        Ok(if is_checkpoint { self.world.garbler.pass(Channel::Checkpoints, object) } else { object })
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -1,0 +1,36 @@
+//! One fault each, with what the cluster must do while it is still in force.
+
+pub(super) mod nodes;
+pub(super) mod storage;
+
+use std::time::Duration;
+
+use tidewater_engine::Answer;
+
+use crate::checks::{Verdict, Violation, progress, require};
+use crate::cluster::GATEWAYS;
+use crate::load::Load;
+
+const A_WHILE: Duration = Duration::from_secs(8);
+
+/// Runs under load until a moment that is likely to be within a superstep.
+async fn warm_up(load: &Load) -> Result<Answer<()>, Violation> {
+    let world = &load.cluster.world;
+    progress(load, GATEWAYS[0]).await?;
+    let answer = progress(load, GATEWAYS[1]).await?;
+    load.during(async {
+        world.sleep(A_WHILE / 2).await;
+        world.activity(world.dice().usize(..200)).await;
+    })
+    .await;
+    Ok(answer)
+}
+
+/// Some seconds under load must bring fresh results and no new epoch.
+async fn undisturbed(load: &Load, epoch: u64) -> Verdict {
+    load.during(load.cluster.world.sleep(A_WHILE)).await;
+    progress(load, GATEWAYS[0]).await?;
+    let newest = load.cluster.control().epoch_number();
+    require!("one epoch", newest == epoch, "epoch {epoch} was followed by epoch {newest}");
+    Ok(())
+}

@@ -1,0 +1,187 @@
+//! Drills in which nodes are lost, cut off or taken out.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use futures::future::{Either, select};
+use tidewater_engine::Wanted;
+
+use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
+use crate::client::Question;
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
+use crate::faults::{Disk, Fault, any};
+use crate::history::Seen;
+use crate::load::Load;
+use crate::plan::pick;
+use crate::stream::Stream;
+use crate::world::{Condition, Effect, Parties};
+
+use super::{A_WHILE, undisturbed, warm_up};
+
+/// A machine dies, freezes or is cut off, and comes back. No point read or ranking fails, and supersteps resume
+/// without it.
+pub(crate) async fn lost_machine(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    warm_up(load).await?;
+    let machine = cluster.node(any(&cluster.workers(), &mut dice)).machine;
+    let nodes = cluster.nodes_where(|node| node.machine == machine);
+    let (side, gateway) = (Parties::nodes(nodes.clone()), GATEWAYS[usize::from(nodes.contains(&GATEWAYS[0]))]);
+    let fault = match dice.u8(..3) {
+        0 => Fault::Crash(nodes, Disk::Lost),
+        1 => Fault::Freeze(nodes),
+        _ => Fault::between(side, !side, Effect::Hold),
+    };
+    let resuming = load.during(async {
+        let members = progress(load, gateway).await?.layout.epoch.members.len();
+        let is_survivor = |node: &Node| node.machine != machine && matches!(node.role, Role::Worker | Role::Spare);
+        let due = cluster.nodes_where(is_survivor).len().min(cluster.workers().len());
+        require!("spares", members == due, "{members} workers went on, not {due}");
+        Ok(())
+    });
+    let there_and_back = async {
+        match dice.u8(..3) {
+            0 => fault.during(cluster, load.during(cluster.world.sleep(A_WHILE.mul_f64(dice.f64() / 3.0)))).await,
+            _ => fault.during(cluster, resuming).await?,
+        }
+        load.during(cluster.world.sleep(A_WHILE / 2)).await;
+        Ok(())
+    };
+    // A slow store draws out each recovery, during which the answers must come from the epoch before.
+    let slow_store = Fault::between(Parties::STORE, !Parties::STORE, Effect::Delay(1 << cluster.world.dice().u32(..9)));
+    let reading = answered(cluster, gateway).map_ok(|never| match never {});
+    slow_store.during(cluster, select(pin!(there_and_back), pin!(reading))).await.factor_first().0?;
+    recovery(load).await
+}
+
+/// Reads for ever, allowing no wait beyond the reader's own retries.
+async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
+    let (mut dice, plan) = (cluster.world.dice(), cluster.plan.lock().clone());
+    loop {
+        let is_ranking = dice.u8(..4) == 0 && plan.settings.programs.iter().any(|program| program == "fraud");
+        let question =
+            if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(plan.shape, &mut dice)) };
+        let outcome = cluster.read(gateway, question, Wanted::default()).await;
+        require!("answered", outcome.is_ok(), "{question:?} at {:?}: {outcome:?}", cluster.world.now());
+        cluster.world.sleep(Duration::from_millis(dice.u64(..40))).await;
+    }
+}
+
+/// A worker can reach the coordinators but not its peers, or not in one direction. The others go on without it.
+pub(crate) async fn estranged_worker(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    cluster.boot(cluster.add(Role::Worker));
+    warm_up(load).await?;
+    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut dice));
+    let peers = cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare));
+    let (one, others, effect) =
+        (Parties::node(worker), Parties::nodes(peers), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
+    let mut conditions = vec![Condition { from: one, to: others, effect }, Condition { from: others, to: one, effect }];
+    dice.shuffle(&mut conditions);
+    conditions.truncate(dice.usize(1..=2));
+    let answer = Fault::Network(conditions).during(cluster, load.during(progress(load, GATEWAYS[0]))).await?;
+    let members: Vec<&String> = answer.layout.epoch.members.iter().map(|member| &member.name).collect();
+    let is_fair = workers.iter().all(|&node| members.contains(&&name(node)) != (node == worker));
+    require!("blame", is_fair, "node {worker} was cut off, and {members:?} went on");
+    recovery(load).await
+}
+
+/// A machine is cut off from the others, but everyone reaches the logs. The two sides do not take turns for ever.
+pub(crate) async fn split_cluster(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let before = warm_up(load).await?.layout.epoch.number;
+    let [side, rest] = [true, false].map(|is_cut_off| {
+        Parties::nodes(cluster.nodes_where(|node| node.role != Role::Spare && (node.machine == 0) == is_cut_off))
+    });
+    cluster.nodes_where(|node| node.role == Role::Spare).into_iter().for_each(|spare| cluster.crash(spare));
+    Fault::between(side, rest, Effect::Hold).during(cluster, load.during(world.sleep(A_WHILE * 6))).await;
+    let after = cluster.control().epoch_number();
+    require!("steady", after <= before + 1, "one partition led from epoch {before} to epoch {after}");
+    recovery(load).await
+}
+
+/// The coordinators lose all the workers, which carry on, and give the cluster to new ones. Nothing of the old epoch
+/// may be shown after that, nor when its workers come back with their old results just as the gateways restart.
+pub(crate) async fn zombie_epoch(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let zombies = Parties::nodes(cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare)));
+    let successors: Vec<usize> = cluster.workers().iter().map(|_| cluster.add(Role::Worker)).collect();
+    let deposing = async {
+        world.sleep(A_WHILE / 2).await;
+        successors.iter().for_each(|&node| cluster.boot(node));
+        world.sleep(A_WHILE / 2).await;
+        progress(load, GATEWAYS[1]).await
+    };
+    // One gateway hears of the new epoch late, and so goes on asking the old.
+    let unaware = Fault::between(Parties::node(GATEWAYS[0]), Parties::CONTROL, Effect::Hold);
+    let unheard = Fault::between(zombies, Parties::nodes(COORDINATORS), Effect::Lose(100));
+    load.during(unheard.during(cluster, unaware.during(cluster, deposing))).await?;
+    let restarting = async {
+        world.within(PATIENCE, cluster.next_epoch()).await;
+        Fault::Crash(GATEWAYS.into(), Disk::Lost).during(cluster, async {}).await;
+        world.sleep(A_WHILE / 2).await;
+    };
+    load.during(Fault::between(Parties::STORE, zombies, Effect::Delay(1000)).during(cluster, restarting)).await;
+    recovery(load).await
+}
+
+/// A worker dies whenever it is given work, and restarts at once. The others go on without it.
+pub(crate) async fn crash_loop(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let worker = any(&cluster.workers(), &mut world.dice());
+    let crashing = async {
+        loop {
+            Fault::Crash(vec![worker], Disk::Intact).during(cluster, world.sleep(A_WHILE / 100)).await;
+            while cluster.next_epoch().await.members.iter().all(|member| member.name != name(worker)) {}
+        }
+    };
+    let (Either::Left((outcome, _)) | Either::Right((outcome, _))) =
+        select(Box::pin(crashing), Box::pin(load.during(progress(load, GATEWAYS[0])))).await;
+    outcome?;
+    cluster.boot(worker);
+    recovery(load).await
+}
+
+/// The active coordinator dies or freezes. That costs no epoch, and the standby handles the next failure.
+pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let epoch = warm_up(load).await?.layout.epoch.number;
+    let active = vec![COORDINATORS[usize::from(cluster.control().coordinator != Some(address(COORDINATORS[0], 0)))]];
+    let fault = if dice.bool() { Fault::Crash(active, Disk::Lost) } else { Fault::Freeze(active) };
+    let worker = any(&cluster.workers(), &mut dice);
+    let epoch = fault.during(cluster, async {
+        undisturbed(load, epoch).await?;
+        Fault::Crash(vec![worker], Disk::Intact).during(cluster, async {}).await;
+        Ok(progress(load, GATEWAYS[0]).await?.layout.epoch.number)
+    });
+    let epoch = epoch.await?;
+    undisturbed(load, epoch).await
+}
+
+/// Full memory is reported while it lasts, a pause stops all moves, and a retired worker is left out.
+pub(crate) async fn operations(load: &Load) -> Verdict {
+    let (cluster, worker) = (&load.cluster, any(&load.cluster.workers(), &mut load.cluster.world.dice()));
+    let summary = async || {
+        progress(load, GATEWAYS[0]).await?;
+        progress(load, GATEWAYS[0]).await?;
+        match &cluster.history.reads.lock().last().expect("one was just made").answer.value {
+            Seen::Export(export) => Ok(export.summary.clone()),
+            _ => unreachable!("nobody else is reading"),
+        }
+    };
+    warm_up(load).await?;
+    let full = Fault::FullMemory(worker).during(cluster, summary()).await?;
+    require!("memory", full.is_memory_full && !summary().await?.is_memory_full, "the summary does not follow it");
+    let (before, after) = Fault::MigrationCap(0).during(cluster, async { (summary().await, summary().await) }).await;
+    require!("pause", before?.moves == after?.moves, "vertices moved during a pause");
+    let retiring = async {
+        cluster.world.sleep(A_WHILE).await;
+        progress(load, GATEWAYS[0]).await
+    };
+    let members = Fault::Retirement(worker).during(cluster, load.during(retiring)).await?.layout.epoch.members.clone();
+    require!("retired", members.iter().all(|member| member.name != name(worker)), "node {worker} is still at work");
+    recovery(load).await
+}

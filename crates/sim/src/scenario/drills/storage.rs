@@ -1,0 +1,100 @@
+//! Drills in which the store or a log fails.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_engine::{ControlRecord, Wanted};
+use tidewater_model::{BulkChunk, Edge, Record, Source};
+
+use crate::checks::{PATIENCE, Verdict, progress, recovery, require};
+use crate::client::Question;
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::faults::{Disk, Fault};
+use crate::load::Load;
+use crate::stream::Write;
+use crate::world::{Ledger, Logged};
+
+use super::{A_WHILE, undisturbed, warm_up};
+
+/// Supersteps go on while the store is dead, and checkpoints catch up afterwards.
+pub(crate) async fn dead_store(load: &Load) -> Verdict {
+    let epoch = warm_up(load).await?.layout.epoch.number;
+    load.stream.lock().has_imports = false;
+    // An import that was on its way has to be read from the store.
+    load.cluster.world.sleep(Duration::from_secs(1)).await;
+    Fault::DeadStore.during(&load.cluster, undisturbed(load, epoch)).await?;
+    recovery(load).await
+}
+
+/// The update log loses or changes what has been served. The cluster halts and says so, until the log is put back.
+pub(crate) async fn changed_log(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    warm_up(load).await?;
+    progress(load, GATEWAYS[0]).await?;
+    let declared = cluster.control().declared;
+    let (last, is_truncated) = (declared.cutoff as usize - 1, dice.bool());
+    let change = |log: &mut Vec<Logged>| match is_truncated {
+        true => log.truncate(last),
+        false => log[last].payload = Record::Advance(1).encode(),
+    };
+    tampered(cluster, &cluster.world.updates, change, "the update log is not what it was").await?;
+    let says_so = |logged: &Logged| matches!(ControlRecord::decode(&logged.payload), Ok(ControlRecord::Halt { .. }));
+    require!("halts", cluster.world.control.records().iter().any(says_so), "the control log does not say so");
+    recovery(load).await
+}
+
+/// An import's object goes missing before it is read. The cluster halts and says so, until the object is put back.
+pub(crate) async fn lost_import(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new("import").expect("it is a valid name"), 0, &[edge]);
+    cluster.history.objects.lock().insert(chunk.key(), object.clone());
+    cluster.write(&GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
+    world.sleep(A_WHILE).await;
+    let (halted, words) = (cluster.control().halted, chunk.key());
+    require!("halts", halted.as_ref().is_some_and(|reason| reason.contains(&words)), "it says {halted:?}");
+    world.witness.warnings.lock().retain(|warning| !warning.contains(&words));
+    world.store.objects.lock().insert(chunk.key(), object);
+    Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
+    recovery(load).await
+}
+
+/// With the log trimmed, everything restarts on empty disks while the store is dead. It waits, and loses nothing.
+pub(crate) async fn only_copy(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
+    cluster.plan.lock().settings.trim_after = Some(Duration::ZERO);
+    restart().await;
+    load.during(world.sleep(A_WHILE + A_WHILE.mul_f64(world.dice().f64()))).await;
+    Fault::DamagedCheckpoints.during(cluster, restart()).await;
+    Fault::DeadStore.during(cluster, world.sleep(A_WHILE * 3)).await;
+    recovery(load).await
+}
+
+/// The control log is wiped. No coordinator starts on it, since superstep numbers would get new meanings.
+pub(crate) async fn wiped_control_log(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    warm_up(load).await?;
+    tampered(cluster, &cluster.world.control, Vec::clear, "it was wiped or rolled back").await?;
+    recovery(load).await
+}
+
+/// Restarts the cluster on a log that has been changed. It must complain in these words, and show nothing.
+async fn tampered(cluster: &Arc<Cluster>, log: &Ledger, change: impl FnOnce(&mut Vec<Logged>), words: &str) -> Verdict {
+    let (world, everything) = (&cluster.world, Fault::Crash(cluster.nodes_where(|_| true), Disk::Intact));
+    let original = everything.clone().during(cluster, async {
+        world.sleep(A_WHILE).await;
+        let original = log.records();
+        log.tamper(change);
+        original
+    });
+    let original = original.await;
+    let wanted = Wanted { wait: PATIENCE, ..Wanted::default() };
+    let outcome = cluster.read(GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
+    require!("halts", outcome.is_err(), "it answered {outcome:?}");
+    let complaints = world.witness.warnings.lock().extract_if(.., |warning| warning.contains(words)).count();
+    require!("halts", complaints > 0, "nobody said that {words}");
+    everything.during(cluster, async { log.tamper(|records| *records = original) }).await;
+    Ok(())
+}
