@@ -3,6 +3,7 @@
 mod acceptance;
 mod console;
 mod install;
+mod mutants;
 
 use std::path::Path;
 use std::time::Instant;
@@ -24,6 +25,8 @@ enum Task {
     Console,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,
+    /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
+    Mutants,
 }
 
 fn main() -> Result<()> {
@@ -34,6 +37,7 @@ fn main() -> Result<()> {
         Task::Lint => lint(&shell),
         Task::Console => console::test(&shell),
         Task::Accept => acceptance::run(&shell),
+        Task::Mutants => mutants::run(&shell),
         Task::Test => {
             stage("install", || install::missing_tools(&shell))?;
             stage("lint", || lint(&shell))?;

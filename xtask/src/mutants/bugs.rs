@@ -1,0 +1,110 @@
+//! The bugs to plant. `find` must occur once in its file.
+
+pub struct Bug {
+    pub name: &'static str,
+    pub file: &'static str,
+    pub find: &'static str,
+    pub replace: &'static str,
+}
+
+pub const BUGS: &[Bug] = &[
+    Bug {
+        name: "A message goes to a vertex's old owner",
+        file: "crates/engine/src/worker/migrate.rs",
+        find: "audience.extend(partition.ties(slot).map(|tie| partition.place(tie.other).owner()));",
+        replace: "",
+    },
+    Bug {
+        name: "A vertex is shipped twice",
+        file: "crates/engine/src/worker/migrate.rs",
+        find: "self.partition.depart(slot);",
+        replace: "parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot)); \
+                  self.partition.depart(slot);",
+    },
+    Bug {
+        name: "Seen ids are left out of the checkpoint",
+        file: "crates/engine/src/lead/sequencer.rs",
+        find: "    seen: BTreeMap<",
+        replace: "    #[serde(skip)] seen: BTreeMap<",
+    },
+    Bug {
+        name: "A record is acknowledged before it is durable (in the simulator's own gateway)",
+        file: "crates/sim/src/client.rs",
+        find: "host.updates.append(write.record.encode()).await.ok()",
+        replace: "let end = host.updates.end().await.ok()?; \
+                  host.updates.append(write.record.encode()).await.ok().or(Some(end + 1))",
+    },
+    Bug {
+        name: "Results are published before all have finished",
+        file: "crates/engine/src/worker/superstep.rs",
+        find: "self.node.shelf.stage(Arc::clone(&published));",
+        replace: "self.node.shelf.stage(Arc::clone(&published)); self.node.shelf.complete(published.proof());",
+    },
+    Bug {
+        name: "A stale epoch's declaration is accepted",
+        file: "crates/engine/src/control/state.rs",
+        find: "if epoch == current\n",
+        replace: "if epoch <= current\n",
+    },
+    Bug {
+        name: "A stale epoch's frame is accepted",
+        file: "crates/engine/src/exchange/mailbox.rs",
+        find: "let reached = if",
+        replace: "let hop = Hop { epoch: hop.epoch.max(self.current.epoch), ..hop }; let reached = if",
+    },
+    Bug {
+        name: "A deposed lead publishes",
+        file: "crates/engine/src/lead/mod.rs",
+        find: "Some(Err(EpochError::Superseded))",
+        replace: "Some(Ok::<(), EpochError>(()))",
+    },
+    Bug {
+        name: "A restarted gateway forgets its floor",
+        file: "crates/engine/src/reader/mod.rs",
+        find: "floor: control.read(|state| state.declared.superstep)",
+        replace: "floor: 0",
+    },
+    Bug {
+        name: "A home answers from before the reader's superstep",
+        file: "crates/engine/src/results/shelf.rs",
+        find: "self.complete(proof)\
+                  .filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)",
+        replace: "self.0.with(|state| state.completed.clone()).filter(|newest| newest.proof().epoch == proof.epoch)",
+    },
+    Bug {
+        name: "The second copy of results is on the same machine",
+        file: "crates/engine/src/epoch.rs",
+        find: "self.members[rank].machine != *machine",
+        replace: "rank != home && self.members[rank].machine == *machine",
+    },
+    Bug {
+        name: "A checkpoint is committed before its bases are saved",
+        file: "crates/engine/src/checkpoint/plan.rs",
+        find: "inbox.sum(Sum::UnsavedBases) == 0",
+        replace: "true",
+    },
+    Bug {
+        name: "A checkpoint forgets that a vertex moved",
+        file: "crates/graph/src/partition.rs",
+        find: "self.journal.record(|| Entry::Place(self.graph.end(slot)));",
+        replace: "",
+    },
+    Bug {
+        name: "A former hub is not sent its neighbours' values",
+        file: "crates/engine/src/worker/compute.rs",
+        find: "inbox.sum(Sum::Demotions) > 0",
+        replace: "false",
+    },
+    Bug {
+        name: "A late call revives an edge that had left the window",
+        file: "crates/engine/src/lead/sequencer.rs",
+        find: "let horizon = self.horizon();",
+        replace: "let horizon = None;",
+    },
+    Bug {
+        name: "An export leaves out the item after each page",
+        file: "crates/engine/src/results/pins.rs",
+        find: "items.next().map(",
+        replace: "items.nth(1).map(",
+    },
+];
