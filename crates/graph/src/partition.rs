@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Calls, Time, VertexId};
+use tidewater_model::{Calls, Rank, Time, VertexId};
 
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -56,6 +56,7 @@ pub struct Partition {
     /// The load at the last renumbering, and that of the vertices that have arrived since.
     ordered_load: u64,
     arrived_load: u64,
+    highest_owner: Rank,
 }
 
 impl Deref for Partition {
@@ -81,7 +82,17 @@ impl Partition {
         let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
         neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
         let (changes, journal) = Default::default();
-        Self { graph, watchers, counts, changes, neglected, journal, ordered_load: counts.load(), arrived_load: 0 }
+        Self {
+            graph,
+            watchers,
+            counts,
+            changes,
+            neglected,
+            journal,
+            ordered_load: counts.load(),
+            arrived_load: 0,
+            highest_owner: 0,
+        }
     }
 
     /// The running totals.
@@ -92,6 +103,11 @@ impl Partition {
     /// What has happened since the last [`Partition::tidy`].
     pub fn changes(&self) -> &Changes {
         &self.changes
+    }
+
+    /// The highest rank that any update, move or parcel has named, by which a caller can tell that one made no sense.
+    pub fn highest_owner(&self) -> Rank {
+        self.highest_owner
     }
 
     /// The record for the next checkpoint.
@@ -176,6 +192,7 @@ impl Partition {
 
     /// Notes where a vertex now is. If it changes hands here, [`Partition::depart`] or [`Partition::arrive`] follows.
     pub fn set_place(&mut self, slot: Slot, place: Place) {
+        self.highest_owner = self.highest_owner.max(place.owner());
         self.graph.places[slot as usize] = place;
         self.journal.record(|| Entry::Place(self.graph.end(slot)));
     }
@@ -276,6 +293,7 @@ impl Partition {
     }
 
     fn admit_as_mirror(&mut self, vertex: End) -> Slot {
+        self.highest_owner = self.highest_owner.max(vertex.place.owner());
         let known = self.index.used_count();
         let slot = self.graph.admit(vertex);
         if self.index.used_count() > known {

@@ -36,6 +36,7 @@ impl Run {
 
     /// Returns what came in, and the vertices that became hubs or stopped being hubs.
     async fn round(&mut self, round: usize, mut outbox: Outbox) -> Result<(Inbox, Vec<Slot>), EpochError> {
+        self.check_owners()?;
         for computation in &mut self.computations {
             computation.compute(round, &self.partition, &mut outbox);
         }
@@ -127,6 +128,12 @@ impl Run {
                 slots.push(slot);
             }
         }
-        Ok(slots)
+        self.check_owners().map(|()| slots)
+    }
+
+    /// Programs and policies keep tables by rank, so a place that a peer made up must not reach them.
+    fn check_owners(&self) -> Result<(), EpochError> {
+        let is_known = self.partition.highest_owner() < self.epoch.members.len();
+        is_known.then_some(()).ok_or(EpochError::Inconsistent("a vertex is placed on no worker"))
     }
 }
