@@ -42,6 +42,13 @@ pub struct Changes {
     is_everything: bool,
 }
 
+impl Changes {
+    /// Whether every vertex counts as created.
+    pub fn is_everything(&self) -> bool {
+        self.is_everything
+    }
+}
+
 /// One worker's share of the graph. It reads as a [`Graph`].
 #[derive(Debug)]
 pub struct Partition {

@@ -63,6 +63,12 @@ impl<P: Program> Incremental<P> {
             Sending { values: Drafts::default(), votes: VoteChanges::default(), totals: [0; 2], last_sent };
         self.retract(round, partition, &mut sending);
 
+        // In a full run every value is new, yet most are what they were a round before. Everyone assumes so.
+        let assumes_repeats = partition.changes().is_everything() && round > 0;
+        if assumes_repeats && let [.., previous, current] = &mut self.values[..=round] {
+            current.copy_from_slice(previous);
+        }
+
         let due = self.take_due(partition);
         let changed = match round {
             0 => self.recompute(&due, 0, &self.values[0], partition, |vertex| self.program.start(vertex)),
@@ -72,8 +78,8 @@ impl<P: Program> Incremental<P> {
         self.work.is_sweep = changed.len() * SWEEP_SLOTS_PER_CHANGE > partition.counts().vertices as usize;
         let slots: Vec<Slot> = changed.iter().map(|change| change.slot).collect();
         for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
-            self.values[round][slot as usize] = change.new;
-            self.spread(change, partition, &mut sending);
+            let is_known = std::mem::replace(&mut self.values[round][slot as usize], change.new) == change.new;
+            self.spread(change, assumes_repeats && is_known, partition, &mut sending);
         }
 
         outbox.post(Lane::Values(self.number), sending.values);
@@ -217,12 +223,22 @@ impl<P: Program> Incremental<P> {
         }
     }
 
-    /// Passes on a changed value: once to each worker with a neighbour that listens, and as votes to tallied hubs.
+    /// Passes on a changed value: once to each worker with a neighbour that listens, unless they know it, and as
+    /// votes to tallied hubs.
     #[inline]
-    fn spread(&mut self, Changed { slot, old, new }: Changed<P::Value>, partition: &Partition, sending: &mut Sending) {
+    fn spread(
+        &mut self,
+        Changed { slot, old, new }: Changed<P::Value>,
+        is_known: bool,
+        partition: &Partition,
+        sending: &mut Sending,
+    ) {
         let (program, Work { due, is_sweep, .. }) = (&self.program, &mut self.work);
         due.insert(slot);
         sending.count(old.map_or([0; 2], |old| program.totals(old)), program.totals(new));
+        if is_known && P::HUBS != Hubs::Tallied {
+            return;
+        }
         let message = Keyed { id: partition.id(slot), data: new };
         for tie in &*partition.tie_slice(slot) {
             let place = partition.place(tie.other);
@@ -235,7 +251,7 @@ impl<P: Program> Incremental<P> {
                 if !*is_sweep {
                     due.insert(tie.other);
                 }
-            } else if std::mem::replace(&mut sending.last_sent[place.owner()], slot) != slot {
+            } else if !is_known && std::mem::replace(&mut sending.last_sent[place.owner()], slot) != slot {
                 sending.values.write_plain(place.owner(), &message);
             }
         }
