@@ -3,6 +3,7 @@
 mod state;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_host::{Host, Log, LogError};
 use tidewater_model::Position;
@@ -14,6 +15,8 @@ use crate::watched::Watched;
 
 /// A new reader looks for a snapshot in stretches of this many records, from the end backwards.
 const SEARCH_RECORDS: u64 = 4096;
+/// The outage may be a full disk, and the warnings may be going to that disk.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Why the control log cannot be followed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -118,11 +121,15 @@ impl Control {
 }
 
 async fn append(host: &Host, record: &ControlRecord) -> Result<Position, LogError> {
-    let payload = record.encode();
+    let (payload, mut next_warning) = (record.encode(), Duration::ZERO);
     loop {
-        match host.control.append(payload.clone()).await {
-            Err(LogError::Unavailable(reason)) => tracing::warn!("the control log is unavailable: {reason}"),
+        let reason = match host.control.append(payload.clone()).await {
+            Err(LogError::Unavailable(reason)) => reason,
             outcome => return outcome,
+        };
+        if host.runtime.now() >= next_warning {
+            tracing::warn!("the control log is unavailable: {reason}");
+            next_warning = host.runtime.now() + WARN_EVERY;
         }
         host.runtime.sleep(RETRY_PAUSE).await;
     }
