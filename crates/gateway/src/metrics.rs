@@ -1,5 +1,6 @@
 //! Metrics for Prometheus. Requests are labelled by route, never by path, since a path may hold a subscriber's number.
 
+use std::f64::consts::SQRT_2;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,6 +8,7 @@ use std::time::Instant;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use parking_lot::Mutex;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -14,7 +16,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidewater_engine::{Answer, Summary, Traffic};
+use tidewater_engine::{Answer, ControlState, Summary, Traffic};
+use tidewater_model::Position;
 
 use crate::state::Shared;
 
@@ -23,6 +26,9 @@ pub struct Metrics {
     registry: Registry,
     requests: Family<Outcome, Histogram>,
     pub updates: Counter,
+    pub freshness: Histogram,
+    /// The newest checkpoint's cutoff, and when it was last seen to advance or to lack nothing.
+    checkpoint: Mutex<(Position, Instant)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -38,7 +44,18 @@ impl Metrics {
         let (mut registry, updates) = (Registry::with_prefix("tidewater_gateway"), Counter::default());
         registry.register("request_seconds", "Time until the head of the answer", requests.clone());
         registry.register("updates", "Updates acknowledged, retries included", updates.clone());
-        Self { registry, requests, updates }
+        let freshness = Histogram::new(exponential_buckets(0.001, SQRT_2, 33));
+        registry.register("freshness_seconds", "Time from a write until a superstep shows it", freshness.clone());
+        Self { registry, requests, updates, freshness, checkpoint: Mutex::new((0, Instant::now())) }
+    }
+
+    /// The control log has no clock, so a checkpoint's age is told by looking often. On an idle cluster it does not age.
+    pub fn note_checkpoints(&self, state: &ControlState) {
+        let cutoff = state.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let mut noted = self.checkpoint.lock();
+        if cutoff > noted.0 || cutoff >= state.declared.cutoff {
+            *noted = (cutoff, Instant::now());
+        }
     }
 }
 
@@ -57,6 +74,9 @@ pub fn render(shared: &Shared) -> Result<String, fmt::Error> {
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
     gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
+    let (checkpoint_cutoff, checkpointed_at) = *shared.metrics.checkpoint.lock();
+    gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
+    gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpointed_at.elapsed().as_secs_f64());
     gauge("halted", "1 if the cluster has stopped for good", shared.halted().is_some().into());
     if let Some(latest) = shared.latest() {
         describe_cluster(&mut registry, &latest);

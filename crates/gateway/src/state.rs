@@ -50,10 +50,10 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(host: Host, audit: Audit) -> Self {
+        let metrics = Metrics::new();
         Self {
             host,
             audit,
-            metrics: Metrics::new(),
             batches: Intake::new(BATCH_BODY),
             chunks: Intake::new(CHUNK_BODY),
             lookups: Intake::new(LOOKUP_BODY),
@@ -62,7 +62,8 @@ impl Shared {
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             exports: Slots::default(),
             feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
-            timeline: Timeline::default(),
+            timeline: Timeline::new(metrics.freshness.clone()),
+            metrics,
             pins: Pins::default(),
             shared_pins: SharedPins::default(),
             admission: Mutex::default(),
@@ -79,15 +80,16 @@ impl Shared {
         assert!(self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
         tokio::select! {
             failure = self.timeline.follow(&reader) => failure,
-            never = self.sweep() => match never {},
+            never = self.sweep(&reader) => match never {},
         }
     }
 
-    async fn sweep(&self) -> Infallible {
+    async fn sweep(&self, reader: &Reader) -> Infallible {
         loop {
             sleep(SWEEP_EVERY).await;
             self.pins.release_idle(Instant::now());
             self.shared_pins.release_idle();
+            reader.control().read(|state| self.metrics.note_checkpoints(state));
         }
     }
 

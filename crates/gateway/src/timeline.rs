@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
 use tidewater_api::{self as api, EpochInfo, Freshness, Sample};
 use tidewater_engine::{Answer, ControlError, ControlState, Reader, Wanted};
 use tidewater_model::Position;
@@ -16,8 +17,11 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SAMPLES_KEPT: usize = 600;
 const EPOCHS_KEPT: usize = 50;
 
-#[derive(Default)]
-pub struct Timeline(Mutex<State>);
+pub struct Timeline {
+    state: Mutex<State>,
+    /// Is told of every delay too, for Prometheus.
+    freshness: Histogram,
+}
 
 #[derive(Default)]
 struct State {
@@ -38,9 +42,13 @@ struct Write {
 }
 
 impl Timeline {
+    pub fn new(freshness: Histogram) -> Self {
+        Self { state: Mutex::default(), freshness }
+    }
+
     /// Notes a write that was handed to the log at `began`. A superstep may have it before the log has answered.
     pub fn acknowledged(&self, position: Position, updates: u64, began: Instant) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if position <= state.cutoff {
             state.delays.push((began.elapsed(), updates));
         } else {
@@ -49,7 +57,7 @@ impl Timeline {
     }
 
     pub fn since(&self, after_ms: u64) -> api::Timeline {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let samples = state.samples.iter().filter(|sample| sample.time_ms > after_ms).copied().collect();
         api::Timeline { samples, epochs: state.epochs.iter().cloned().collect() }
     }
@@ -74,7 +82,7 @@ impl Timeline {
             // Word of its first superstep can overtake the control log.
             let ready_ms = reader.latest().filter(|latest| latest.layout.epoch.number == known).map(|_| claimed_ms);
             let info = EpochInfo { epoch: known, reason, worker_count, claimed_ms, ready_ms };
-            keep(&mut self.0.lock().epochs, info, EPOCHS_KEPT);
+            keep(&mut self.state.lock().epochs, info, EPOCHS_KEPT);
         }
     }
 
@@ -83,7 +91,7 @@ impl Timeline {
         loop {
             let Ok(Answer { stamp, layout, .. }) = reader.summary(wanted).await else { continue };
             wanted.min_superstep = stamp.superstep + 1;
-            let State { cutoff, unseen, delays, epochs, .. } = &mut *self.0.lock();
+            let State { cutoff, unseen, delays, epochs, .. } = &mut *self.state.lock();
             *cutoff = stamp.cutoff;
             let seen = unseen.extract_if(.., |write| write.position <= stamp.cutoff);
             delays.extend(seen.map(|write| (write.began.elapsed(), write.updates)));
@@ -99,7 +107,8 @@ impl Timeline {
         loop {
             ticks.tick().await;
             let Some(Answer { stamp, layout, value: summary }) = reader.latest() else { continue };
-            let mut delays = std::mem::take(&mut self.0.lock().delays);
+            let mut delays = std::mem::take(&mut self.state.lock().delays);
+            delays.iter().for_each(|(delay, _)| self.freshness.observe(delay.as_secs_f64()));
             delays.sort_unstable();
             let (median, high) = (percentile_ms(&delays, 50), percentile_ms(&delays, 99));
             let sample = Sample {
@@ -113,7 +122,7 @@ impl Timeline {
                 updates: delays.iter().map(|(_, updates)| updates).sum(),
                 freshness: median.zip(high).map(|(p50_ms, p99_ms)| Freshness { p50_ms, p99_ms }),
             };
-            keep(&mut self.0.lock().samples, sample, SAMPLES_KEPT);
+            keep(&mut self.state.lock().samples, sample, SAMPLES_KEPT);
         }
     }
 }
