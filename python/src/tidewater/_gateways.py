@@ -1,0 +1,90 @@
+"""Choosing a gateway, and trying again. Every request is safe to repeat, so one loop serves them all."""
+
+import random
+import time
+from collections.abc import Mapping, Sequence
+from urllib.parse import urlencode
+
+import msgspec
+import urllib3
+
+from .errors import Refused, Unreachable
+
+CONNECT_LIMIT_SECONDS = 3.0
+# A gateway waits up to five seconds for a superstep before it answers.
+SILENCE_LIMIT_SECONDS = 15.0
+PAUSE_MIN_SECONDS = 0.01
+PAUSE_MAX_SECONDS = 1.0
+IDLE_CONNECTIONS_MAX = 16
+
+Query = Mapping[str, int | str | None]
+
+
+class _Problem(msgspec.Struct):
+    detail: str
+    row: int | None = None
+
+
+class Gateways:
+    """Keeps to one gateway, and moves on to the next when that one fails."""
+
+    def __init__(self, urls: Sequence[str], token: str | None, ca: str | None, patience: float) -> None:
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError("give the URLs of gateways, which look like http://127.0.0.1:7400")
+        self._urls = [url.rstrip("/") for url in urls]
+        self._turn = random.randrange(len(urls))
+        self._patience = patience
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._pool = urllib3.PoolManager(ca_certs=ca, maxsize=IDLE_CONNECTIONS_MAX)
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def request(
+        self,
+        path: str,
+        query: Query,
+        body: bytes | None = None,
+        media_type: str = "application/json",
+        *,
+        streamed: bool = False,
+    ) -> urllib3.BaseHTTPResponse:
+        """A successful answer, or a 404 that names a superstep. Unless it is `streamed`, all of it has arrived."""
+        target = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
+        deadline, pause, attempts = time.monotonic() + self._patience, PAUSE_MIN_SECONDS, 0
+        while True:
+            turn = self._turn
+            attempts += 1
+            try:
+                return self._attempt(self._urls[turn], target, body, media_type, streamed)
+            except (Refused, Unreachable) as error:
+                if isinstance(error, Refused) and not error.is_temporary:
+                    raise
+                self._turn = (turn + 1) % len(self._urls)
+                # A frozen gateway can use up all patience by itself, and the others still deserve their turn.
+                if attempts >= len(self._urls) and time.monotonic() >= deadline:
+                    raise
+            time.sleep(pause)
+            pause = min(2 * pause, PAUSE_MAX_SECONDS)
+
+    def _attempt(
+        self, url: str, target: str, body: bytes | None, media_type: str, streamed: bool
+    ) -> urllib3.BaseHTTPResponse:
+        try:
+            response = self._pool.request(
+                "GET" if body is None else "POST",
+                url + target,
+                body=body,
+                headers=self._headers if body is None else {**self._headers, "Content-Type": media_type},
+                timeout=urllib3.Timeout(connect=CONNECT_LIMIT_SECONDS, read=SILENCE_LIMIT_SECONDS),
+                retries=False,
+                preload_content=not streamed,
+            )
+            if response.status == 200 or (response.status == 404 and "Tidewater-Superstep" in response.headers):
+                return response
+            problem = msgspec.json.decode(response.data, type=_Problem)
+        except urllib3.exceptions.HTTPError as error:
+            raise Unreachable(f"no answer from {url}: {error}") from error
+        except msgspec.DecodeError:
+            problem = _Problem(f"{url} did not answer as a Tidewater gateway does")
+        raise Refused(response.status, problem.detail, problem.row)

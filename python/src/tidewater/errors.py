@@ -1,0 +1,28 @@
+"""Why a request failed. For one that was retried, this is why the last attempt did."""
+
+
+class TidewaterError(Exception):
+    """Any failure of a request."""
+
+
+class Unreachable(TidewaterError):
+    """No complete answer came. A write may have been carried out all the same."""
+
+
+class Refused(TidewaterError):
+    """A gateway said no."""
+
+    def __init__(self, status: int, detail: str, row: int | None = None) -> None:
+        super().__init__(status, detail, row)
+        self.status = status
+        self.detail = detail
+        self.row = row
+        """For a bad update, its number in its batch, from 1."""
+
+    def __str__(self) -> str:
+        return f"{self.detail} ({self.status})"
+
+    @property
+    def is_temporary(self) -> bool:
+        """Whether the same request might succeed later. 502 and 504 come from a proxy in front of a gateway."""
+        return self.status in (408, 429, 502, 503, 504)
