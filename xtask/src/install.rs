@@ -14,6 +14,7 @@ const TOOLS: &[(&str, &str)] = &[
     ("mvn", "maven"),
     ("go", "golang-go"),
     ("python3", "python3-venv"),
+    ("promtool", "prometheus"),
     ("ip", "iproute2"),
     ("nft", "nftables"),
     ("npm", "npm"),

@@ -3,7 +3,10 @@
 mod acceptance;
 mod console;
 mod install;
+mod licences;
+mod monitoring;
 mod mutants;
+mod python;
 
 use std::path::Path;
 use std::time::Instant;
@@ -19,10 +22,12 @@ enum Task {
     Test,
     /// Install the tools that the tests need, if they are missing
     Install,
-    /// Check formatting, lints and documentation
+    /// Check formatting, lints, documentation, licences and the monitoring files
     Lint,
     /// Check the web console, and test it in a browser
     Console,
+    /// Lint the Python client, check its types, and test it against real clusters
+    Python,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
@@ -36,6 +41,7 @@ fn main() -> Result<()> {
         Task::Install => install::missing_tools(&shell),
         Task::Lint => lint(&shell),
         Task::Console => console::test(&shell),
+        Task::Python => python::check(&shell),
         Task::Accept => acceptance::run(&shell),
         Task::Mutants => mutants::run(&shell),
         Task::Test => {
@@ -43,6 +49,7 @@ fn main() -> Result<()> {
             stage("lint", || lint(&shell))?;
             stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
             stage("console", || console::test(&shell))?;
+            stage("python", || python::check(&shell))?;
             if acceptance::is_available(&shell) {
                 stage("acceptance", || acceptance::run(&shell))?;
             }
@@ -53,6 +60,8 @@ fn main() -> Result<()> {
 
 fn lint(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
+    licences::check(shell)?;
+    monitoring::check(shell)?;
     cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()?;
     Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
 }

@@ -1,4 +1,5 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
+//! Such a program implements [`programs::Program`]; `examples/hops` is a whole one.
 
 mod allocator;
 mod commands;
@@ -17,6 +18,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use tidewater_engine::Catalog;
+pub use {tidewater_model as model, tidewater_programs as programs};
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]

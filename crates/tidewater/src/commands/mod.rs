@@ -1,11 +1,13 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
+mod backup;
 mod bench;
 mod certificates;
 mod completions;
 mod coordinator;
 mod demo;
 mod export;
+mod feed;
 mod flag;
 mod gateway;
 mod get;
@@ -32,6 +34,9 @@ pub enum Command {
     Demo(Box<demo::Arguments>),
     /// Load calls from CSV or Parquet files, each row once
     Import(import::Arguments),
+    /// Take calls from a Kafka topic, or send alerts to one
+    #[command(subcommand)]
+    Feed(Box<feed::Arguments>),
     /// Show the state of a cluster
     Status(status::Arguments),
     /// Show a subscriber's community and score
@@ -46,6 +51,10 @@ pub enum Command {
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
     Verify(verify::Arguments),
+    /// Copy every update of a running cluster to a file
+    Backup(backup::BackupArguments),
+    /// Put a backup into a new cluster, straight into its log and store
+    Restore(Box<backup::RestoreArguments>),
     /// Take a worker out of a cluster
     Retire(retire::Arguments),
     /// Pause, cap or resume the movement of vertices
@@ -78,6 +87,7 @@ impl Command {
     pub fn run(self, catalog: Catalog) -> Result<()> {
         match self {
             Self::Import(arguments) => block_on(import::run(arguments)),
+            Self::Feed(arguments) => block_on(feed::run(*arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),
             Self::Rings(arguments) => block_on(rings::run(arguments)),
@@ -85,6 +95,8 @@ impl Command {
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),
+            Self::Backup(arguments) => block_on(backup::back_up(arguments)),
+            Self::Restore(arguments) => block_on_this_thread(backup::restore(*arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

@@ -2,9 +2,12 @@
 #![cfg(test)]
 
 mod alerts;
+mod backup;
 mod commands;
+mod feeds;
 mod graphalytics;
 mod inquiries;
+mod monitoring;
 mod pressure;
 mod reads;
 mod security;

@@ -1,0 +1,111 @@
+//! Alerts to a topic, each at least once. A repeat has the same `superstep` and `id` as the first.
+//!
+//! The last superstep that Kafka has in full is noted beside a committed offset, where Kafka lets any text be kept.
+
+use std::convert::Infallible;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
+use rdkafka::error::KafkaError;
+use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
+use rdkafka::util::Timeout;
+use rdkafka::{Offset, TopicPartitionList};
+use serde::Serialize;
+use tidewater_client::{Alert, AlertEvent, Client, Wanted};
+use tidewater_model::{Position, Superstep};
+
+use crate::kafka::{QUESTION_LIMIT, insist};
+use crate::{Error, Kafka, persist};
+
+const SENDS_AT_ONCE: usize = 10_000;
+
+/// A feed of the scores that cross one threshold. Run only one for each group.
+pub struct AlertFeed {
+    /// Where the topic is.
+    pub kafka: Kafka,
+    /// It is made if need be.
+    pub topic: String,
+    /// The consumer group in which the feed keeps its place. Nothing else may use it.
+    pub group: String,
+    /// A score from 1 to 1000.
+    pub threshold: u64,
+}
+
+/// One crossing, as a record of its own.
+#[derive(Serialize)]
+#[serde(tag = "type", rename = "alert")]
+struct Crossing {
+    superstep: Superstep,
+    cutoff: Position,
+    #[serde(flatten)]
+    alert: Alert,
+}
+
+impl AlertFeed {
+    /// Goes on through any outage of either side. A new group starts at the present.
+    pub async fn run(&self, client: &Client) -> Result<Infallible, Error> {
+        self.kafka.provide(&self.topic).await?;
+        let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group)?);
+        let after = match insist(|| self.place(&group)).await? {
+            Some(superstep) => superstep,
+            None => persist(|| client.status(Wanted::LATEST)).await?.superstep,
+        };
+        insist(|| self.keep_place(&group, after)).await?;
+        tracing::info!("sending the alerts after superstep {after} to {}", self.topic);
+
+        let mut alerts = client.alerts(self.threshold, after);
+        loop {
+            let event = match alerts.next().await {
+                Err(error) if error.is_temporary() => {
+                    tracing::warn!("waiting for the cluster: {error}");
+                    continue;
+                }
+                event => event?,
+            };
+            self.publish(&producer, &event).await?;
+            insist(|| self.keep_place(&group, event.superstep())).await?;
+        }
+    }
+
+    /// A subscriber's alerts share a partition, and so stay in order. A gap concerns the readers of every partition.
+    async fn publish(&self, producer: &FutureProducer, event: &AlertEvent) -> Result<(), Error> {
+        let records: Vec<_> = match *event {
+            AlertEvent::Progress { .. } => Vec::new(),
+            AlertEvent::Alerts { superstep, cutoff, ref alerts } => {
+                let record =
+                    |&alert: &Alert| (None, alert.profile.id.to_string(), json(&Crossing { superstep, cutoff, alert }));
+                alerts.iter().map(record).collect()
+            }
+            AlertEvent::Gap { .. } => {
+                let metadata = insist(|| producer.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT)).await?;
+                let partitions = metadata.topics().first().map_or(0, |topic| topic.partitions().len()).max(1);
+                (0..).take(partitions).map(|partition| (Some(partition), "gap".into(), json(event))).collect()
+            }
+        };
+        let sends = stream::iter(&records).map(|(partition, key, payload)| {
+            let record = FutureRecord { partition: *partition, ..FutureRecord::to(&self.topic) };
+            producer.send(record.key(key).payload(payload), Timeout::Never)
+        });
+        sends.buffered(SENDS_AT_ONCE).map_ok(drop).map_err(|(error, _)| error.into()).try_collect().await
+    }
+
+    fn place(&self, group: &StreamConsumer) -> Result<Option<Superstep>, KafkaError> {
+        let mut wanted = TopicPartitionList::new();
+        wanted.add_partition(&self.topic, 0);
+        let committed = group.committed_offsets(wanted, QUESTION_LIMIT)?;
+        let Some(note) = committed.find_partition(&self.topic, 0) else { return Ok(None) };
+        note.error().map(|()| note.metadata().parse().ok())
+    }
+
+    fn keep_place(&self, group: &StreamConsumer, superstep: Superstep) -> Result<(), KafkaError> {
+        let mut offsets = TopicPartitionList::new();
+        let mut note = offsets.add_partition(&self.topic, 0);
+        note.set_offset(Offset::Offset(0))?;
+        note.set_metadata(superstep.to_string());
+        group.commit(&offsets, CommitMode::Sync)
+    }
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("plain data always serialises")
+}

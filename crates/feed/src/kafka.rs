@@ -1,0 +1,104 @@
+//! The user's Kafka, which need not be the one that holds the cluster's logs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rdkafka::ClientConfig;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::client::DefaultClientContext;
+use rdkafka::consumer::StreamConsumer;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::FutureProducer;
+use tokio::task::block_in_place;
+
+use crate::Error;
+
+/// How long a question to Kafka may take.
+pub(crate) const QUESTION_LIMIT: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Kafka's way of saying "as the brokers are set up".
+const BROKERS_CHOICE: i32 = -1;
+
+/// Where a Kafka cluster is. Using it needs tokio's multi-threaded runtime.
+pub struct Kafka {
+    /// Some of its brokers, separated by commas.
+    pub brokers: String,
+    /// Further librdkafka properties, for TLS and SASL above all.
+    pub properties: BTreeMap<String, String>,
+}
+
+impl Kafka {
+    pub(crate) fn consumer(&self, group: &str) -> Result<StreamConsumer, Error> {
+        // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
+        let tuned = [("session.timeout.ms", "10000"), ("auto.offset.reset", "earliest"), ("check.crcs", "true")];
+        Ok(self.config(&tuned, &[("group.id", group), ("enable.auto.commit", "false")]).create()?)
+    }
+
+    /// It waits out any outage, and keeps each partition in order.
+    pub(crate) fn producer(&self) -> Result<FutureProducer, Error> {
+        Ok(self.config(&[], &[("enable.idempotence", "true"), ("message.timeout.ms", "0")]).create()?)
+    }
+
+    /// How many partitions a topic has, if it exists.
+    pub(crate) fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
+        let admin = self.admin()?;
+        let metadata = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT));
+        let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.brokers)))?;
+        let Some(found) = metadata.topics().first() else { return Ok(None) };
+        match found.error().map(RDKafkaErrorCode::from) {
+            None => Ok(Some(found.partitions().len())),
+            Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Ok(None),
+            Some(code) => Err(Error::Kafka(format!("cannot use the topic {topic}: {code}"))),
+        }
+    }
+
+    /// Makes a topic, unless it exists.
+    pub(crate) async fn provide(&self, topic: &str) -> Result<(), Error> {
+        if self.partitions(topic)?.is_some() {
+            return Ok(());
+        }
+        let (admin, new) = (self.admin()?, NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE)));
+        match admin.create_topics([&new], &AdminOptions::new()).await?.pop() {
+            Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
+                Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn admin(&self) -> Result<AdminClient<DefaultClientContext>, Error> {
+        Ok(self.config(&[], &[]).create()?)
+    }
+
+    /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
+    fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+        let common = [("client.id", "tidewater-feed"), ("allow.auto.create.topics", "false")];
+        let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+        let mut config = ClientConfig::new();
+        for (key, value) in common.iter().chain(tuned).copied().chain(own).chain(fixed.iter().copied()) {
+            config.set(key, value);
+        }
+        config.set("bootstrap.servers", &self.brokers);
+        config
+    }
+}
+
+/// Repeats a call that blocks, for as long as waiting can mend what is wrong.
+pub(crate) async fn insist<T>(call: impl Fn() -> Result<T, KafkaError>) -> Result<T, KafkaError> {
+    loop {
+        match block_in_place(&call) {
+            Err(error) if !is_lasting(&error) => tracing::warn!("waiting for Kafka: {error}"),
+            outcome => return outcome,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Whether an error needs a person. Left to itself, the library would skip the records that it cannot unpack.
+pub(crate) fn is_lasting(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode as Code;
+    let code = error.rdkafka_error_code();
+    matches!(code, Some(Code::BadCompression | Code::BadMessage | Code::NotImplemented))
+        || matches!(code, Some(Code::GroupAuthorizationFailed | Code::TopicAuthorizationFailed))
+        || matches!(error, KafkaError::MessageConsumptionFatal(_))
+}

@@ -1,0 +1,65 @@
+//! Both ways of backing up that docs/operations.md describes.
+
+use std::fs;
+
+use super::*;
+
+const OPTIONS: [&str; 4] = ["--workers", "3", "--window", "100s"];
+
+fn restore(cluster: &Cluster, file: &std::path::Path) -> Result<String, String> {
+    run(cluster, &["restore", file.to_str().unwrap(), "--config", "tidewater.toml"])
+}
+
+#[tokio::test]
+async fn a_backup_of_a_running_cluster_restores_its_graph_and_the_ids_that_it_has_seen() {
+    let (old, new) = (start(&OPTIONS).await, start(&["--workers", "2", "--window", "100s"]).await);
+    let back_up = async |name: &str| {
+        let position = apply(&old, name, &[insert(30, 31, 1, 60)]).await;
+        run(&old, &["backup", "--out", name, "--min-cutoff", &position.to_string()]).unwrap();
+        old.dir().join(name)
+    };
+    apply(&old, "a", &test_vector()).await;
+    let early = back_up("early").await;
+    fs::write(old.dir().join("calls"), "src,dst,weight,time\n20,21,3,70\n").unwrap();
+    run(&old, &["import", "--bulk", "calls"]).unwrap();
+    let (whole, damaged) = (back_up("whole").await, old.dir().join("damaged"));
+
+    let mut bytes = fs::read(&whole).unwrap();
+    fs::write(&damaged, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(restore(&new, &damaged).unwrap_err().contains("cut short"));
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&damaged, &bytes).unwrap();
+    assert!(restore(&new, &damaged).unwrap_err().contains("checksum"));
+    assert!(restore(&start(&["--workers", "1"]).await, &whole).unwrap_err().contains("--window 100s"));
+    let used = start(&OPTIONS).await;
+    apply(&used, "other", &[Change::Flag(1)]).await;
+    assert!(restore(&used, &whole).unwrap_err().contains("other updates"));
+
+    // The earlier backup leaves what an interrupted restore of the later one would.
+    for file in [&early, &whole, &whole] {
+        restore(&new, file).unwrap();
+    }
+    apply(&new, "a", &test_vector()).await;
+    run(&new, &["import", old.dir().join("calls").to_str().unwrap()]).unwrap();
+    assert_eq!(edges(&new).await, edges(&old).await);
+    assert_eq!(get(&new, "/v1/subscribers/2").await.json()["score"], 217);
+    run(&new, &["verify"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_copy_of_a_stopped_cluster_runs_somewhere_else() {
+    let (mut old, mut new) = (start(&OPTIONS).await, start(&OPTIONS).await);
+    apply(&old, "a", &test_vector()).await;
+    let expected = edges(&old).await;
+    old.supervisor().stop();
+    new.supervisor().stop();
+
+    for folder in ["data", "nodes"] {
+        fs::remove_dir_all(new.dir().join(folder)).unwrap();
+    }
+    assert!(Command::new("cp").arg("-a").arg(old.dir().join("data")).arg(new.dir()).status().unwrap().success());
+    drop(old);
+    new.resume(&OPTIONS);
+    apply(&new, "a", &test_vector()).await;
+    assert_eq!(edges(&new).await, expected);
+}

@@ -1,0 +1,208 @@
+//! `tidewater feed`, between a real cluster and a real Kafka.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::{Consumer, StreamConsumer};
+use rdkafka::message::{Headers, OwnedMessage};
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::util::Timeout;
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use serde_json::json;
+use tempfile::TempDir;
+use tidewater_harness::{Ports, Process, wait_for};
+use tidewater_kafka::{Jars, Node, Voter};
+
+use super::*;
+
+const PARTITIONS: i32 = 3;
+const CALLERS: u64 = 1_000;
+
+/// A user's own Kafka: one controller and one broker.
+struct Kafka {
+    address: String,
+    _processes: [tidewater_kafka::Process; 2],
+    _ports: Ports,
+    _folder: TempDir,
+}
+
+impl Kafka {
+    fn start() -> Self {
+        let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), TempDir::new().unwrap());
+        let settings = [
+            "default.replication.factor=1",
+            "min.insync.replicas=1",
+            "offsets.topic.replication.factor=1",
+            "group.initial.rebalance.delay.ms=0",
+            "initial.broker.registration.timeout.ms=300000",
+            "broker.session.timeout.ms=300000",
+        ];
+        let processes = [0, 1].map(|id: u16| {
+            let node = Node {
+                cluster: "feeds".into(),
+                controllers: vec![Voter { id: 0, address: format!("127.0.0.1:{}", ports.at(0)) }],
+                id: id.into(),
+                host: "127.0.0.1".into(),
+                port: ports.at(id),
+                folder: folder.path().join(id.to_string()),
+                settings: settings.map(String::from).into(),
+            };
+            node.format(&jars, true).unwrap();
+            node.start(&jars).unwrap()
+        });
+        Self { address: format!("127.0.0.1:{}", ports.at(1)), _processes: processes, _ports: ports, _folder: folder }
+    }
+
+    fn config(&self) -> ClientConfig {
+        ClientConfig::from_iter([("bootstrap.servers".into(), self.address.clone())])
+    }
+
+    async fn create(&self, topic: &str, partitions: i32) {
+        let admin: AdminClient<_> = self.config().create().unwrap();
+        let options = AdminOptions::new().request_timeout(Some(PATIENCE));
+        let new = NewTopic::new(topic, partitions, TopicReplication::Fixed(1));
+        admin.create_topics([&new], &options).await.unwrap().remove(0).unwrap();
+    }
+
+    async fn send(&self, topic: &str, compression: &str, records: impl IntoIterator<Item = String>) {
+        let mut config = self.config();
+        config.set("enable.idempotence", "true").set("compression.type", compression);
+        let (producer, records): (FutureProducer, Vec<_>) = (config.create().unwrap(), records.into_iter().collect());
+        let sends = records.iter().zip((0..PARTITIONS).cycle()).map(|(record, partition)| {
+            producer.send(FutureRecord::<(), _>::to(topic).partition(partition).payload(record), Timeout::Never)
+        });
+        try_join_all(sends).await.unwrap();
+    }
+
+    /// Reads a topic of one partition from its start.
+    fn reader(&self, topic: &str) -> impl AsyncFn() -> OwnedMessage + use<> {
+        let consumer: StreamConsumer = self.config().set("group.id", "test").create().unwrap();
+        let mut start = TopicPartitionList::new();
+        start.add_partition_offset(topic, 0, Offset::Beginning).unwrap();
+        consumer.assign(&start).unwrap();
+        async move || tokio::time::timeout(PATIENCE, consumer.recv()).await.unwrap().unwrap().detach()
+    }
+
+    fn feed(&self, cluster: &Cluster, arguments: &str) -> Process {
+        let mut command = Command::new(BINARY);
+        command.arg("feed").args(arguments.split(' ')).env("TIDEWATER_URL", cluster.gateways().join(","));
+        Process::spawn(command.env("TIDEWATER_KAFKA", format!("kafka://{}", self.address)))
+    }
+}
+
+fn calls(numbers: Range<u64>) -> impl Iterator<Item = String> {
+    numbers.map(|number| json!({"from": {"number": format!("+{}", number % CALLERS)}, "to": 5_000}).to_string())
+}
+
+async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
+    let began = Instant::now();
+    loop {
+        let applied = edges(cluster).await.iter().map(|edge| edge[2]).sum();
+        if applied >= at_least {
+            return applied;
+        }
+        assert!(began.elapsed() < PATIENCE, "only {applied} of {at_least} calls have arrived");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feeds_carry_calls_in_and_alerts_out() {
+    let kafka = Kafka::start();
+    for (topic, partitions) in [("calls", PARTITIONS), ("lines", PARTITIONS), ("alerts", 1)] {
+        kafka.create(topic, partitions).await;
+    }
+    tokio::join!(each_call_applies_once(&kafka), bad_records_are_set_aside(&kafka), no_alert_is_missed(&kafka));
+}
+
+async fn each_call_applies_once(kafka: &Kafka) {
+    let cluster = start(&["--workers", "2"]).await;
+    let feed = |group| kafka.feed(&cluster, &format!("calls --topic calls --src from.number --dst to --group {group}"));
+    let mut first = feed("first");
+    kafka.send("calls", "zstd", calls(0..20_000)).await;
+    await_calls(&cluster, 20_000).await;
+
+    // With the gateways frozen, the feed dies with a batch on its way, which they may yet log.
+    let gateways = ["gateway-0", "gateway-1"].map(|name| cluster.node(name));
+    gateways.iter().for_each(tidewater_harness::Node::freeze);
+    kafka.send("calls", "lz4", calls(20_000..60_000)).await;
+    first.crash();
+    gateways.iter().for_each(tidewater_harness::Node::thaw);
+    let successor = feed("first");
+    kafka.send("calls", "snappy", calls(60_000..80_000)).await;
+    assert_eq!(await_calls(&cluster, 80_000).await, 80_000);
+
+    // Another group reads everything again. The last record of each partition shows when it has.
+    drop(successor);
+    let mut second = feed("second");
+    kafka.send("calls", "gzip", calls(80_000..81_000)).await;
+    await_calls(&cluster, 81_000).await;
+    assert!(second.stop().success());
+    let weights = Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[2]));
+    assert_eq!(weights, [81; CALLERS as usize]);
+}
+
+async fn bad_records_are_set_aside(kafka: &Kafka) {
+    let cluster = start(&["--workers", "1", "--window", "7d"]).await;
+    for (arguments, words) in [("--topic absent", "no topic absent"), ("--topic lines --csv a,b", "`src` is not")] {
+        let mut feed = kafka.feed(&cluster, &format!("calls {arguments}"));
+        wait_for("a refusal", || feed.output().contains(words).then_some(()));
+        assert!(!feed.wait().success());
+    }
+
+    let bad = ["447700900123,two,1,50000", "", "447700900123,2,1,4000000000000", "447700900123,2,1,4100000000000"];
+    let good = ["1,2,3,50000", "1,2,4,60999", "3,4,1,1970-01-01T00:01:10Z"];
+    kafka.send("lines", "none", [&good[..1], &bad, &good[1..]].concat().into_iter().map(String::from)).await;
+    let feed =
+        kafka.feed(&cluster, "calls --topic lines --csv src,dst,count,at --weight count --time at --milliseconds");
+    await_calls(&cluster, 8).await;
+    assert_eq!(edges(&cluster).await, [[1, 2, 7, 60], [3, 4, 1, 70]]);
+
+    let (next, mut letters) = (kafka.reader("lines-dead-letters"), BTreeSet::new());
+    while letters.len() < bad.len() {
+        let letter = next().await;
+        let headers = letter.headers().unwrap().iter().map(|header| header.value);
+        let fields = headers.chain([letter.payload()]).map(|bytes| str::from_utf8(bytes.unwrap_or_default()).unwrap());
+        letters.insert(Vec::from_iter(fields).join("|"));
+    }
+    let early = "its time is over an hour ahead of the cluster's clock";
+    let expected = [
+        format!("lines|1|0|`dst` is not a whole number from 0 to 2^64-1|{}", bad[0]),
+        "lines|2|0|it is not one line of CSV|".into(),
+        format!("lines|0|1|{early}|{}", bad[2]),
+        format!("lines|1|1|{early}|{}", bad[3]),
+    ];
+    assert_eq!(letters, expected.into());
+    assert!(!feed.output().contains("447700900123"));
+}
+
+async fn no_alert_is_missed(kafka: &Kafka) {
+    let cluster = start(&["--workers", "2"]).await;
+    let (feed, reader) = (|| kafka.feed(&cluster, "alerts --topic alerts --threshold 900"), kafka.reader("alerts"));
+    let mut seen = BTreeSet::new();
+    let mut next = async || loop {
+        let record = String::from_utf8(reader().await.payload().unwrap().into()).unwrap();
+        if seen.insert(record.clone()) {
+            let record: Value = record.parse().unwrap();
+            return json!([record["type"], record["id"], record["previous_score"], record["score"]]);
+        }
+    };
+    let mut first = feed();
+    wait_for("the feed to begin", || {
+        assert_eq!(first.ended(), None);
+        first.output().contains("sending the alerts").then_some(())
+    });
+    apply(&cluster, "a", &[Change::Flag(u64::MAX)]).await;
+    assert_eq!(next().await, json!(["alert", u64::MAX, 0, 1000]));
+
+    first.crash();
+    apply(&cluster, "b", &[Change::Unflag(u64::MAX)]).await;
+    let _second = feed();
+    assert_eq!(next().await, json!(["alert", u64::MAX, 1000, 0]));
+
+    cluster.node("worker-1").kill();
+    assert_eq!(next().await[0], "gap");
+}

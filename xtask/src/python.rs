@@ -1,0 +1,18 @@
+//! The Python client, installed as a user installs it, in an environment of its own under `target`.
+
+use anyhow::Result;
+use xshell::{Shell, cmd};
+
+pub fn check(shell: &Shell) -> Result<()> {
+    // This makes the binary just as the Rust tests do, so after those it has nothing to compile.
+    cmd!(shell, "cargo test --workspace --locked --no-run --quiet").run()?;
+    cmd!(shell, "python3 -m venv target/venv").run()?;
+    let tools = shell.current_dir().join("target/venv/bin");
+    let _inside = shell.push_dir("python");
+    let install = ["install", "--quiet", "--disable-pip-version-check"];
+    cmd!(shell, "{tools}/pip {install...} --requirement tests/requirements.txt").arg(".[tables]").run()?;
+    cmd!(shell, "{tools}/ruff format --check").run()?;
+    cmd!(shell, "{tools}/ruff check").run()?;
+    cmd!(shell, "{tools}/mypy").run()?;
+    Ok(cmd!(shell, "{tools}/pytest").run()?)
+}
