@@ -13,6 +13,7 @@ mod catalog;
 mod groups;
 mod luggage;
 mod rounds;
+mod spread;
 mod surroundings;
 mod tally;
 
@@ -25,6 +26,7 @@ use tidewater_programs::{Hubs, Program, Schema, Totals};
 pub use self::catalog::{Catalog, CatalogError};
 use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
+use self::spread::Audiences;
 use self::tally::Tally;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Lane, Outbox};
@@ -43,7 +45,7 @@ pub(crate) trait Computation: Send {
     fn take_publication(&mut self) -> Publication;
 
     /// Sends the values of their neighbours to remote vertices that have just stopped being hubs.
-    fn introduce_to(&self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox);
+    fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox);
 
     /// Takes in what [`Computation::introduce_to`] sent.
     fn absorb_introductions(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
@@ -99,6 +101,8 @@ struct Work {
     due: SlotSet,
     /// So much changed that every vertex is due. That is cheaper than marking them.
     is_sweep: bool,
+    /// Worked out by the first round that is a sweep.
+    audiences: Option<Audiences>,
 }
 
 impl<P: Program> Incremental<P> {
@@ -168,8 +172,9 @@ impl<P: Program> Computation for Incremental<P> {
         std::mem::take(&mut self.publication)
     }
 
-    fn introduce_to(&self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+    fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
         if P::HUBS != Hubs::Scanned {
+            self.work.audiences = None;
             let watchers = |&hub: &Slot| partition.watchers(hub).map(move |slot| (slot, partition.place(hub).owner()));
             let wanted: Vec<(Slot, Rank)> = former_hubs.iter().flat_map(watchers).collect();
             outbox.post(Lane::Introductions(self.number), self.write_all_rounds(wanted, partition));

@@ -1,36 +1,18 @@
-//! One round of one program: recompute what is due, and tell those who need to know.
+//! One round of one program: recompute what is due, and take in what others changed.
 
 use std::borrow::Cow;
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
 use tidewater_model::{Calls, Rank};
-use tidewater_programs::{HUB_DEGREE, Hubs, Program, Totals, Word};
+use tidewater_programs::{HUB_DEGREE, Program, Word};
 
+use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::surroundings::Around;
-use super::tally::{Tally, VoteChanges};
-use super::{Incremental, Keyed, Work, known_slot};
+use super::tally::Tally;
+use super::{Incremental, Keyed, known_slot};
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
-
-/// Once one slot in this many has changed, nearly every vertex is due anyway.
-const SWEEP_SLOTS_PER_CHANGE: usize = 6;
-
-/// A vertex's new value or outcome, and its old one unless it has just been created.
-struct Changed<T> {
-    slot: Slot,
-    old: Option<T>,
-    new: T,
-}
-
-/// What one round sends.
-struct Sending {
-    values: Drafts,
-    votes: VoteChanges,
-    totals: Totals,
-    /// For each worker, the last vertex whose value went there, so that none goes twice.
-    last_sent: Vec<Slot>,
-}
 
 impl<P: Program> Incremental<P> {
     /// Works out what this superstep's updates stir up, and introduces vertices to the workers of their new neighbours.
@@ -58,33 +40,17 @@ impl<P: Program> Incremental<P> {
     }
 
     pub(super) fn compute_values(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
-        let last_sent = vec![Slot::MAX; self.worker_count];
-        let mut sending =
-            Sending { values: Drafts::default(), votes: VoteChanges::default(), totals: [0; 2], last_sent };
-        self.retract(round, partition, &mut sending);
-
-        // In a full run every value is new, yet most are what they were a round before. Everyone assumes so.
-        let assumes_repeats = partition.changes().is_everything() && round > 0;
-        if assumes_repeats && let [.., previous, current] = &mut self.values[..=round] {
+        if Self::assumes_repeats(round, partition)
+            && let [.., previous, current] = &mut self.values[..=round]
+        {
             current.copy_from_slice(previous);
         }
-
-        let due = self.take_due(partition);
+        let (due, current) = (self.take_due(partition), &self.values[round]);
         let changed = match round {
-            0 => self.recompute(&due, 0, &self.values[0], partition, |vertex| self.program.start(vertex)),
-            _ => self
-                .recompute(&due, round - 1, &self.values[round], partition, |vertex| self.program.step(round, vertex)),
+            0 => self.recompute(&due, 0, current, partition, |vertex| self.program.start(vertex)),
+            _ => self.recompute(&due, round - 1, current, partition, |vertex| self.program.step(round, vertex)),
         };
-        self.work.is_sweep = changed.len() * SWEEP_SLOTS_PER_CHANGE > partition.counts().vertices as usize;
-        let slots: Vec<Slot> = changed.iter().map(|change| change.slot).collect();
-        for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
-            let is_known = std::mem::replace(&mut self.values[round][slot as usize], change.new) == change.new;
-            self.spread(change, assumes_repeats && is_known, partition, &mut sending);
-        }
-
-        outbox.post(Lane::Values(self.number), sending.values);
-        outbox.post(Lane::Votes(self.number), sending.votes.combined(partition));
-        (0..).zip(sending.totals).for_each(|(index, change)| outbox.add(Sum::Totals(self.number, index), change));
+        self.spread(round, &changed, partition, outbox);
     }
 
     pub(super) fn absorb_values(
@@ -163,7 +129,7 @@ impl<P: Program> Incremental<P> {
                 }
             }
         }
-        self.work.agitated = Vec::new();
+        (self.work.agitated, self.work.audiences) = (Vec::new(), None);
         outbox.post(Lane::Members(self.number), members);
         outbox.post(Lane::Leavers(self.number), leavers);
     }
@@ -202,65 +168,5 @@ impl<P: Program> Incremental<P> {
             }
         }
         changed
-    }
-
-    /// Takes back what the old values counted for along ties that have changed, and for vertices that are gone.
-    fn retract(&self, round: usize, partition: &Partition, sending: &mut Sending) {
-        let (changes, values) = (partition.changes(), &self.values[round]);
-        for &slot in &self.work.vanished {
-            sending.count(self.program.totals(values[slot as usize]), [0; 2]);
-        }
-        if P::HUBS != Hubs::Tallied {
-            return;
-        }
-        for change in &changes.ties {
-            if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
-                let value = values[change.slot as usize];
-                let vote =
-                    |calls: Calls| (calls != Calls::default()).then(|| self.program.vote(calls.reversed(), value));
-                sending.votes.replace(change.other, vote(change.before), vote(change.after));
-            }
-        }
-    }
-
-    /// Passes on a changed value: once to each worker with a neighbour that listens, unless they know it, and as
-    /// votes to tallied hubs.
-    #[inline]
-    fn spread(
-        &mut self,
-        Changed { slot, old, new }: Changed<P::Value>,
-        is_known: bool,
-        partition: &Partition,
-        sending: &mut Sending,
-    ) {
-        let (program, Work { due, is_sweep, .. }) = (&self.program, &mut self.work);
-        due.insert(slot);
-        sending.count(old.map_or([0; 2], |old| program.totals(old)), program.totals(new));
-        if is_known && P::HUBS != Hubs::Tallied {
-            return;
-        }
-        let message = Keyed { id: partition.id(slot), data: new };
-        for tie in &*partition.tie_slice(slot) {
-            let place = partition.place(tie.other);
-            if !Self::listens(place) {
-                if P::HUBS == Hubs::Tallied {
-                    let vote = |value| program.vote(tie.link.calls.reversed(), value);
-                    sending.votes.replace(tie.other, old.map(vote), Some(vote(new)));
-                }
-            } else if place.owner() == partition.rank() {
-                if !*is_sweep {
-                    due.insert(tie.other);
-                }
-            } else if !is_known && std::mem::replace(&mut sending.last_sent[place.owner()], slot) != slot {
-                sending.values.write_plain(place.owner(), &message);
-            }
-        }
-    }
-}
-
-impl Sending {
-    #[inline]
-    fn count(&mut self, old: Totals, new: Totals) {
-        self.totals = std::array::from_fn(|index| self.totals[index].wrapping_sub(old[index]).wrapping_add(new[index]));
     }
 }

@@ -53,7 +53,7 @@ impl Run {
 
     async fn introduce_neighbours(&mut self, former_hubs: &[Slot]) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
-        for computation in &self.computations {
+        for computation in &mut self.computations {
             computation.introduce_to(former_hubs, &self.partition, &mut outbox);
         }
         let inbox = self.exchange.exchange(outbox).await?;
