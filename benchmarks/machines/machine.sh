@@ -1,0 +1,105 @@
+#!/usr/bin/env bash
+# Runs one machine's share of a benchmark cluster: Kafka, SeaweedFS and Tidewater, without TLS.
+# Run the same step on every machine, by whatever means you reach them. README.md has the order.
+#
+#   machine.sh start      start whatever belongs here; run it again after a crash
+#   machine.sh load ...   load this machine's slice of a graph, given `tidewater bench`'s workload options
+#   machine.sh urls       print the gateways, for --url
+set -euo pipefail
+
+read -ra hosts <<<"${HOSTS:?name every machine, the service machines first}"
+me=${ME:?give the position of this machine in HOSTS, from 0}
+dir=${DIR:?give a folder for the data}
+logs=${LOGS:-$dir/logs}
+tidewater=${TIDEWATER:-tidewater}
+weed=${WEED:-weed}
+services=${SERVICES:-4}   # machines with a broker each; they also run the controllers, coordinators and gateways
+each=${WORKERS_EACH:-8}   # workers on each of the other machines
+spares=${SPARES_EACH:-0}  # spares on each service machine
+copies=${STORE_COPIES:-3}
+name=${CLUSTER:-bench}    # a new name starts a new Tidewater cluster on the same Kafka and store
+
+host=${hosts[me]}
+master=${hosts[services - 1]}
+address=$(getent ahostsv4 "$host" | awk '{ print $1; exit }')
+controllers=1@${hosts[0]}:9093,2@${hosts[1]}:9093,3@${hosts[2]}:9093
+brokers=$(printf '%s:9092,' "${hosts[@]:0:services}")
+export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
+export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG=kafka://${brokers%,}/$name
+export TIDEWATER_COORDINATORS=${hosts[0]}:7402,${hosts[3]}:7402
+export TIDEWATER_STORE="s3://tidewater/$name?endpoints=http://$host:8333,http://$master:8333"
+mkdir -p "$dir" "$logs"
+
+# Keeps a program running in the background, unless it is running already. Status 78 asks for an operator.
+keep() {
+    local label=$1
+    shift
+    flock -n "$dir/$label.lock" bash -c 'until "$@"; do [ $? = 78 ] && break; sleep 1; done' - "$@" \
+        </dev/null >>"$logs/$label.log" 2>&1 &
+}
+
+# A disk is formatted once. Kafka must never get an empty one back under an old id.
+kafka() {
+    local options=(--id "$1" --port "$2" --host "$host" --controllers "$controllers" --dir "$dir/kafka-$1")
+    [ -z "${KAFKA_JARS:-}" ] || options+=(--jars "$KAFKA_JARS")
+    [ -z "${REPLACES:-}" ] || options+=(--replaces "$3")
+    if [ -e "$dir/kafka-$1" ]; then
+        keep "kafka-$1" "$tidewater" kafka node "${options[@]}"
+    else
+        keep "kafka-$1" "$tidewater" kafka node "${options[@]}" --new
+    fi
+}
+
+store() {
+    mkdir -p "$dir"/{master,filer,volumes}
+    local at=(-ip="$host" -ip.bind="$address")
+    if [ "$host" = "$master" ]; then
+        keep master "$weed" master "${at[@]}" -mdir="$dir/master" -port.grpc=9334 -peers=none -telemetry=false \
+            -defaultReplication="00$((copies - 1))" -volumeSizeLimitMB=512
+        keep filer "$weed" filer "${at[@]}" -master="$master:9333.9334" -port.grpc=8889 -defaultStoreDir="$dir/filer"
+        keep bucket bash -c "printf 's3.bucket.create -name tidewater\nfs.configure -locationPrefix=/buckets/tidewater/ \
+            -fsync -volumeGrowthCount $((${#hosts[@]} * 2)) -apply\n' | $weed shell -master=$master:9333.9334 | grep fsync"
+    fi
+    if ((me >= services)); then
+        keep volume "$weed" volume "${at[@]}" -master="$master:9333.9334" -port.grpc=8081 -dir="$dir/volumes" -max=200
+    fi
+    keep s3 "$weed" s3 -ip.bind="$address" -filer="$master:8888.8889" -port.grpc=8334 -port.iceberg=0 -port.lance=0
+}
+
+workers() {
+    keep "workers-$name" "$tidewater" worker --listen "$address:7500" --machine "$host" --dir "$dir/$name" "$@"
+}
+
+case ${1:-} in
+start)
+    store
+    ((me >= 3)) || kafka $((me + 1)) 9093 $((me + 1))
+    ((me >= services)) || kafka "${BROKER_ID:-$((me + 11))}" 9092 $((me + 11))
+    if ((me == 0 || me == 3)); then
+        keep "coordinator-$name" "$tidewater" coordinator --listen "$address:7402" --advertise "$host" \
+            --workers $(((${#hosts[@]} - services) * each))
+    elif ((me == 1 || me == 2)); then
+        keep "gateway-$name" "$tidewater" gateway --listen "$address:7400"
+    fi
+    if ((me >= services)); then
+        workers --processes "$each"
+    elif ((spares > 0)); then
+        workers --processes "$spares" --spare
+    fi
+    ;;
+load)
+    ((me >= services)) || exit 0
+    # A gateway of its own for the while, so that the graph does not all pass through two.
+    "$tidewater" gateway --listen "$address:7410" >>"$logs/loading.log" 2>&1 &
+    trap 'kill $!' EXIT
+    until "$tidewater" status --url "http://$host:7410" >/dev/null 2>&1; do sleep 1; done
+    "$tidewater" bench --url "http://$host:7410" --bulk --load-only $((me - services))/$((${#hosts[@]} - services)) "${@:2}"
+    ;;
+urls)
+    echo "http://${hosts[1]}:7400,http://${hosts[2]}:7400"
+    ;;
+*)
+    sed -n '2,7p' "$0" >&2
+    exit 2
+    ;;
+esac
