@@ -9,13 +9,14 @@ use xshell::{Shell, cmd};
 
 use self::bugs::{BUGS, Bug};
 
-const COPY: &str = "target/mutants";
+const COPY: &str = "target/mutants/source";
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
 const SCENARIOS: [(&str, u64); 4] = [("calm", 400), ("lost-machine", 100), ("zombie-epoch", 100), ("storm", 1000)];
 
 pub fn run(shell: &Shell) -> Result<()> {
     let copy = Shell::new()?;
+    shell.remove_path(COPY)?;
     copy.change_dir(shell.create_dir(COPY)?);
     for path in cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?.lines() {
         copy.write_file(path, shell.read_binary_file(path)?)?;
@@ -41,10 +42,9 @@ pub fn run(shell: &Shell) -> Result<()> {
 
 /// The first batch of seeds with any failure, and the checks that failed in it.
 fn hunt(copy: &Shell) -> Result<Option<String>> {
-    let build =
-        cmd!(copy, "cargo build --quiet -p tidewater-sim --target-dir target").quiet().ignore_status().output()?;
+    let build = cmd!(copy, "cargo build --quiet -p tidewater-sim --target-dir ..").quiet().ignore_status().output()?;
     ensure!(build.status.success(), "{}", String::from_utf8_lossy(&build.stderr));
-    let simulator = copy.current_dir().join("target/debug/tidewater-sim");
+    let simulator = copy.current_dir().join("../debug/tidewater-sim");
     for (scenario, seeds) in SCENARIOS {
         for first in (0..seeds).step_by(SEEDS_AT_ONCE as usize) {
             let range = [format!("--seed={first}"), format!("--count={SEEDS_AT_ONCE}")];
