@@ -229,6 +229,6 @@ fn lengthen<T: Pod>(column: &mut Vec<T>, length: usize) {
 
 fn permute<T: Pod>(column: &mut Vec<T>, old_slots: &[Slot]) {
     let mut permuted = Vec::with_capacity(2 * old_slots.len());
-    permuted.extend(old_slots.iter().map(|&old| column[old as usize]));
+    permuted.extend(old_slots.iter().map(|&old| column.get(old as usize).copied().unwrap_or_else(T::zeroed)));
     *column = permuted;
 }
