@@ -54,6 +54,11 @@ fn workers_that_were_given_up_for_dead_show_nothing() {
 }
 
 #[test]
+fn a_worker_that_sleeps_through_a_recovery_raises_no_false_alarm() {
+    passes(Scenario::Sleeper, 20, &["epochs given up: superseded"]);
+}
+
+#[test]
 fn a_worker_that_keeps_crashing_is_left_out() {
     passes(Scenario::CrashLoop, 20, &[]);
 }

@@ -89,6 +89,12 @@ impl Control {
         self.read(ControlState::clone)
     }
 
+    /// Whether an epoch after this one has been claimed, as of the log's true end.
+    pub(crate) async fn has_epoch_after(&self, number: u64) -> Result<bool, ControlError> {
+        self.propose(&ControlRecord::Marker).await?;
+        Ok(self.read(ControlState::epoch_number) > number)
+    }
+
     /// Waits until the log can no longer be followed, which is normally never.
     pub async fn failure(&self) -> ControlError {
         self.view.until(|view| view.failure.clone()).await

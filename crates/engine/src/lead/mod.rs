@@ -97,12 +97,9 @@ impl Lead {
     /// there is something to do.
     pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
-        if outcome.as_ref().is_err_and(EpochError::is_fatal) {
-            // A lead that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
-            self.control.propose(&ControlRecord::Marker).await?;
-            if self.control.read(ControlState::epoch_number) > self.epoch.number {
-                return Err(EpochError::Superseded);
-            }
+        // A lead that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
+        if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_epoch_after(self.epoch.number).await? {
+            return Err(EpochError::Superseded);
         }
         outcome
     }

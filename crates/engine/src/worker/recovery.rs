@@ -21,7 +21,7 @@ use crate::error::EpochError;
 use crate::exchange::{Drafts, Exchange, Lane, Outbox, Sum};
 use crate::lead::{Lead, Sequencer};
 use crate::results::Table;
-use crate::{Checkpoint, ControlState, Epoch, Layout, Member};
+use crate::{Checkpoint, Control, ControlState, Epoch, Layout, Member};
 
 /// What one worker reads from a checkpoint.
 struct Inheritance {
@@ -99,13 +99,16 @@ async fn inherit(
     for checkpoint in &control.checkpoints {
         let outcome = read_share(&loader, checkpoint, epoch, rank).await;
         let mut outbox = Outbox::default();
-        outbox.add(Sum::FailedLoads, outcome.is_err());
+        if let Err(error) = &outcome {
+            // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
+            if Control::resume(&node.host, control.clone()).has_epoch_after(epoch.number).await? {
+                return Err(EpochError::Superseded);
+            }
+            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
+            outbox.add(Sum::FailedLoads, true);
+        }
         if exchange.exchange(outbox).await?.sum(Sum::FailedLoads) == 0 {
             return outcome;
-        }
-        // Only now is it news: a worker that is cut off in an epoch long gone finds its checkpoints collected.
-        if let Err(error) = outcome {
-            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
         }
     }
     Ok(Inheritance::nothing(epoch, rank))

@@ -34,6 +34,8 @@ pub enum Scenario {
     SplitCluster,
     /// Workers that were given up for dead carry on, and show nothing
     ZombieEpoch,
+    /// A worker that sleeps through a recovery raises no false alarm
+    Sleeper,
     /// A worker that keeps crashing is left out
     CrashLoop,
     /// Losing the active coordinator costs no epoch
@@ -63,6 +65,7 @@ impl Scenario {
             Self::EstrangedWorker => nodes::estranged_worker(load).await,
             Self::SplitCluster => nodes::split_cluster(load).await,
             Self::ZombieEpoch => nodes::zombie_epoch(load).await,
+            Self::Sleeper => nodes::sleeper(load).await,
             Self::CrashLoop => nodes::crash_loop(load).await,
             Self::LostCoordinator => nodes::lost_coordinator(load).await,
             Self::DeadStore => storage::dead_store(load).await,

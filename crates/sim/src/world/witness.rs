@@ -44,7 +44,7 @@ impl Witness {
 
 impl Subscriber for Witness {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && (self.is_traced || *metadata.level() <= Level::WARN)
+        metadata.is_event() && *metadata.level() <= if self.is_traced { Level::INFO } else { Level::WARN }
     }
 
     fn event(&self, event: &Event<'_>) {

@@ -127,6 +127,24 @@ pub(crate) async fn zombie_epoch(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// A worker freezes as a recovery begins, and thaws when the checkpoint that it is to read has long been collected.
+pub(crate) async fn sleeper(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let worker = any(&cluster.workers(), &mut world.dice());
+    Fault::Crash(vec![worker], Disk::Lost).during(cluster, async {}).await;
+    cluster.next_epoch().await;
+    world.sleep(Duration::from_millis(world.dice().u64(3..8))).await;
+    let sleeping = async {
+        Fault::Freeze(vec![worker]).during(cluster, load.during(world.sleep(A_WHILE * 3))).await;
+        world.sleep(A_WHILE / 4).await;
+    };
+    Fault::between(Parties::node(worker), Parties::nodes(COORDINATORS), Effect::Lose(100))
+        .during(cluster, sleeping)
+        .await;
+    recovery(load).await
+}
+
 /// A worker dies whenever it is given work, and restarts at once. The others go on without it.
 pub(crate) async fn crash_loop(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
