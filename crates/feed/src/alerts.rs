@@ -53,6 +53,21 @@ impl AlertFeed {
         insist(|| self.keep_place(&group, after)).await?;
         tracing::info!("sending the alerts after superstep {after} to {}", self.topic);
 
+        // The consumer reads no records, but its reports pile up unless they are taken.
+        let reports = group.stream().for_each(async |_| ());
+        tokio::select! {
+            outcome = self.relay(client, after, &producer, &group) => outcome,
+            () = reports => Err(Error::Kafka("the consumer has closed".into())),
+        }
+    }
+
+    async fn relay(
+        &self,
+        client: &Client,
+        after: Superstep,
+        producer: &FutureProducer,
+        group: &StreamConsumer,
+    ) -> Result<Infallible, Error> {
         let mut alerts = client.alerts(self.threshold, after);
         loop {
             let event = match alerts.next().await {
@@ -62,8 +77,8 @@ impl AlertFeed {
                 }
                 event => event?,
             };
-            self.publish(&producer, &event).await?;
-            insist(|| self.keep_place(&group, event.superstep())).await?;
+            self.publish(producer, &event).await?;
+            insist(|| self.keep_place(group, event.superstep())).await?;
         }
     }
 

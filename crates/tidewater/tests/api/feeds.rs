@@ -1,7 +1,9 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -23,7 +25,10 @@ const CALLERS: u64 = 1_000;
 
 /// A user's own Kafka: one controller and one broker.
 struct Kafka {
+    /// Where the test itself connects.
     address: String,
+    /// Where feeds do, with TLS and a password.
+    guarded_url: String,
     _processes: [tidewater_kafka::Process; 2],
     _ports: Ports,
     _folder: TempDir,
@@ -40,6 +45,8 @@ impl Kafka {
             "initial.broker.registration.timeout.ms=300000",
             "broker.session.timeout.ms=300000",
         ];
+        let [address, guarded] = [1, 2].map(|offset| format!("127.0.0.1:{}", ports.at(offset)));
+        let (listeners, properties) = guard(folder.path(), &address, &guarded);
         let processes = [0, 1].map(|id: u16| {
             let node = Node {
                 cluster: "feeds".into(),
@@ -48,12 +55,13 @@ impl Kafka {
                 host: "127.0.0.1".into(),
                 port: ports.at(id),
                 folder: folder.path().join(id.to_string()),
-                settings: settings.map(String::from).into(),
+                settings: [&settings.map(String::from)[..], if id == 0 { &[] } else { &listeners }].concat(),
             };
             node.format(&jars, true).unwrap();
             node.start(&jars).unwrap()
         });
-        Self { address: format!("127.0.0.1:{}", ports.at(1)), _processes: processes, _ports: ports, _folder: folder }
+        let guarded_url = format!("kafka://{guarded}?properties={}", properties.display());
+        Self { address, guarded_url, _processes: processes, _ports: ports, _folder: folder }
     }
 
     fn config(&self) -> ClientConfig {
@@ -89,8 +97,30 @@ impl Kafka {
     fn feed(&self, cluster: &Cluster, arguments: &str) -> Process {
         let mut command = Command::new(BINARY);
         command.arg("feed").args(arguments.split(' ')).env("TIDEWATER_URL", cluster.gateways().join(","));
-        Process::spawn(command.env("TIDEWATER_KAFKA", format!("kafka://{}", self.address)))
+        Process::spawn(command.env("TIDEWATER_KAFKA", &self.guarded_url))
     }
+}
+
+/// A broker's settings for a second listener with TLS and SASL, and a client's file of properties for it.
+fn guard(folder: &Path, open: &str, guarded: &str) -> (Vec<String>, PathBuf) {
+    assert!(Command::new(BINARY).args(["certificates", "--out"]).arg(folder).output().unwrap().status.success());
+    let [key, certificate] = ["gateway.key", "gateway.pem"].map(|name| fs::read(folder.join(name)).unwrap());
+    let (keys, properties) = (folder.join("keys.pem"), folder.join("client.properties"));
+    fs::write(&keys, [key, certificate].concat()).unwrap();
+    let login = "security.protocol=SASL_SSL\nsasl.mechanism=PLAIN\nsasl.username=ann\nsasl.password=open";
+    fs::write(&properties, format!("{login}\nssl.ca.location={}", folder.join("authority.pem").display())).unwrap();
+
+    let users = "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=open;";
+    let settings = vec![
+        format!("listeners=PLAINTEXT://{open},SAFE://{guarded}"),
+        format!("advertised.listeners=PLAINTEXT://{open},SAFE://{guarded}"),
+        "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SAFE:SASL_SSL".into(),
+        "ssl.keystore.type=PEM".into(),
+        format!("ssl.keystore.location={}", keys.display()),
+        "sasl.enabled.mechanisms=PLAIN".into(),
+        format!("listener.name.safe.plain.sasl.jaas.config={users}"),
+    ];
+    (settings, properties)
 }
 
 fn calls(numbers: Range<u64>) -> impl Iterator<Item = String> {
