@@ -12,6 +12,9 @@ use crate::checkpoint::{FOLDER, Origin};
 use crate::{Checkpoint, Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
+/// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made garbage.
+/// Otherwise it is listed this rarely, for what deposed workers wrote late.
+const RELISTING: Duration = Duration::from_secs(60);
 /// A reader that is this far behind the newest snapshot can still follow a trimmed control log.
 const CONTROL_RECORDS_KEPT: u64 = 1_000_000;
 
@@ -20,11 +23,13 @@ pub(super) struct Janitor<'a> {
     control: &'a Control,
     /// Cutoffs behind which the log may be trimmed, and when each was first seen.
     trim_points: VecDeque<(Position, Duration)>,
+    /// The epoch and the kept bases as of the last collection, and when that was.
+    collected: Option<(Vec<u64>, Duration)>,
 }
 
 impl<'a> Janitor<'a> {
     pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
-        Self { host, control, trim_points: VecDeque::new() }
+        Self { host, control, trim_points: VecDeque::new(), collected: None }
     }
 
     pub(super) async fn sweep(&mut self) -> Result<(), CoordinatorError> {
@@ -37,8 +42,13 @@ impl<'a> Janitor<'a> {
         if let Some(margin) = epoch.settings.trim_after {
             self.trim(&state, margin).await;
         }
-        if let Err(error) = self.collect(&state).await {
-            tracing::warn!("could not collect old checkpoints: {error}");
+        let kept = state.checkpoints.iter().flat_map(|checkpoint| [checkpoint.epoch.number, checkpoint.base]);
+        let (kept, now) = (kept.chain([epoch.number]).collect(), self.host.runtime.now());
+        if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
+            match self.collect(&state).await {
+                Ok(()) => self.collected = Some((kept, now)),
+                Err(error) => tracing::warn!("could not collect old checkpoints: {error}"),
+            }
         }
         Ok(())
     }

@@ -165,7 +165,7 @@ impl Lead {
                     .send((PinId { epoch: self.epoch.number, number: self.pins_granted }, Arc::clone(summary))),
             );
         }
-        if let Some(record) = self.planner.observe(reports) {
+        if let Some(record) = self.planner.observe(reports, self.host.runtime.now()) {
             self.committing = Some(self.propose_in_background(record));
         }
         self.previous = Some(Arc::clone(summary));
