@@ -22,8 +22,10 @@ pub struct Second {
     pub second: i64,
     pub updates: u64,
     pub freshness_max_ms: Option<f64>,
+    pub acknowledgement_max_ms: Option<f64>,
     pub refused_writes: u64,
     pub reads: u64,
+    pub read_max_ms: Option<f64>,
     pub refused_reads: u64,
     /// This and the next four are as of the second's start, and absent if the cluster did not answer.
     pub superstep: Option<u64>,
@@ -63,7 +65,9 @@ impl Recorder {
     pub fn acknowledged(&mut self, position: Position, dues: Dues, at: Duration) {
         for &(due, count) in &dues {
             self.acknowledgement.record(at.saturating_sub(due), count);
-            self.second(due).updates += count;
+            let second = self.second(due);
+            second.updates += count;
+            raise(&mut second.acknowledgement_max_ms, at.saturating_sub(due));
         }
         match self.sightings.get(self.sightings.partition_point(|&(cutoff, _)| cutoff < position)) {
             Some(&(_, seen)) => self.fresh(&dues, seen),
@@ -86,7 +90,10 @@ impl Recorder {
         }
         let second = self.second(due);
         second.reads += 1;
-        second.refused_reads += u64::from(answered.is_none());
+        match answered {
+            Some(at) => raise(&mut second.read_max_ms, at.saturating_sub(due)),
+            None => second.refused_reads += 1,
+        }
     }
 
     pub fn has_seen_everything(&self) -> bool {
@@ -109,11 +116,14 @@ impl Recorder {
         for &(due, count) in dues {
             let lag = seen.saturating_sub(due);
             self.freshness.record(lag, count);
-            let worst = &mut self.second(due).freshness_max_ms;
-            *worst = Some(worst.unwrap_or_default().max(lag.as_micros() as f64 / 1e3));
+            raise(&mut self.second(due).freshness_max_ms, lag);
         }
         self.stale.extend(dues.first().map(|&(due, _)| due..seen).filter(|spell| spell.start + FRESH_LIMIT < seen));
     }
+}
+
+fn raise(worst_ms: &mut Option<f64>, latency: Duration) {
+    *worst_ms = Some(worst_ms.unwrap_or_default().max(latency.as_micros() as f64 / 1e3));
 }
 
 #[cfg(test)]

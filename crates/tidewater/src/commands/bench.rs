@@ -51,8 +51,8 @@ pub struct Arguments {
     /// Download every edge, starting at this second
     #[arg(long, value_name = "SECOND")]
     export_at: Option<u32>,
-    /// Harm a node of the cluster that was started, by role or name: kill:worker@20, freeze:gateway-0@30+8
-    #[arg(long, value_name = "FAULT,...", value_delimiter = ',', conflicts_with = "url")]
+    /// Harm a node on this machine, by role or name: kill:worker@20, freeze:gateway-0@30+8
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
     /// How to check the answers at the end
     #[arg(long, value_name = "HOW", default_value = "full")]
