@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tidewater_api::Problem;
 
+use crate::pulse::Pulse;
 use crate::{Client, Credentials, Error};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -18,8 +18,6 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Shorter than a gateway's own limit, so that a request is never sent on a connection that is about to close.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
-/// How long others are preferred to a gateway that did not answer.
-const AVOIDED_FOR: Duration = Duration::from_secs(5);
 
 /// How long a gateway may take over an ordinary request, besides any wait that the request asks for.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
@@ -32,7 +30,7 @@ pub struct Gateways {
 pub struct Gateway {
     url: String,
     http: reqwest::Client,
-    silent_at: Mutex<Option<Instant>>,
+    pub pulse: Pulse,
 }
 
 /// A failed attempt.
@@ -54,8 +52,7 @@ impl Gateways {
             return Err(Error::Setup("give the URL of at least one gateway".into()));
         }
         let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
-        let all =
-            urls.into_iter().map(|url| Arc::new(Gateway { url, http: http.clone(), silent_at: Mutex::default() }));
+        let all = urls.into_iter().map(|url| Arc::new(Gateway { url, http: http.clone(), pulse: Pulse::default() }));
         Ok(Self { all: all.collect(), turn: AtomicUsize::new(0) })
     }
 
@@ -63,11 +60,10 @@ impl Gateways {
         Self { all: vec![gateway], turn: AtomicUsize::new(0) }
     }
 
-    /// The first gateway from `turn` on that has not just been silent.
+    /// The first gateway from `turn` on that is not being avoided.
     fn choose(&self, turn: usize) -> &Arc<Gateway> {
         let at = |offset: usize| &self.all[turn.wrapping_add(offset) % self.all.len()];
-        let answers = |gateway: &&Arc<Gateway>| gateway.silent_at.lock().is_none_or(|at| at.elapsed() > AVOIDED_FOR);
-        (0..self.all.len()).map(at).find(answers).unwrap_or(at(0))
+        (0..self.all.len()).map(at).find(|gateway| !gateway.is_avoided()).unwrap_or(at(0))
     }
 }
 
@@ -158,13 +154,18 @@ impl Client {
         loop {
             let gateway = self.gateways.choose(first_turn.wrapping_add(attempts));
             attempts += 1;
-            let Failure { error, retry_after } = match tokio::time::timeout(limit, attempt(gateway.clone())).await {
-                Ok(Ok(answer)) => return Ok(answer),
-                Ok(Err(failure)) => failure,
-                Err(_) => Error::Unreachable { url: gateway.url.clone(), reason: "timed out".into() }.into(),
+            let silent = |reason: &str| Error::Unreachable { url: gateway.url.clone(), reason: reason.into() }.into();
+            let Failure { error, retry_after } = tokio::select! {
+                biased;
+                outcome = attempt(gateway.clone()) => match outcome {
+                    Ok(answer) => return Ok(answer),
+                    Err(failure) => failure,
+                },
+                () = gateway.outlived(&self.gateways.all) => silent("it seems to be frozen"),
+                () = tokio::time::sleep(limit) => silent("timed out"),
             };
             if matches!(error, Error::Unreachable { .. }) {
-                *gateway.silent_at.lock() = Some(Instant::now());
+                gateway.avoid();
             }
             if !error.is_temporary() || (attempts >= attempts_min && began.elapsed() >= self.patience) {
                 return Err(error);

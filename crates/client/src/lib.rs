@@ -18,6 +18,7 @@ mod download;
 mod error;
 mod gateways;
 mod inquiries;
+mod pulse;
 mod reads;
 mod writes;
 
