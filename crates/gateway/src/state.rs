@@ -88,7 +88,6 @@ impl Shared {
         loop {
             sleep(SWEEP_EVERY).await;
             self.pins.release_idle(Instant::now());
-            self.shared_pins.release_idle();
             reader.control().read(|state| self.metrics.note_checkpoints(state));
         }
     }

@@ -156,7 +156,7 @@ impl Pinned {
                 )
             }
             PinnedQuery::Lookup(ref ids) => found(ids.iter().map(|&id| table.get(id)).collect::<Vec<_>>()),
-            PinnedQuery::Select(ref selection) => found(self.select(selection)),
+            PinnedQuery::Select(ref selection) => found(self.select(selection).unwrap_or_default()),
             PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
             PinnedQuery::RankedGroup { program, key } => found(table.ranked_group(program, key)),
             PinnedQuery::Contacts { ref ids, from, limit } => {
@@ -190,22 +190,23 @@ impl Pinned {
         })
     }
 
-    fn select(&self, selection: &Selection) -> Vec<VertexResult> {
+    /// It reads only the two columns, and keeps only the best so far: a scan takes its time from the supersteps' cores.
+    fn select(&self, selection: &Selection) -> Option<Vec<VertexResult>> {
         let table = &self.published.table;
-        if selection.program >= table.layout().schemas.len() {
-            return Vec::new();
-        }
-        let candidate = |slot| {
-            let row = table.row(slot, selection.program);
-            let matches = selection.matching.is_none_or(|(column, value)| row.get(column) == Some(&value));
-            matches.then_some((Reverse(*row.get(selection.order_by)?), table.index().id(slot), slot))
+        let order = table.column(selection.program, selection.order_by)?;
+        let matching = match selection.matching {
+            Some((column, value)) => Some((table.column(selection.program, column)?, value)),
+            None => None,
         };
-        let mut chosen: Vec<_> = self.homed_from(0).filter_map(candidate).collect();
-        if selection.limit < chosen.len() {
-            chosen.select_nth_unstable(selection.limit);
-            chosen.truncate(selection.limit);
-        }
-        chosen.into_iter().map(|(_, _, slot)| table.result(slot)).collect()
+        let matches = |&slot: &Slot| matching.as_ref().is_none_or(|(column, value)| column(slot) == *value);
+        let candidates =
+            self.homed_from(0).filter(matches).map(|slot| (Reverse(order(slot)), table.index().id(slot), slot));
+        Some(
+            candidates
+                .k_smallest(selection.limit.min(table.index().used_count()))
+                .map(|(_, _, slot)| table.result(slot))
+                .collect(),
+        )
     }
 
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {

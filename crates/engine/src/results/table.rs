@@ -85,6 +85,14 @@ impl Table {
         self.layout.schemas[program].unpack(&self.record(slot)[self.fields[program].clone()])
     }
 
+    /// A way to read one column of any slot, without unpacking its row.
+    pub(crate) fn column(&self, program: usize, column: usize) -> Option<impl Fn(Slot) -> u64> {
+        let (before, rest) = self.layout.schemas.get(program)?.columns.split_at_checked(column)?;
+        let start = self.fields[program].start + before.iter().map(|column| column.bytes).sum::<usize>();
+        let end = start + rest.first()?.bytes;
+        Some(move |slot| self.record(slot)[start..end].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)))
+    }
+
     /// This walks the ranking, which is kept in the order of rank.
     pub(crate) fn ranked_group(&self, program: usize, key: u64) -> Option<Row> {
         self.rankings.get(program)?.iter().find(|((_, found), _)| *found == key).map(|(_, summary)| *summary)

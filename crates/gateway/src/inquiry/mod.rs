@@ -16,6 +16,7 @@ use tidewater_programs::Row;
 
 use self::sharing::Lent;
 pub use self::sharing::SharedPins;
+use crate::limits::INQUIRY_ITEMS_MAX;
 use crate::refusal::Refusal;
 
 /// The columns of the fraud program's rows.
@@ -57,8 +58,9 @@ impl Inquiry {
     }
 
     pub async fn suspects(&self, limit: usize) -> Result<Suspects, Refusal> {
-        let unflagged = self.highest_scores((FLAGGED, 0), limit).await?;
-        let profiles = unflagged.iter().map(|result| self.profile(result));
+        let unflagged =
+            self.lent.suspects.get_or_try_init(|| self.highest_scores((FLAGGED, 0), INQUIRY_ITEMS_MAX)).await?;
+        let profiles = unflagged.iter().take(limit).map(|result| self.profile(result));
         Ok(Suspects { suspects: profiles.filter(|profile| profile.score > 0).collect() })
     }
 

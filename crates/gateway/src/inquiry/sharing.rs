@@ -2,13 +2,14 @@
 //!
 //! A pin costs a superstep, and a cluster has few of them. Requests queue while one is being made, and all those for
 //! which it is recent enough then share it. None is ever given a superstep older than a point read would have had.
+//! While a pin is held, supersteps must copy each page that they change, so it goes as soon as its last user is done.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewater_api::Wanted;
-use tidewater_engine::{Pin, ReadError};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tidewater_engine::{Pin, ReadError, VertexResult};
+use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::Inquiry;
@@ -20,7 +21,7 @@ use crate::state::Shared;
 const QUEUEING_LIMIT_MIN: Duration = Duration::from_secs(1);
 
 pub struct SharedPins {
-    newest: Mutex<Option<Arc<Lent>>>,
+    newest: Mutex<Weak<Lent>>,
     pins: Arc<Semaphore>,
     inquiries: Semaphore,
 }
@@ -28,6 +29,8 @@ pub struct SharedPins {
 /// A pin that counts against the gateway's limit until its last user is done.
 pub(super) struct Lent {
     pub pin: Pin,
+    /// Every open console asks for these, and one scan serves all who share the pin.
+    pub suspects: OnceCell<Vec<VertexResult>>,
     _room: OwnedSemaphorePermit,
 }
 
@@ -35,15 +38,6 @@ impl Default for SharedPins {
     fn default() -> Self {
         let pins = Arc::new(Semaphore::new(INQUIRY_PINS_MAX));
         Self { newest: Mutex::default(), pins, inquiries: Semaphore::new(INQUIRIES_MAX) }
-    }
-}
-
-impl SharedPins {
-    /// Lets go of the newest pin, since it makes workers keep every page that has changed since.
-    pub fn release_idle(&self) {
-        if let Ok(mut newest) = self.newest.try_lock() {
-            *newest = None;
-        }
     }
 }
 
@@ -66,13 +60,14 @@ impl Shared {
         let (SharedPins { newest, pins, .. }, limit) =
             (&self.shared_pins, wanted.wait().clamp(QUEUEING_LIMIT_MIN, WAIT_MAX));
         let mut newest = timeout(limit, newest.lock()).await.map_err(|_| ReadError::Unavailable)?;
-        newest.take_if(|lent| lent.pin.stamp().superstep < wanted.min_superstep);
-        if let Some(lent) = &*newest {
-            return Ok(Arc::clone(lent));
+        if let Some(lent) = newest.upgrade().filter(|lent| lent.pin.stamp().superstep >= wanted.min_superstep) {
+            return Ok(lent);
         }
         let room = timeout(limit, Arc::clone(pins).acquire_owned()).await.ok().and_then(Result::ok);
         let room = room.ok_or_else(|| Refusal::busy("slow inquiries are holding this gateway's pins"))?;
         let pin = self.read(wanted, |reader, wanted| reader.pin(wanted)).await?;
-        Ok(Arc::clone(newest.insert(Arc::new(Lent { pin, _room: room }))))
+        let lent = Arc::new(Lent { pin, suspects: OnceCell::new(), _room: room });
+        *newest = Arc::downgrade(&lent);
+        Ok(lent)
     }
 }
