@@ -1,6 +1,6 @@
 //! Ports that no other test will take, even while the node that listens on one is dead.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 
 const BLOCK_PORTS: u16 = 100;
 
@@ -13,10 +13,11 @@ pub struct Ports {
 impl Ports {
     /// Finds a free block, below the ports that the system hands out by itself.
     pub fn reserve() -> Self {
-        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        // Not by listening: a child that another test forks at that instant would hold the port until it has started.
+        let is_free = |port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err();
         let claim = |first: u16| {
-            let claim = bind(first + BLOCK_PORTS - 1)?;
-            (first..first + BLOCK_PORTS - 1).all(|port| bind(port).is_some()).then_some(Self { first, _claim: claim })
+            let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, first + BLOCK_PORTS - 1)).ok()?;
+            (first..first + BLOCK_PORTS - 1).all(is_free).then_some(Self { first, _claim: claim })
         };
         // The acceptance runs use the ports around each thousand.
         let blocks = (10_000..32_000).step_by(BLOCK_PORTS.into()).filter(|first| (100..900).contains(&(first % 1000)));
