@@ -1,5 +1,6 @@
 //! Where the records go that are not calls: unchanged, with headers that say where each came from and what is wrong.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -15,7 +16,7 @@ use crate::{Error, Kafka};
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct DeadLetters {
-    producer: FutureProducer,
+    producer: Arc<FutureProducer>,
     topic: String,
     count: usize,
     warned_at: Option<Instant>,

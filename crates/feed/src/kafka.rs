@@ -1,14 +1,15 @@
 //! The user's Kafka, which need not be the one that holds the cluster's logs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use rdkafka::client::DefaultClientContext;
-use rdkafka::consumer::StreamConsumer;
+use rdkafka::client::{Client, DefaultClientContext};
+use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::producer::FutureProducer;
+use rdkafka::producer::{FutureProducer, Producer};
+use rdkafka::{ClientConfig, ClientContext};
 use tokio::task::block_in_place;
 
 use crate::Error;
@@ -16,6 +17,7 @@ use crate::Error;
 /// How long a question to Kafka may take.
 pub(crate) const QUESTION_LIMIT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const ROAMING_PAUSE: Duration = Duration::from_secs(3);
 /// Kafka's way of saying "as the brokers are set up".
 const BROKERS_CHOICE: i32 = -1;
 
@@ -28,15 +30,17 @@ pub struct Kafka {
 }
 
 impl Kafka {
-    pub(crate) fn consumer(&self, group: &str) -> Result<StreamConsumer, Error> {
+    pub(crate) fn consumer(&self, group: &str) -> Result<Arc<StreamConsumer>, Error> {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
         let tuned = [("session.timeout.ms", "10000"), ("auto.offset.reset", "earliest"), ("check.crcs", "true")];
-        Ok(self.config(&tuned, &[("group.id", group), ("enable.auto.commit", "false")]).create()?)
+        let config = self.config(&tuned, &[("group.id", group), ("enable.auto.commit", "false")]);
+        Ok(roaming(config.create()?, StreamConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.
-    pub(crate) fn producer(&self) -> Result<FutureProducer, Error> {
-        Ok(self.config(&[], &[("enable.idempotence", "true"), ("message.timeout.ms", "0")]).create()?)
+    pub(crate) fn producer(&self) -> Result<Arc<FutureProducer>, Error> {
+        let config = self.config(&[], &[("enable.idempotence", "true"), ("message.timeout.ms", "0")]);
+        Ok(roaming(config.create()?, FutureProducer::client))
     }
 
     /// How many partitions a topic has, if it exists.
@@ -72,7 +76,13 @@ impl Kafka {
 
     /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
-        let common = [("client.id", "tidewater-feed"), ("allow.auto.create.topics", "false")];
+        let common = [
+            ("client.id", "tidewater-feed"),
+            ("allow.auto.create.topics", "false"),
+            ("topic.metadata.refresh.interval.ms", "1000"),
+            // Left alone, this would be three of those intervals.
+            ("metadata.max.age.ms", "60000"),
+        ];
         let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
         let mut config = ClientConfig::new();
         for (key, value) in common.iter().chain(tuned).copied().chain(own).chain(fixed.iter().copied()) {
@@ -81,6 +91,22 @@ impl Kafka {
         config.set("bootstrap.servers", &self.brokers);
         config
     }
+}
+
+/// Has a client speak to every broker now and then, for as long as it is in use.
+///
+/// The library asks who leads only of the broker that it spoke to last, and one that is cut off from the rest of Kafka
+/// names itself for ever. Listing groups is the one call that goes to them all. The answers do not matter.
+fn roaming<T: Send + Sync + 'static, C: ClientContext + 'static>(owner: T, client: fn(&T) -> &Client<C>) -> Arc<T> {
+    let owner = Arc::new(owner);
+    let watched = Arc::downgrade(&owner);
+    std::thread::spawn(move || {
+        let roam = |owner: Arc<T>| drop(client(&owner).fetch_group_list(Some("tidewater-feed"), Duration::ZERO));
+        while watched.upgrade().map(roam).is_some() {
+            std::thread::sleep(ROAMING_PAUSE);
+        }
+    });
+    owner
 }
 
 /// Repeats a call that blocks, for as long as waiting can mend what is wrong.

@@ -1,11 +1,13 @@
 //! A log as a Kafka topic with one partition. A position is Kafka's offset plus 1.
 
 mod reader;
+mod roam;
 mod spec;
 mod topics;
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,6 +24,7 @@ use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
 use reader::KafkaCursor;
+use roam::{SILENCE_LIMIT, roam};
 pub use spec::KafkaSpec;
 
 /// How long one question to a broker may take.
@@ -80,6 +83,7 @@ impl Log for KafkaLog {
             Ok(Ok(Ok(delivered))) if delivered.offset >= 0 => {
                 let position = delivered.offset as Position + 1;
                 self.note_end(position);
+                connection.has_delivered.store(true, Ordering::Relaxed);
                 return Ok(position);
             }
             Ok(Ok(Err((error, _)))) => error,
@@ -115,26 +119,33 @@ impl Log for KafkaLog {
     }
 }
 
-/// Closing a producer blocks, so a thread waits to do it when the last user has gone.
+/// A producer, and a thread for the chores: roaming while nothing is delivered, and closing, which blocks.
 struct Connection {
     producer: FutureProducer<Context>,
+    /// Since the thread last looked.
+    has_delivered: Arc<AtomicBool>,
     _in_use: mpsc::Sender<()>,
 }
 
 impl Connection {
     fn new(producer: FutureProducer<Context>, topic: String) -> Self {
         let (in_use, released) = mpsc::channel();
-        let last_handle = producer.clone();
+        let has_delivered = Arc::new(AtomicBool::new(false));
+        let (last_handle, is_busy) = (producer.clone(), has_delivered.clone());
         std::thread::spawn(move || {
             // A producer cannot send until it has an id, which it asks for when metadata comes from a broker that it
             // knows. The first answer only introduces the brokers, and left alone it would ask again in half a second.
             for _ in 0..2 {
                 drop(last_handle.client().fetch_metadata(Some(&topic), QUESTION_LIMIT));
             }
-            _ = released.recv();
+            while released.recv_timeout(SILENCE_LIMIT) == Err(RecvTimeoutError::Timeout) {
+                if !is_busy.swap(false, Ordering::Relaxed) {
+                    roam(last_handle.client());
+                }
+            }
             drop(last_handle);
         });
-        Self { producer, _in_use: in_use }
+        Self { producer, has_delivered, _in_use: in_use }
     }
 }
 

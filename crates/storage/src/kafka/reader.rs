@@ -1,7 +1,7 @@
 //! Follows a topic, and notices if it is no longer the topic that it was.
 //!
 //! When a broker says that our place does not exist, the log may have been trimmed or cut short, or the broker may be a
-//! deposed leader with old news. So the reader connects afresh, and rereads its last record to see that it is the same.
+//! deposed leader with old news. So the reader hears other brokers, and rereads its last record to see that it is the same.
 
 use std::time::{Duration, Instant};
 
@@ -12,11 +12,12 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
+use super::roam::{SILENCE_LIMIT, roam};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
 
 const FETCH_BYTES_MAX: usize = 4 << 20;
-/// How long leaders must go on denying a record before it counts as lost. A deposed one learns the truth sooner.
+/// How long leaders must go on denying a record before it counts as lost. A deposed one is found out sooner.
 const DENIAL_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct KafkaCursor {
@@ -39,11 +40,15 @@ impl KafkaCursor {
 
     fn connect(&self) -> Result<BaseConsumer<Context>, LogError> {
         let consumer: BaseConsumer<_> = self.config.create_with_context(Context::default()).map_err(misconfigured)?;
+        self.seek(&consumer)?;
+        Ok(consumer)
+    }
+
+    fn seek(&self, consumer: &BaseConsumer<Context>) -> Result<(), LogError> {
         let offset = self.delivered - u64::from(self.last_payload.is_some());
         let mut place = TopicPartitionList::new();
         place.add_partition_offset(&self.topic, 0, Offset::Offset(offset as i64)).map_err(misconfigured)?;
-        consumer.assign(&place).map_err(unavailable)?;
-        Ok(consumer)
+        consumer.assign(&place).map_err(unavailable)
     }
 
     /// The entry, unless it is the one reread.
@@ -61,8 +66,13 @@ impl KafkaCursor {
 
     /// Works out what it means that our place is not in the log.
     fn diagnose(&mut self, consumer: &BaseConsumer<Context>) -> Result<(), LogError> {
-        let (start, end) = consumer.fetch_watermarks(&self.topic, 0, QUESTION_LIMIT).map_err(unavailable)?;
-        let place = self.delivered as i64;
+        let bounds = || consumer.fetch_watermarks(&self.topic, 0, QUESTION_LIMIT).map_err(unavailable);
+        let ((mut start, mut end), place) = (bounds()?, self.delivered as i64);
+        if end < place {
+            roam(consumer.client());
+            std::thread::sleep(SILENCE_LIMIT);
+            (start, end) = bounds()?;
+        }
         if start > place {
             return Err(LogError::Trimmed(self.delivered + 1));
         }
@@ -89,7 +99,7 @@ impl KafkaCursor {
     fn drain(&mut self, consumer: &BaseConsumer<Context>) -> Result<Vec<Entry>, LogError> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while bytes < FETCH_BYTES_MAX && self.deferred.is_none() {
-            match consumer.poll(if entries.is_empty() { Duration::from_secs(1) } else { Duration::ZERO }) {
+            match consumer.poll(if entries.is_empty() { SILENCE_LIMIT } else { Duration::ZERO }) {
                 None => break,
                 Some(Err(error)) => self.deferred = Some(error),
                 Some(Ok(message)) => {
@@ -113,11 +123,15 @@ impl Cursor for KafkaCursor {
             match error.rdkafka_error_code() {
                 // The library finds another broker by itself.
                 Some(AllBrokersDown | BrokerTransportFailure | OperationTimedOut | Resolve) => {}
-                Some(AutoOffsetReset) => return self.diagnose(&consumer).map(|()| Vec::new()),
+                // This consumer has found the true leader, and a new one might not.
+                Some(AutoOffsetReset) => self.diagnose(&consumer).and_then(|()| self.seek(&consumer))?,
                 _ => return Err(unavailable(error)),
             }
         }
         let entries = self.drain(&consumer)?;
+        if entries.is_empty() {
+            roam(consumer.client());
+        }
         self.consumer = Some(consumer);
         Ok(entries)
     }

@@ -9,6 +9,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::MetadataPartition;
 use tidewater_host::LogError;
 
+use super::roam::roam;
 use super::spec::BATCH_BYTES_MAX;
 use super::{Context, KafkaSpec, QUESTION_LIMIT, admin_options, misconfigured, unavailable};
 
@@ -61,7 +62,10 @@ impl KafkaSpec {
                 Err(LogError::Unavailable(reason)) if started.elapsed() > patience => {
                     return Err(LogError::Unavailable(format!("{self}: {}", self.refusal().unwrap_or(reason))));
                 }
-                Err(LogError::Unavailable(_)) => std::thread::sleep(Duration::from_millis(100)),
+                Err(LogError::Unavailable(_)) => {
+                    roam(topics.admin.inner());
+                    std::thread::sleep(Duration::from_millis(100));
+                }
                 outcome => return outcome,
             }
         }
