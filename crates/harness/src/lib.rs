@@ -20,12 +20,14 @@
 mod cluster;
 mod ports;
 mod process;
+mod seaweed;
 
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node};
 pub use ports::Ports;
 pub use process::Process;
+pub use seaweed::weed;
 
 /// Only a failing test waits this long, so it can afford to suit the slowest machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);

@@ -14,7 +14,7 @@ use super::http::Gateway;
 use super::load::Load;
 use super::writer::Echoes;
 use crate::Judge;
-use crate::history::{Answer, BatchName, Event, Micros, Question, Read, Tag};
+use crate::history::{Answer, Attempt, BatchName, Event, Failure, Micros, Question, Read, Tag};
 
 /// While this many events wait for the judge, no export is added to them.
 const BACKLOG_MAX: usize = 200;
@@ -24,6 +24,10 @@ const BACKLOG_MAX: usize = 200;
 pub struct Progress {
     /// The greatest position acknowledged.
     pub acknowledged: u64,
+    /// How many writes got 429.
+    pub throttled: usize,
+    /// For each writer, the position of its latest acknowledged batch.
+    pub written: Vec<u64>,
     /// For each gateway, the greatest cutoff that it has answered from.
     pub cutoffs: Vec<u64>,
     /// The cutoff of the latest export of all tables.
@@ -72,7 +76,11 @@ impl Shared {
             baton: Mutex::default(),
             echoes: Mutex::default(),
             latest: Mutex::default(),
-            progress: Mutex::new(Progress { cutoffs: vec![0; gateways.len()], ..Progress::default() }),
+            progress: Mutex::new(Progress {
+                written: vec![0; plan.writers],
+                cutoffs: vec![0; gateways.len()],
+                ..Progress::default()
+            }),
             events,
             backlog: AtomicUsize::new(0),
             started: Instant::now(),
@@ -97,7 +105,15 @@ impl Shared {
     pub fn acknowledged(&self, name: BatchName, position: u64) {
         *self.latest.lock() = (name, position);
         let mut progress = self.progress.lock();
+        progress.written[name.writer] = position;
         progress.acknowledged = progress.acknowledged.max(position);
+    }
+
+    /// Sends a gateway some updates, once.
+    pub fn write(&self, gateway: usize, csv: &str, spoiled: bool) -> Attempt {
+        let position = self.gateways[gateway].write(csv);
+        self.progress.lock().throttled += usize::from(matches!(position, Err(Failure::Refused { status: 429, .. })));
+        Attempt { gateway, spoiled, position }
     }
 
     /// Asks a gateway, and records how it went.

@@ -99,22 +99,20 @@ impl Writer<'_> {
     }
 
     fn deliver(&mut self, batch: &Batch) -> Vec<Attempt> {
-        let gateways = &self.shared.gateways;
-        let send =
-            |gateway: usize, csv: &str, spoiled| Attempt { gateway, spoiled, position: gateways[gateway].write(csv) };
+        let shared = self.shared;
         let (csv, mut attempts) = (http::csv(batch), Vec::new());
         if self.rng.u8(..50) == 0 {
             // If any of this were applied, it would leave a stray flag and use up an id of the real batch.
             let stray = Update { change: Change::Flag(self.rng.u64(..)), ..batch.updates[0] };
             let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray] });
-            attempts.push(send(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
+            attempts.push(shared.write(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
         }
         loop {
-            let (first, second) = (self.gateway, (self.gateway + 1) % gateways.len());
+            let (first, second) = (self.gateway, (self.gateway + 1) % shared.gateways.len());
             let twice = self.rng.u8(..20) == 0;
             thread::scope(|scope| {
-                let twin = twice.then(|| scope.spawn(|| send(second, &csv, false)));
-                attempts.push(send(first, &csv, false));
+                let twin = twice.then(|| scope.spawn(|| shared.write(second, &csv, false)));
+                attempts.push(shared.write(first, &csv, false));
                 attempts.extend(twin.map(|twin| twin.join().expect("sending does not panic")));
             });
             let done = attempts.iter().any(|attempt| attempt.position.is_ok());

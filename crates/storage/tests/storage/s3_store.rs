@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
+use tidewater_harness::weed;
 use tidewater_host::StoreError;
 use tidewater_storage::open_store;
 use tokio::runtime::Handle;
@@ -13,32 +14,8 @@ use tokio::runtime::Handle;
 use crate::any_store;
 use crate::servers::{Site, signal, until};
 
-const SEAWEED: &str = "github.com/seaweedfs/seaweedfs/weed";
-const SEAWEED_VERSION: &str = "v0.0.0-20261109003541-7506e5f91cd6";
 const CREDENTIALS: [(&str, &str); 2] =
     [("AWS_ACCESS_KEY_ID", "tidewater"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")];
-
-/// The server, built once for each user. That takes a few minutes.
-fn weed() -> PathBuf {
-    let cache = tidewater_kafka::cache_folder();
-    fs::create_dir_all(&cache).unwrap();
-    let lock = File::create(cache.join("weed.lock")).unwrap();
-    lock.lock().unwrap();
-    let binary = cache.join(format!("weed-{SEAWEED_VERSION}"));
-    if !binary.exists() {
-        // `go install` refuses a module with `replace` lines, so it is built as a tool of an empty one.
-        let module = tempfile::tempdir_in(&cache).unwrap();
-        for step in
-            ["mod init build".into(), format!("get -tool {SEAWEED}@{SEAWEED_VERSION}"), format!("build {SEAWEED}")]
-        {
-            let output = Command::new("go").args(step.split(' ')).current_dir(&module).output();
-            let output = output.expect("building SeaweedFS needs Go");
-            assert!(output.status.success(), "go {step}: {}", String::from_utf8_lossy(&output.stderr));
-        }
-        fs::rename(module.path().join("weed"), &binary).unwrap();
-    }
-    binary
-}
 
 struct Server(Child);
 

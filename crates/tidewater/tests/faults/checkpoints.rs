@@ -1,0 +1,120 @@
+//! Checkpoints rot or vanish, and the store that holds them freezes and dies.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process};
+use tidewater_harness::{Node, Ports, Process, wait_for, weed};
+
+use crate::site::{hold_still, with_credentials};
+use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent};
+
+/// What becomes of a file's bytes, given those of another. Nothing means that it is deleted.
+type Rot = fn(Vec<u8>, &[u8]) -> Option<Vec<u8>>;
+
+#[test]
+fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
+    let trial = Trial::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING]);
+    let flip: Rot = |mut bytes, _| {
+        let middle = bytes.len() / 2;
+        bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
+        Some(bytes)
+    };
+    let rots: [(&str, Rot); 4] = [
+        ("a flipped bit", flip),
+        ("half its length", |bytes, _| Some(bytes[..bytes.len() / 2].into())),
+        ("another's content", |_, other| Some(other.into())),
+        ("nothing left", |_, _| None),
+    ];
+    for (what, rot) in rots {
+        for one_in in [5, 1] {
+            trial.await_workers(3);
+            let store = trial.cluster.dir().join("data/store");
+            trial.endure(100);
+            wait_for("checkpoints", || (files(&store).len() > 5).then_some(()));
+            let workers: Vec<_> = trial.named("worker").iter().map(|name| trial.node(name)).collect();
+            workers.iter().for_each(hold_still);
+            // The same objects rot in the store and in every worker's cache.
+            for folder in workers.iter().map(|worker| &worker.dir).chain([&store]) {
+                let files = files(folder);
+                let contents: Vec<_> = files.iter().map(|file| fs::read(file).unwrap_or_default()).collect();
+                for (index, file) in files.iter().enumerate().filter(|(_, file)| lot(file).is_multiple_of(one_in)) {
+                    // The coordinator may collect a file at any moment.
+                    _ = match rot(contents[index].clone(), &contents[(index + 1) % files.len()]) {
+                        Some(bytes) => fs::write(file, bytes),
+                        None => fs::remove_file(file),
+                    };
+                }
+            }
+            workers.iter().for_each(Node::kill);
+            workers.iter().for_each(|worker| _ = trial.cluster.successor(worker));
+            trial.carry_on(&format!("one object in {one_in} had {what}"));
+        }
+    }
+    trial.acquit();
+}
+
+#[test]
+fn the_store_freezes_and_dies() {
+    with_credentials("tidewater", "only-for-tests", || {
+        let (ports, disk) = (Ports::reserve(), tempfile::tempdir().unwrap());
+        let server = start_seaweed(&ports, disk.path());
+        let store = format!("--store=s3://tide/audit?endpoints=http://127.0.0.1:{}", ports.at(6));
+        let trial = Trial::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, &store]);
+        let lose_a_disk = |when: &str| {
+            trial.end(&trial.await_workers(3)[0], Node::wipe);
+            trial.carry_on(&format!("wiping the lead {when}"));
+        };
+        let stored = || files(disk.path()).into_iter().any(|file| is_volume_with_checkpoints(&file));
+        wait_for("a checkpoint in the store", || stored().then_some(()));
+        lose_a_disk("with the store well");
+
+        kill_process(server.pid(), Signal::STOP).unwrap();
+        trial.endure(600);
+        trial.carry_on("freezing the store");
+        lose_a_disk("with the store frozen");
+        kill_process(server.pid(), Signal::CONT).unwrap();
+        lose_a_disk("as the store thaws");
+
+        drop(server);
+        trial.endure(100);
+        trial.carry_on("killing the store");
+        lose_a_disk("with the store dead");
+        let _server = start_seaweed(&ports, disk.path());
+        lose_a_disk("with the store back");
+        trial.acquit();
+    });
+}
+
+/// One server with the bucket `tide`. Its S3 port is the seventh.
+fn start_seaweed(ports: &Ports, disk: &Path) -> Process {
+    let mut command = Command::new(weed());
+    command.current_dir(disk).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);
+    command.args(["-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=40"]);
+    command.args(["-s3.port.iceberg=0", "-s3.port.lance=0"]);
+    for (service, offset) in ["master", "volume", "filer", "s3"].into_iter().zip((0..).step_by(2)) {
+        command.arg(format!("-{service}.port={}", ports.at(offset)));
+        command.arg(format!("-{service}.port.grpc={}", ports.at(offset + 1)));
+    }
+    let server = Process::spawn(&mut command);
+    let put = |url: String| agent().put(url).send("probe").ok().filter(|response| response.status().is_success());
+    wait_for("the bucket", || put(format!("http://127.0.0.1:{}/buckets/tide/probe", ports.at(4))));
+    wait_for("the S3 server", || agent().get(format!("http://127.0.0.1:{}", ports.at(6))).call().ok());
+    server
+}
+
+fn is_volume_with_checkpoints(file: &Path) -> bool {
+    file.extension().is_some_and(|end| end == "dat") && file.metadata().is_ok_and(|about| about.len() > 10_000)
+}
+
+pub fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut found: Vec<_> = entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    found.sort();
+    found
+}
+
+fn lot(file: &Path) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(file.file_name().unwrap().as_encoded_bytes())
+}

@@ -1,0 +1,83 @@
+//! More comes in than the cluster can take.
+
+use std::fmt::Write;
+
+use tidewater_audit::Plan;
+use tidewater_harness::{Cluster, Node, wait_for};
+
+use crate::trial::{Trial, agent, get};
+
+const BATCH: u64 = 10_000;
+
+#[test]
+fn writes_get_429_while_supersteps_lag() {
+    let trial = Trial::start(&["--workers=2"]);
+    let workers = ["worker-0", "worker-1"].map(|name| trial.node(name));
+    workers.iter().for_each(Node::freeze);
+    // The check of refusals holds each one to its Retry-After.
+    wait_for("a 429", || (trial.progress().throttled > 0).then_some(()));
+    workers.iter().for_each(Node::thaw);
+    trial.carry_on("thawing every worker");
+    trial.acquit();
+}
+
+#[test]
+fn full_memory_refuses_inserts_until_expiry_frees_it() {
+    let mut trial = Trial::start_with(&["--workers=2", "--window=1h", "--memory-limit=128MiB"], |cluster| {
+        fill_and_empty(cluster);
+        let export_every = std::time::Duration::from_secs(3);
+        Plan { subscribers: 2_000_000, rate: 50_000, export_every, ..Plan::new(cluster.gateways()) }
+    });
+    let url = &trial.cluster.gateways()[0];
+    wait_for("full memory", || get(&format!("{url}/v1/status")).ok().filter(|status| status["memory_full"] == true));
+    let before = trial.progress().throttled;
+    wait_for("refusals", || (trial.progress().throttled > before + 50).then_some(()));
+    trial.crash(&["--workers=3", "--window=1h"]);
+    assert!(trial.acquit().service.throttled_writes > 0);
+}
+
+/// The audit's writers never give up on an insert, so they cannot show that expiries get past one.
+fn fill_and_empty(cluster: &Cluster) {
+    let url = &cluster.gateways()[0];
+    let send = |op: &str, batch: u64| {
+        let mut csv = String::from("source,seq,op,src,dst,weight,time\n");
+        for seq in batch * BATCH..(batch + 1) * BATCH {
+            writeln!(csv, "{op},{seq},{op},{},{},,", 2 * seq + 1, 2 * seq + 2).unwrap();
+        }
+        wait_for("an answer", || {
+            let mut response = agent().post(format!("{url}/v1/updates")).content_type("text/csv").send(&csv).ok()?;
+            let body: serde_json::Value = serde_json::from_reader(response.body_mut().as_reader()).ok()?;
+            match response.status().as_u16() {
+                200 => Some(Some(body["position"].as_u64().unwrap())),
+                429 if body["detail"].as_str().unwrap().contains("memory") => Some(None),
+                _ => None,
+            }
+        })
+    };
+    let edges_at = |position: u64| {
+        let status = wait_for("a superstep", || get(&format!("{url}/v1/status?min_cutoff={position}")).ok());
+        status["edges"].as_u64().unwrap()
+    };
+    let pids = || ["worker-0", "worker-1"].map(|name| cluster.node(name).pid);
+
+    let (first_pids, mut batches) = (pids(), 0);
+    while let Some(position) = send("insert", batches) {
+        batches += 1;
+        assert_eq!(edges_at(position), batches * BATCH);
+        assert!(batches < 1000, "ten million edges cannot fit in that memory");
+    }
+    assert!(batches > 0, "an empty cluster is already full");
+    assert_eq!(pids(), first_pids, "a worker died instead of refusing");
+
+    let killed = cluster.node("worker-1");
+    killed.kill();
+    cluster.successor(&killed);
+    let second_pids = pids();
+    for batch in 0..batches {
+        let position = send("expire", batch).expect("an expiry was refused");
+        assert_eq!(edges_at(position), (batches - batch - 1) * BATCH);
+    }
+    let position = wait_for("inserts to be taken again", || send("insert", batches));
+    assert_eq!(edges_at(position), BATCH);
+    assert_eq!(pids(), second_pids, "a worker died while it was full");
+}

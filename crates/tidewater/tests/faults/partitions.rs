@@ -1,0 +1,147 @@
+//! The network is cut, both ways or only one, between nodes that each have a network namespace of their own.
+//!
+//! Clients can always reach both gateways, so that whatever a cut-off side believes comes out.
+
+use std::process::Command;
+
+use tempfile::TempDir;
+use tidewater_audit::Plan;
+use tidewater_harness::Process;
+
+use crate::BINARY;
+use crate::site::{in_namespaces, shell};
+use crate::trial::{ALWAYS_CHECKPOINTING, Clients, WINDOW};
+
+const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+const BROKERS: [&str; 4] = ["broker-0", "broker-1", "broker-2", "broker-3"];
+const COORDINATORS: [&str; 2] = ["coordinator-0", "coordinator-1"];
+const WORKERS: [&str; 4] = ["worker-0", "worker-1", "worker-2", "worker-3"];
+const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
+/// At 80 batches a second, several times what any node takes to give up on another.
+const LONG_ENOUGH: u64 = 500;
+
+#[test]
+fn workers_coordinators_and_gateways_are_cut_off() {
+    in_namespaces(|| {
+        let (_machines, clients) = start();
+        let whole = || {
+            heal();
+            clients.carry_on("healing");
+            clients.await_workers(4)
+        };
+        let lead = &*whole().remove(0);
+        cut(&[lead], &everyone());
+        clients.carry_on("isolating the lead");
+
+        let lead = &*whole().remove(0);
+        deafen(&[lead], &everyone());
+        clients.carry_on("the lead hears nobody");
+
+        let worker = &*whole().remove(2);
+        deafen(&everyone(), &[worker]);
+        clients.carry_on("nobody hears a worker");
+
+        let lead = &*whole().remove(0);
+        cut(&[lead], &COORDINATORS);
+        clients.carry_on("the lead has all but the coordinators");
+        clients.endure(LONG_ENOUGH);
+
+        // From here on, supersteps are allowed to pause until the cut heals.
+        let lead = &*whole().remove(0);
+        cut(&[lead], &BROKERS);
+        clients.endure(LONG_ENOUGH);
+
+        let workers = whole();
+        deafen(&[&workers[1]], &[&workers[2]]);
+        clients.endure(LONG_ENOUGH);
+
+        // Each half has a coordinator, a gateway, two workers and all of Kafka.
+        let workers = whole();
+        let half = |side: usize| [COORDINATORS[side], GATEWAYS[side], &workers[side], &workers[side + 2]];
+        cut(&half(0), &half(1));
+        clients.endure(2 * LONG_ENOUGH);
+
+        // A gateway and the lead that it knows cannot learn that the others have gone on.
+        let lead = &*whole().remove(0);
+        let past = [GATEWAYS[0], lead];
+        cut(&past, &Vec::from_iter(everyone().into_iter().filter(|name| !past.contains(name))));
+        clients.carry_on_somewhere("isolating a gateway with the lead");
+        whole();
+        clients.acquit();
+    });
+}
+
+fn everyone() -> Vec<&'static str> {
+    [&CONTROLLERS[..], &BROKERS, &COORDINATORS, &WORKERS, &GATEWAYS].concat()
+}
+
+fn number(name: &str) -> usize {
+    everyone().iter().position(|&other| other == name).unwrap() + 1
+}
+
+fn address(name: &str) -> String {
+    format!("10.77.0.{}", number(name))
+}
+
+fn list(names: &[&str], entry: impl Fn(&str) -> String) -> String {
+    Vec::from_iter(names.iter().map(|name| entry(name))).join(",")
+}
+
+/// Drops whatever `speakers` send to `listeners`.
+fn deafen(listeners: &[&str], speakers: &[&str]) {
+    for listener in listeners {
+        let speakers = list(speakers, address);
+        shell(&format!("ip netns exec {listener} nft 'add rule ip cuts in iif != lo ip saddr {{ {speakers} }} drop'"));
+    }
+}
+
+fn cut(these: &[&str], those: &[&str]) {
+    deafen(these, those);
+    deafen(those, these);
+}
+
+fn heal() {
+    everyone().iter().for_each(|name| shell(&format!("ip netns exec {name} nft flush chain ip cuts in")));
+}
+
+/// Wires up the machines, starts each one's node, and puts them under load.
+fn start() -> ((Vec<Process>, TempDir), Clients) {
+    shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.77.0.254/24 dev hub");
+    for name in everyone() {
+        shell(&format!(
+            "ip netns add {name}
+            ip link add {name} up master hub type veth peer name wire netns {name}
+            ip -n {name} address add {address}/24 dev wire
+            ip -n {name} link set wire up
+            ip -n {name} link set lo up
+            ip netns exec {name} nft 'add table ip cuts; add chain ip cuts in {{ type filter hook input priority 0; }}'",
+            address = address(name),
+        ));
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let nodes = everyone().into_iter().map(|name| {
+        let mut command = Command::new("sh");
+        let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {}", arguments(name));
+        Process::spawn(command.args(["-c", &script]).current_dir(&folder))
+    });
+    let nodes = nodes.collect();
+    let clients = Clients::start(Plan::new(GATEWAYS.map(|name| format!("http://{}:7400", address(name)))));
+    clients.carry_on("the start");
+    ((nodes, folder), clients)
+}
+
+fn arguments(name: &str) -> String {
+    let (host, (role, _)) = (address(name), name.split_once('-').unwrap());
+    let controllers = list(&CONTROLLERS, |name| format!("{}@{}:9092", number(name), address(name)));
+    let cluster = format!(
+        "--insecure --listen={host}:7400 --store=store --coordinators={} --log=kafka://{}",
+        list(&COORDINATORS, |name| format!("{}:7400", address(name))),
+        list(&BROKERS, |name| format!("{}:9092", address(name))),
+    );
+    match role {
+        "coordinator" => format!("coordinator {cluster} --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
+        "worker" => format!("worker {cluster} --name={name} --machine={name} --dir={name}"),
+        "gateway" => format!("gateway {cluster} --audit={name}"),
+        _ => format!("kafka node --new --id={} --host={host} --dir={name} --controllers={controllers}", number(name)),
+    }
+}

@@ -1,0 +1,95 @@
+//! Room for a test on this machine: a share of its cores, and if need be namespaces of its own.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Condvar, Mutex};
+use std::{env, fs, thread};
+
+use tidewater_harness::{Node, wait_for};
+
+use crate::BINARY;
+
+/// Kafka alone is eight Java processes.
+const CORES_PER_TEST: usize = 4;
+const IS_COPY: &str = "TIDEWATER_TEST_IS_COPY";
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ENDED: Condvar = Condvar::new();
+
+/// The right to run a cluster, until it is dropped.
+pub struct Turn;
+
+impl Turn {
+    pub fn take() -> Self {
+        let room = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST);
+        *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= room).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock().unwrap() -= 1;
+        ENDED.notify_one();
+    }
+}
+
+/// Runs the calling test as root of its own network and mounts, so that it can cut the one and fill the other.
+pub fn in_namespaces(test: fn()) {
+    const UNSHARE: [&str; 4] = ["unshare", "--map-root-user", "--net", "--mount"];
+    if env::var_os(IS_COPY).is_some() {
+        shell("ip link set lo up");
+        return test();
+    }
+    let probe = Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg("true").status();
+    assert!(
+        probe.is_ok_and(|status| status.success()),
+        "this test needs root, or a kernel that allows user namespaces"
+    );
+    // There is no way out to Maven from in there.
+    shell(&format!("'{BINARY}' kafka jars"));
+    run_copy(Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg(env::current_exe().unwrap()));
+}
+
+/// Runs the calling test with these credentials for S3, and no other settings of the user's for it.
+pub fn with_credentials(key: &str, secret: &str, test: fn()) {
+    if env::var_os(IS_COPY).is_some() {
+        return test();
+    }
+    let mut copy = Command::new(env::current_exe().unwrap());
+    for (name, _) in env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
+        copy.env_remove(name);
+    }
+    run_copy(copy.env("AWS_ACCESS_KEY_ID", key).env("AWS_SECRET_ACCESS_KEY", secret));
+}
+
+fn run_copy(copy: &mut Command) {
+    let (_turn, test) = (Turn::take(), thread::current());
+    let output = copy.args(["--exact", test.name().unwrap(), "--nocapture"]).env(IS_COPY, "yes").output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    println!("{said}");
+    assert!(output.status.success() && said.contains("1 passed"), "the test failed in its own process");
+}
+
+/// Runs a script, which must succeed.
+pub fn shell(script: &str) {
+    let path = format!("{}:/usr/sbin", env::var("PATH").unwrap());
+    let output = Command::new("sh").args(["-ec", script]).env("PATH", path).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Makes `to` a copy of the folder `from`, whatever it held before.
+pub fn copy_folder(from: &Path, to: &Path) {
+    let (from, to) = (from.display(), to.display());
+    shell(&format!("mkdir -p '{to}'; find '{to}' -mindepth 1 -delete; cp -a '{from}/.' '{to}'"));
+}
+
+/// Freezes a node, and waits until every thread has stopped, so that its disk no longer changes.
+pub fn hold_still(node: &Node) {
+    node.freeze();
+    wait_for("a node to stop", || {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap().flatten();
+        let is_stopped = |stat: String| stat.contains(") T ");
+        threads.all(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_stopped)).then_some(())
+    });
+}

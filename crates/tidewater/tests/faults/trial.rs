@@ -1,0 +1,177 @@
+//! A cluster under the audit's load, and the conditions that tests wait for between harms.
+
+use std::ops::Deref;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tidewater_audit::{Check, Plan, Progress, Recorder, Verdict};
+use tidewater_harness::{Cluster, Node, wait_for};
+
+use crate::BINARY;
+use crate::site::Turn;
+
+/// Checkpoints follow each other without a pause, so that every harm falls during one.
+pub const ALWAYS_CHECKPOINTING: &str = "--checkpoint-interval=100ms";
+/// Short enough that edges are leaving all through a test.
+pub const WINDOW: &str = "--window=12s";
+
+/// The load on a cluster, however that was started.
+pub struct Clients {
+    recorder: Recorder,
+    gateways: Vec<String>,
+    started: Instant,
+}
+
+impl Clients {
+    pub fn start(plan: Plan) -> Self {
+        let gateways = plan.gateways.clone();
+        Self { recorder: Recorder::start(plan).unwrap(), gateways, started: Instant::now() }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let progress = self.recorder.progress();
+        assert!(progress.violations.is_empty(), "{:#?}", progress.violations);
+        progress
+    }
+
+    /// Waits until every writer has written again, and all of that has been exported and seen on every gateway.
+    #[track_caller]
+    pub fn carry_on(&self, after: &str) {
+        self.carry_on_at(after, Progress::has_shown);
+    }
+
+    /// The same, when some gateway is out of action.
+    #[track_caller]
+    pub fn carry_on_somewhere(&self, after: &str) {
+        self.carry_on_at(after, |progress, position| progress.cutoffs.iter().any(|&cutoff| cutoff >= position));
+    }
+
+    #[track_caller]
+    fn carry_on_at(&self, after: &str, has_shown: impl Fn(&Progress, u64) -> bool) {
+        // Twice, because a batch that was under way may have slipped through before the harm.
+        for _ in 0..2 {
+            let before = self.progress().acknowledged;
+            let position = wait_for(&format!("writes after {after}"), || {
+                let progress = self.progress();
+                progress.written.iter().all(|&position| position > before).then_some(progress.acknowledged)
+            });
+            wait_for(&format!("supersteps after {after}"), || has_shown(&self.progress(), position).then_some(()));
+        }
+        eprintln!("{:>7} ms: carried on after {after}", self.started.elapsed().as_millis());
+    }
+
+    /// Lets a harm last for this many batches, or until writes are throttled. Supersteps need not go on.
+    #[track_caller]
+    pub fn endure(&self, batches: u64) {
+        let before = self.progress();
+        wait_for("more writes", || {
+            let now = self.progress();
+            (now.acknowledged >= before.acknowledged + batches || now.throttled > before.throttled).then_some(())
+        });
+    }
+
+    /// The names of the workers that share the graph, the lead first.
+    pub fn workers(&self) -> Vec<String> {
+        let status = wait_for("a status", || {
+            let cutoff = self.progress().acknowledged;
+            self.gateways.iter().find_map(|url| get(&format!("{url}/v1/status?workers=true&min_cutoff={cutoff}")).ok())
+        });
+        status["workers"].as_array().unwrap().iter().map(|worker| worker["name"].as_str().unwrap().into()).collect()
+    }
+
+    /// Waits until exactly this many workers share the graph.
+    #[track_caller]
+    pub fn await_workers(&self, count: usize) -> Vec<String> {
+        wait_for(&format!("{count} workers"), || Some(self.workers()).filter(|workers| workers.len() == count))
+    }
+
+    /// Ends the load. Every promise must have held, and every check must have had something to judge.
+    pub fn acquit(self) -> Verdict {
+        let verdict = self.recorder.finish().unwrap();
+        println!("{verdict}");
+        assert!(verdict.is_clean(), "a promise was broken");
+        assert!(Check::ALL.iter().all(|check| verdict.counts.contains_key(check)), "a check had nothing to judge");
+        verdict
+    }
+}
+
+/// `tidewater up --log kafka`, and its clients.
+pub struct Trial {
+    clients: Clients,
+    pub cluster: Cluster,
+    _turn: Turn,
+}
+
+impl Trial {
+    pub fn start(options: &[&str]) -> Self {
+        let trial = Self::start_with(options, |cluster| Plan::new(cluster.gateways()));
+        trial.carry_on("the start");
+        trial
+    }
+
+    /// Starts the load that `prepare` gives, and waits for nothing.
+    pub fn start_with(options: &[&str], prepare: impl FnOnce(&mut Cluster) -> Plan) -> Self {
+        let turn = Turn::take();
+        let mut cluster = Cluster::start(BINARY, &on_kafka(options));
+        Self { clients: Clients::start(prepare(&mut cluster)), cluster, _turn: turn }
+    }
+
+    /// The latest process of a node.
+    pub fn node(&self, name: &str) -> Node {
+        self.cluster.node(name)
+    }
+
+    /// The names of the nodes that have a role.
+    pub fn named(&self, role: &str) -> Vec<String> {
+        self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect()
+    }
+
+    /// Ends a node in some way, and waits for its next process.
+    pub fn end(&self, name: &str, harm: impl FnOnce(&Node)) {
+        let node = self.node(name);
+        harm(&node);
+        self.cluster.successor(&node);
+    }
+
+    /// Kills every process at once, and starts them again.
+    pub fn crash(&mut self, options: &[&str]) {
+        self.cluster.crash();
+        self.cluster.resume(&on_kafka(options));
+    }
+
+    /// Runs one of an operator's commands.
+    pub fn order(&self, arguments: &[&str]) {
+        let urls = self.cluster.gateways().join(",");
+        let output = Command::new(BINARY).args(arguments).args(["--url", &urls]).output().unwrap();
+        assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    pub fn acquit(self) -> Verdict {
+        self.clients.acquit()
+    }
+}
+
+impl Deref for Trial {
+    type Target = Clients;
+
+    fn deref(&self) -> &Clients {
+        &self.clients
+    }
+}
+
+pub fn on_kafka<'a>(options: &[&'a str]) -> Vec<&'a str> {
+    [&["--log=kafka"], options].concat()
+}
+
+pub fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    config.timeout_global(Some(Duration::from_secs(30))).build().into()
+}
+
+/// The JSON of a 200 or a 404, or else what came instead.
+pub fn get(url: &str) -> Result<Value, String> {
+    let mut response = agent().get(url).call().map_err(|error| error.to_string())?;
+    let body = response.body_mut().read_to_string().map_err(|error| error.to_string())?;
+    if matches!(response.status().as_u16(), 200 | 404) { Ok(serde_json::from_str(&body).unwrap()) } else { Err(body) }
+}
