@@ -55,7 +55,8 @@ impl Replay {
         let doubtful: Vec<_> =
             self.waiting.keys().copied().filter(|&name| ledger.standing(name, cutoff) == Standing::Doubtful).collect();
         // A batch that is refused for lack of memory still moves stream time.
-        let mut times: Vec<_> = doubtful.iter().map(|name| self.waiting[name].0).collect();
+        let refused = self.waiting.iter().filter(|&(&name, _)| ledger.may_be_refused(name, cutoff));
+        let mut times: Vec<_> = refused.map(|(_, &(time, _))| time).collect();
         times.retain(|&time| self.has_window && time > self.graph.stream_time());
         times.push(0);
         times.sort_unstable();
@@ -71,7 +72,7 @@ impl Replay {
     }
 
     fn suppose(&self, taken: Vec<(BatchName, bool)>, time: Time) -> Possibility {
-        if taken.is_empty() {
+        if taken.is_empty() && time == 0 {
             return Possibility { taken, graph: self.graph.snapshot() };
         }
         let mut graph = self.graph.clone();
