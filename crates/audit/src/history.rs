@@ -20,6 +20,9 @@ pub type Micros = u64;
 /// A batch flags a subscriber of its own, its *receipt*, and its writer unflags that this many batches later.
 pub const RECEIPT_BATCHES: usize = 40;
 
+/// The score whose crossings the feed of alerts is asked for.
+pub const ALERT_THRESHOLD: u64 = 100;
+
 /// One line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
@@ -44,6 +47,7 @@ pub enum Event {
         attempts: Vec<Attempt>,
     },
     Read(Read),
+    Notice(Notice),
     End {
         at: Micros,
     },
@@ -108,6 +112,11 @@ pub enum Question {
         limit: usize,
     },
     Status,
+    /// One subscriber, by way of `POST /v1/lookup`.
+    Lookup(VertexId),
+    Suspects {
+        limit: usize,
+    },
     /// Every table, from one pin.
     Tables,
     /// The subscribers alone, with no pin.
@@ -119,6 +128,7 @@ pub enum Answer {
     /// Nothing, for a 404.
     Subscriber(Option<Scores>),
     Rings(Vec<Ring>),
+    Suspects(Vec<Scores>),
     Status {
         vertices: usize,
         edges: usize,
@@ -155,8 +165,37 @@ pub struct Ring {
     pub flagged: u64,
 }
 
+/// One event of the feed of alerts, as the API writes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum Notice {
+    Alerts { superstep: u64, cutoff: u64, alerts: Vec<Crossing> },
+    Progress { superstep: u64 },
+    Gap { after: u64, superstep: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Crossing {
+    pub id: VertexId,
+    pub score: u64,
+    pub previous_score: u64,
+}
+
+impl Notice {
+    /// How far the feed has come with this.
+    pub fn superstep(&self) -> u64 {
+        let (Self::Alerts { superstep, .. } | Self::Progress { superstep } | Self::Gap { superstep, .. }) = self;
+        *superstep
+    }
+}
+
 impl Question {
-    /// Exports need every worker, and are few and large. The other reads are many and small.
+    /// Whether it is promised an answer even while a worker is lost.
+    pub fn outlasts_a_loss(self) -> bool {
+        matches!(self, Self::Subscriber(_) | Self::Receipt(..) | Self::Rings { .. } | Self::Status)
+    }
+
+    /// Exports are few and large. The other reads are many and small.
     pub fn is_export(self) -> bool {
         matches!(self, Self::Tables | Self::Subscribers)
     }

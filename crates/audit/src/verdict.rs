@@ -24,6 +24,8 @@ pub enum Check {
     Tags,
     /// A gateway never goes back, and honours `min_superstep` and `min_cutoff`.
     Monotonic,
+    /// Each crossing of a threshold is told exactly once, in order, or covered by a gap.
+    Alerts,
     /// A request gets its answer or a documented refusal, and a bad batch is always refused.
     Refusals,
     /// In the end every batch is acknowledged, exported, and visible on every gateway.
@@ -32,9 +34,9 @@ pub enum Check {
 
 impl Check {
     /// Every check.
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 10] = {
         use Check::*;
-        [Order, Durability, Graph, Results, Owners, Tags, Monotonic, Refusals, Progress]
+        [Order, Durability, Graph, Results, Owners, Tags, Monotonic, Alerts, Refusals, Progress]
     };
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use tidewater_model::VertexId;
 use tidewater_reference::{Snapshot, fraud};
 
 use super::ledger::Ledger;
@@ -51,14 +52,28 @@ impl<'a> Truth<'a> {
         Self { graph, scores: scores.collect(), rings: rings.collect() }
     }
 
+    fn find(&self, id: VertexId) -> Option<Scores> {
+        self.scores.binary_search_by_key(&id, |scores| scores.id).ok().map(|at| self.scores[at])
+    }
+
     /// Adds the number of rows that are wrong to `distance`.
     fn judge(&self, read: &Read, distance: &mut usize) -> Judgements {
         let Ok((tag, answer)) = &read.answer else { return Vec::new() };
         let scores = |rows: &[Held]| compare("subscribers", &self.scores, &sorted(rows.iter().map(|row| row.0)));
         let differences = match (read.question, answer) {
-            (Question::Subscriber(id) | Question::Receipt(_, id), Answer::Subscriber(seen)) => {
-                let due = self.scores.binary_search_by_key(&id, |scores| scores.id).ok().map(|at| self.scores[at]);
-                vec![(Check::Results, compare("subscribers", due.as_slice(), seen.as_slice()))]
+            (Question::Subscriber(id) | Question::Receipt(_, id) | Question::Lookup(id), Answer::Subscriber(seen)) => {
+                vec![(Check::Results, compare("subscribers", self.find(id).as_slice(), seen.as_slice()))]
+            }
+            (Question::Suspects { limit }, Answer::Suspects(seen)) => {
+                // Which of several with the same score are named is left open, and so is whether any with 0 are.
+                let unflagged = self.scores.iter().zip(self.graph.flagged()).filter(|(_, flagged)| !**flagged);
+                let due = sorted(unflagged.map(|(of, _)| of.score).filter(|&score| score > 0));
+                let highest = sorted(seen.iter().map(|of| of.score).filter(|&score| score > 0));
+                let named = sorted(seen.iter().filter_map(|of| self.find(of.id)));
+                vec![
+                    (Check::Results, compare("highest scores", &due[due.len().saturating_sub(limit)..], &highest)),
+                    (Check::Results, compare("suspects", &named, &sorted(seen.clone()))),
+                ]
             }
             (Question::Rings { limit }, Answer::Rings(seen)) => {
                 let ranked = |rings: &[Ring]| rings.iter().copied().enumerate().collect::<Vec<_>>();

@@ -5,6 +5,7 @@
 //! for every superstep, so other reads are judged at a few cutoffs between exports: those next to a pause in the
 //! supersteps, where faults do their harm.
 
+mod alerts;
 mod exactness;
 mod ledger;
 mod monotonic;
@@ -17,12 +18,13 @@ mod tags;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use self::alerts::Alerts;
 use self::ledger::Ledger;
 use self::monotonic::Monotonic;
 use self::progress::Progress;
 use self::replay::Replay;
 use self::tags::Tags;
-use crate::history::{Answer, Event, Question, Read};
+use crate::history::{Answer, Event, Notice, Question, Read, Tables, Tag};
 use crate::{Check, Verdict};
 
 /// Between two exports, this many of the most read cutoffs are recomputed, and the one after each.
@@ -36,6 +38,7 @@ pub struct Judge {
     replay: Replay,
     tags: Tags,
     monotonic: Monotonic,
+    alerts: Alerts,
     progress: Progress,
     /// Reads whose content is yet to be judged, by cutoff.
     reads: BTreeMap<u64, Vec<Read>>,
@@ -51,6 +54,7 @@ impl Default for Judge {
             replay: Replay::new(None, 0, &[], &[]),
             tags: Tags::default(),
             monotonic: Monotonic::default(),
+            alerts: Alerts::default(),
             progress: Progress::default(),
             reads: BTreeMap::new(),
             exports: VecDeque::new(),
@@ -79,6 +83,12 @@ impl Judge {
                 self.progress.sent(name, at, &attempts);
             }
             Event::Read(read) => self.read(read),
+            Event::Notice(notice) => {
+                if let Notice::Alerts { superstep, cutoff, .. } = notice {
+                    self.verdict.note(Check::Tags, self.tags.check(Tag { superstep, cutoff }));
+                }
+                self.alerts.notice(notice, &mut self.verdict);
+            }
             Event::End { at } => self.progress.end(at),
         }
         while let Some(&cutoff) = self.exports.front()
@@ -108,7 +118,10 @@ impl Judge {
                 let blame = |what| format!("{:?} on gateway {} {what}", read.question, read.gateway);
                 self.verdict.note(Check::Refusals, refusals::check(failure).map_err(blame));
             }
-            &Ok((tag, _)) => {
+            &Ok((tag, ref answer)) => {
+                if let Answer::Subscribers(subscribers) | Answer::Tables(Tables { subscribers, .. }) = answer {
+                    self.alerts.export(tag.superstep, subscribers, &mut self.verdict);
+                }
                 self.verdict.note(Check::Tags, self.tags.check(tag));
                 self.verdict.note(Check::Monotonic, self.monotonic.check(&read, tag));
                 self.exports.extend(read.question.is_export().then_some(tag.cutoff));

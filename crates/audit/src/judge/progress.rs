@@ -57,7 +57,7 @@ impl Progress {
         };
         if read.question.is_export() {
             count(&mut self.service.exports);
-        } else if read.at_least == Tag::default() {
+        } else if read.question.outlasts_a_loss() && read.at_least == Tag::default() {
             count(&mut self.service.plain_reads[read.gateway]);
         }
         let Ok((tag, answer)) = &read.answer else { return };
@@ -68,7 +68,7 @@ impl Progress {
         match (read.question, answer) {
             (Question::Tables, _) => self.exported = self.exported.max(Some(tag.cutoff)),
             (_, Answer::Status { moves, .. }) => self.service.moves = self.service.moves.max(*moves),
-            (Question::Subscribers, _) => {}
+            (question, _) if !question.outlasts_a_loss() => {}
             _ => {
                 stretch(&mut self.service.longest_silence, self.last_answer, read.answered);
                 self.last_answer = self.last_answer.max(read.answered);

@@ -1,21 +1,23 @@
 //! The HTTP API as its documents describe it, with no retries, no failing over and no memory.
 
 use std::fmt::Write;
-use std::io::ErrorKind;
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::time::Duration;
 
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use tidewater_model::{Batch, Change, Edge, VertexId};
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
-use crate::history::{Answer, Failure, Held, Question, Ring, Scores, Tables, Tag};
+use super::reply::Reply;
+use crate::history::{ALERT_THRESHOLD, Answer, Failure, Notice, Question, Ring, Scores, Tables, Tag};
 
 /// Short, so that writers often give up on a batch that the cluster goes on to take.
 const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const EXPORT_PATIENCE: Duration = Duration::from_secs(60);
+/// A feed is dropped this soon, so that resuming it is tried all the time.
+const FEED_PATIENCE: Duration = Duration::from_secs(2);
 const WAIT_MS: u64 = 2000;
 
 /// One gateway.
@@ -23,14 +25,6 @@ pub struct Gateway {
     url: String,
     token: Option<String>,
     agent: Agent,
-}
-
-/// An answer that arrived whole.
-struct Reply {
-    status: u16,
-    retry_after: bool,
-    tag: Option<Tag>,
-    body: Vec<u8>,
 }
 
 impl Gateway {
@@ -61,6 +55,11 @@ impl Gateway {
             edges: usize,
             moves: u64,
         }
+        #[derive(Deserialize)]
+        struct Found {
+            #[serde(alias = "suspects")]
+            subscribers: Vec<Scores>,
+        }
         let query = query(at_least);
         let get = |path: String| self.request("GET", &path, "", READ_PATIENCE);
         match question {
@@ -81,6 +80,15 @@ impl Gateway {
                 let Status { vertices, edges, moves } = reply.json()?;
                 Ok((reply.tag_twice()?, Answer::Status { vertices, edges, moves }))
             }
+            Question::Lookup(id) => {
+                let (path, ids) = (format!("/v1/lookup?{query}"), format!(r#"{{"ids": [{id}]}}"#));
+                let reply = self.request("POST", &path, &ids, READ_PATIENCE)?.accepted()?;
+                Ok((reply.tag_twice()?, Answer::Subscriber(reply.json::<Found>()?.subscribers.pop())))
+            }
+            Question::Suspects { limit } => {
+                let reply = get(format!("/v1/suspects?limit={limit}&{query}"))?.accepted()?;
+                Ok((reply.tag_twice()?, Answer::Suspects(reply.json::<Found>()?.subscribers)))
+            }
             Question::Subscribers => {
                 let reply = self.export("subscribers", &query)?;
                 Ok((reply.tag()?, Answer::Subscribers(reply.subscribers()?)))
@@ -94,6 +102,15 @@ impl Gateway {
                 }))
             }),
         }
+    }
+
+    /// The feed of alerts, for a moment or until it breaks.
+    pub fn alerts(&self, after: Option<u64>) -> impl Iterator<Item = Notice> + use<> {
+        let after = after.map_or(String::new(), |superstep| format!("&after={superstep}"));
+        let response = self.open("GET", &format!("/v1/alerts?threshold={ALERT_THRESHOLD}{after}"), "", FEED_PATIENCE);
+        let lines =
+            response.into_iter().flat_map(|response| BufReader::new(response.into_body().into_reader()).lines());
+        lines.map_while(Result::ok).filter_map(|line| serde_json::from_str(line.strip_prefix("data:")?).ok())
     }
 
     /// The cluster's window, in seconds.
@@ -145,67 +162,21 @@ impl Gateway {
         self.request("GET", &format!("/v1/export/{table}?{query}"), "", EXPORT_PATIENCE)?.accepted()
     }
 
-    fn request(&self, method: &str, path: &str, csv: &str, patience: Duration) -> Result<Reply, Failure> {
-        let send = || {
-            let mut request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.url));
-            if let Some(token) = &self.token {
-                request = request.header("Authorization", format!("Bearer {token}"));
-            }
-            let request = self.agent.configure_request(request.header("Content-Type", "text/csv").body(csv)?);
-            Reply::receive(self.agent.run(request.timeout_global(Some(patience)).build())?)
-        };
-        send().map_err(|error| match error {
+    fn request(&self, method: &str, path: &str, body: &str, patience: Duration) -> Result<Reply, Failure> {
+        self.open(method, path, body, patience).and_then(Reply::receive).map_err(|error| match error {
             ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => Failure::Unreachable,
             other => Failure::Silence(other.to_string()),
         })
     }
-}
 
-impl Reply {
-    fn receive(mut response: Response<Body>) -> Result<Self, ureq::Error> {
-        let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
-        let tag = number("Tidewater-Superstep").zip(number("Tidewater-Cutoff"));
-        Ok(Self {
-            status: response.status().as_u16(),
-            retry_after: number("Retry-After").is_some(),
-            tag: tag.map(|(superstep, cutoff)| Tag { superstep, cutoff }),
-            body: response.body_mut().with_config().limit(u64::MAX).read_to_vec()?,
-        })
-    }
-
-    fn accepted(self) -> Result<Self, Failure> {
-        if self.status == 200 {
-            return Ok(self);
+    fn open(&self, method: &str, path: &str, body: &str, patience: Duration) -> Result<Response<Body>, ureq::Error> {
+        let mut request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.url));
+        if let Some(token) = &self.token {
+            request = request.header("Authorization", format!("Bearer {token}"));
         }
-        let body = String::from_utf8_lossy(&self.body).into();
-        Err(Failure::Refused { status: self.status, retry_after: self.retry_after, body })
-    }
-
-    fn tag(&self) -> Result<Tag, Failure> {
-        self.tag.ok_or_else(|| Failure::Garbled("the headers name no superstep".into()))
-    }
-
-    /// JSON answers name their superstep in the headers and again in the body.
-    fn tag_twice(&self) -> Result<Tag, Failure> {
-        match (self.tag()?, self.json::<Tag>()?) {
-            (headers, body) if headers == body => Ok(body),
-            (headers, body) => Err(Failure::Garbled(format!("the headers say {headers:?} and the body {body:?}"))),
-        }
-    }
-
-    fn json<T: DeserializeOwned>(&self) -> Result<T, Failure> {
-        let garbled = |error| Failure::Garbled(format!("{error} in {}", String::from_utf8_lossy(&self.body)));
-        serde_json::from_slice(&self.body).map_err(garbled)
-    }
-
-    fn rows<T: DeserializeOwned>(&self) -> Result<Vec<T>, Failure> {
-        let rows: Result<_, _> = csv::Reader::from_reader(&self.body[..]).deserialize().collect();
-        rows.map_err(|error| Failure::Garbled(error.to_string()))
-    }
-
-    fn subscribers(&self) -> Result<Vec<Held>, Failure> {
-        let held = |(id, community, risk, score, worker)| (Scores { id, community, risk, score }, worker);
-        Ok(self.rows()?.into_iter().map(held).collect())
+        let kind = if body.starts_with('{') { "application/json" } else { "text/csv" };
+        let request = self.agent.configure_request(request.header("Content-Type", kind).body(body)?);
+        self.agent.run(request.timeout_global(Some(patience)).build())
     }
 }
 

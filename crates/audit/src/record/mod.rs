@@ -4,6 +4,7 @@ mod clock;
 mod http;
 mod load;
 mod readers;
+mod reply;
 mod shared;
 mod writer;
 
@@ -96,9 +97,10 @@ impl Recorder {
         let writers = (0..shared.plan.writers)
             .map(|number| spawn(&shared, move |shared, rng| writer::write(shared, number, rng)))
             .collect();
+        let roaming = [readers::hop, readers::read_own_writes, readers::investigate, readers::follow, readers::export];
         let readers = (0..shared.gateways.len())
             .map(|gateway| spawn(&shared, move |shared, rng| readers::stay(shared, gateway, rng)))
-            .chain([readers::hop, readers::read_own_writes, readers::export].map(|reader| spawn(&shared, reader)))
+            .chain(roaming.map(|reader| spawn(&shared, reader)))
             .collect();
         let judging = shared.clone();
         let judge = thread::spawn(move || judge(&judging, &history, transcript));
@@ -112,7 +114,7 @@ impl Recorder {
 
     /// Stops writing, waits until every batch is acknowledged, exported and seen on every gateway, and gives the
     /// verdict. A cluster that does not get there within the plan's patience fails the check of progress.
-    pub fn finish(mut self) -> Result<Verdict, Error> {
+    pub fn finish(self) -> Result<Verdict, Error> {
         let deadline = Instant::now() + self.shared.plan.patience;
         let wait_until = |condition: &dyn Fn() -> bool| {
             while !condition() && Instant::now() < deadline {
@@ -123,6 +125,11 @@ impl Recorder {
         wait_until(&|| self.writers.iter().all(JoinHandle::is_finished));
         let last = self.shared.close();
         wait_until(&|| self.progress().has_shown(last));
+        self.abandon()
+    }
+
+    /// Gives the verdict at once, for a cluster that is not expected to catch up.
+    pub fn abandon(mut self) -> Result<Verdict, Error> {
         self.stop();
         self.judge.take().expect("only this takes the judge").join().expect("the judge does not panic")
     }

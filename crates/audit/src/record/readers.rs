@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::Shared;
-use crate::history::{BatchName, Question, RECEIPT_BATCHES, Tag};
+use crate::history::{BatchName, Event, Question, RECEIPT_BATCHES, Tag};
 
 const READ_EVERY: Duration = Duration::from_millis(15);
 
@@ -31,6 +31,26 @@ pub fn read_own_writes(shared: &Shared, mut rng: Rng) {
         let (name, cutoff) = *shared.latest.lock();
         let question = Question::Receipt(name, shared.load.receipt(name));
         shared.read(rng.usize(..shared.gateways.len()), question, Tag { superstep: 0, cutoff });
+    });
+}
+
+/// Asks what analysts ask. Those answers come from pins, which is another way to go back.
+pub fn investigate(shared: &Shared, mut rng: Rng) {
+    repeat(shared, || {
+        let (lookup, suspects) = (Question::Lookup(shared.load.anyone(&mut rng)), Question::Suspects { limit: 20 });
+        shared.read(rng.usize(..shared.gateways.len()), if rng.bool() { lookup } else { suspects }, Tag::default());
+        thread::sleep(10 * READ_EVERY);
+    });
+}
+
+/// Follows the feed of alerts, resuming it on one gateway after another.
+pub fn follow(shared: &Shared, mut rng: Rng) {
+    let mut after = None;
+    repeat(shared, || {
+        for notice in shared.gateways[rng.usize(..shared.gateways.len())].alerts(after) {
+            after = Some(notice.superstep());
+            shared.record(Event::Notice(notice));
+        }
     });
 }
 

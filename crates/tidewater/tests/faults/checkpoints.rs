@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
+use tidewater_audit::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed};
 
 use crate::site::{hold_still, with_credentials};
@@ -53,6 +54,28 @@ fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
         }
     }
     trial.acquit();
+}
+
+#[test]
+fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
+    let options = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, "--trim-after=1s"];
+    let mut trial = Trial::start(&options);
+    // Reading the log from its start is refused once the start has gone.
+    let log = format!("{}/v1/log?cutoff=1", trial.cluster.gateways()[0]);
+    let is_refused = |response: ureq::http::Response<_>| !response.status().is_success();
+    wait_for("a trim", || agent().get(&log).call().is_ok_and(is_refused).then_some(()));
+    trial.named("worker").iter().for_each(|name| trial.end(name, Node::wipe));
+    trial.carry_on("wiping every worker");
+    trial.endure(300);
+    trial.await_workers(3);
+    trial.carry_on("all workers are back");
+
+    let workers: Vec<_> = trial.named("worker").iter().map(|name| trial.node(name)).collect();
+    workers.iter().for_each(hold_still);
+    files(&trial.cluster.dir().join("data/store")).into_iter().for_each(|file| drop(fs::remove_file(file)));
+    workers.iter().for_each(Node::wipe);
+    assert!(!trial.cluster.supervisor().wait().success(), "the cluster did not halt");
+    assert_eq!(trial.abandon(), [Check::Progress]);
 }
 
 #[test]
@@ -108,7 +131,7 @@ fn is_volume_with_checkpoints(file: &Path) -> bool {
     file.extension().is_some_and(|end| end == "dat") && file.metadata().is_ok_and(|about| about.len() > 10_000)
 }
 
-pub fn files(folder: &Path) -> Vec<PathBuf> {
+fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut found: Vec<_> = entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
     found.sort();

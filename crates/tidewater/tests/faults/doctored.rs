@@ -1,6 +1,6 @@
 //! Every check can fail: a true history is doctored in one way at a time, and the right check must object.
 
-use tidewater_audit::history::{self, Answer, Attempt, Event, Failure, Question, Read, Tables, Tag};
+use tidewater_audit::history::{self, Answer, Attempt, Event, Failure, Notice, Question, Read, Tables, Tag};
 use tidewater_audit::{Check, Judge, Plan};
 use tidewater_harness::Cluster;
 
@@ -61,6 +61,17 @@ const LIES: &[(&str, Check, Doctor)] = &[
     }),
     ("an answer from before min_cutoff", Check::Monotonic, |events| {
         reads(events).find(|read| read.answer.is_ok()).unwrap().at_least.cutoff = u64::MAX;
+    }),
+    ("alerts that are told twice", Check::Alerts, |events| {
+        let index = events.iter().rposition(|event| matches!(event, Event::Notice(Notice::Alerts { .. }))).unwrap();
+        events.push(events[index].clone());
+    }),
+    ("alerts that are never told", Check::Alerts, |events| {
+        for event in events {
+            if let Event::Notice(Notice::Alerts { alerts, .. }) = event {
+                alerts.clear();
+            }
+        }
     }),
     ("a 500", Check::Refusals, |events| reads(events).next().unwrap().answer = Err(refused(500))),
     ("a 429 with no Retry-After", Check::Refusals, |events| last_attempt(events).position = Err(refused(429))),

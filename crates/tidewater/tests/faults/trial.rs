@@ -94,6 +94,13 @@ impl Clients {
         assert!(Check::ALL.iter().all(|check| verdict.counts.contains_key(check)), "a check had nothing to judge");
         verdict
     }
+
+    /// Ends the load on a cluster that is beyond repair, and gives the checks that failed.
+    pub fn abandon(self) -> Vec<Check> {
+        let verdict = self.recorder.abandon().unwrap();
+        println!("{verdict}");
+        verdict.broken()
+    }
 }
 
 /// `tidewater up --log kafka`, and its clients.
@@ -149,6 +156,10 @@ impl Trial {
 
     pub fn acquit(self) -> Verdict {
         self.clients.acquit()
+    }
+
+    pub fn abandon(self) -> Vec<Check> {
+        self.clients.abandon()
     }
 }
 
