@@ -104,15 +104,15 @@ impl Shared {
 
     pub fn acknowledged(&self, name: BatchName, position: u64) {
         *self.latest.lock() = (name, position);
-        let mut progress = self.progress.lock();
-        progress.written[name.writer] = position;
-        progress.acknowledged = progress.acknowledged.max(position);
+        self.progress.lock().written[name.writer] = position;
     }
 
     /// Sends a gateway some updates, once.
     pub fn write(&self, gateway: usize, csv: &str, spoiled: bool) -> Attempt {
         let position = self.gateways[gateway].write(csv);
-        self.progress.lock().throttled += usize::from(matches!(position, Err(Failure::Refused { status: 429, .. })));
+        let mut progress = self.progress.lock();
+        progress.acknowledged = progress.acknowledged.max(*position.as_ref().unwrap_or(&0));
+        progress.throttled += usize::from(matches!(position, Err(Failure::Refused { status: 429, .. })));
         Attempt { gateway, spoiled, position }
     }
 
