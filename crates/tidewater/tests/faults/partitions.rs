@@ -6,7 +6,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tidewater_audit::Plan;
-use tidewater_harness::Process;
+use tidewater_harness::{Process, wait_for};
 
 use crate::BINARY;
 use crate::site::{in_namespaces, shell};
@@ -119,13 +119,23 @@ fn start() -> ((Vec<Process>, TempDir), Clients) {
         ));
     }
     let folder = tempfile::tempdir().unwrap();
-    let nodes = everyone().into_iter().map(|name| {
-        let mut command = Command::new("sh");
+    let launch = |name| {
         let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {}", arguments(name));
-        Process::spawn(command.args(["-c", &script]).current_dir(&folder))
-    });
-    let nodes = nodes.collect();
-    let clients = Clients::start(Plan::new(GATEWAYS.map(|name| format!("http://{}:7400", address(name)))));
+        Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&folder))
+    };
+    let mut nodes: Vec<_> = everyone().into_iter().map(launch).collect();
+    let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
+    // A node gives up if Kafka is slow to start, and expects whatever runs it to start it again.
+    for name in COORDINATORS.into_iter().chain(GATEWAYS) {
+        let node = &mut nodes[number(name) - 1];
+        wait_for(&format!("{name} to listen"), || {
+            if node.ended().is_some() {
+                *node = launch(name);
+            }
+            node.output().contains("INFO listening").then_some(())
+        });
+    }
+    let clients = Clients::start(Plan::new(urls));
     clients.carry_on("the start");
     ((nodes, folder), clients)
 }
