@@ -71,6 +71,25 @@ fn workers_coordinators_and_gateways_are_cut_off() {
     });
 }
 
+#[test]
+fn brokers_are_cut_off_one_way() {
+    in_namespaces(|| {
+        let (_machines, clients) = start();
+        for name in BROKERS {
+            deafen(&everyone(), &[name]);
+            clients.carry_on(&format!("nobody hears {name}"));
+            heal();
+            clients.carry_on("healing");
+        }
+        // Its writes reach the log, and it never learns of it.
+        deafen(&GATEWAYS[..1], &BROKERS);
+        clients.carry_on_somewhere("a gateway hears no broker");
+        heal();
+        clients.carry_on("healing");
+        clients.acquit();
+    });
+}
+
 fn everyone() -> Vec<&'static str> {
     [&CONTROLLERS[..], &BROKERS, &COORDINATORS, &WORKERS, &GATEWAYS].concat()
 }
