@@ -72,6 +72,22 @@ fn workers_coordinators_and_gateways_are_cut_off() {
 }
 
 #[test]
+fn brokers_and_controllers_are_cut_off() {
+    in_namespaces(|| {
+        let (_machines, clients) = start();
+        let kafka = [&CONTROLLERS[..], &BROKERS].concat();
+        for name in BROKERS.into_iter().chain(CONTROLLERS) {
+            // A leader that only its clients can reach must acknowledge nothing.
+            cut(&[name], &kafka);
+            clients.carry_on(&format!("cutting {name} off from the rest of Kafka"));
+            heal();
+            clients.carry_on("healing");
+        }
+        clients.acquit();
+    });
+}
+
+#[test]
 fn brokers_are_cut_off_one_way() {
     in_namespaces(|| {
         let (_machines, clients) = start();
