@@ -9,8 +9,8 @@ use tidewater_harness::{Node, wait_for};
 
 use crate::BINARY;
 
-/// Kafka alone is eight Java processes.
-const CORES_PER_TEST: usize = 4;
+/// Kafka alone is eight Java processes, but a test spends most of its time waiting for timeouts.
+const CORES_PER_TEST: usize = 2;
 const IS_COPY: &str = "TIDEWATER_TEST_IS_COPY";
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
