@@ -32,6 +32,10 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 const AFRESH_EDGES_PER_UPDATE: u64 = 8;
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
+/// A full round of placement takes about a tenth of this.
+const FULL_EFFORT_SUPERSTEP: Duration = Duration::from_secs(1);
+/// With less, a round would be all exchanges and no work.
+const EFFORT_MIN: f32 = 0.1;
 /// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
@@ -273,6 +277,7 @@ impl Lead {
             cut: self.planner.cut(cutoff, self.host.runtime.now()),
             committed_base: newest.filter(|&(number, _)| number == epoch).map_or(0, |(_, base)| base),
             load_allowance: self.load_allowance(),
+            effort: self.effort(cutoff),
         }
     }
 
@@ -283,6 +288,14 @@ impl Lead {
             None => u64::MAX,
             Some(_) if elapsed < IDLE_TICK => 0,
             Some(rate) => (rate as f64 * elapsed.as_secs_f64().min(1.0) / MIGRATION_BYTES_PER_LOAD).ceil() as u64,
+        }
+    }
+
+    /// While updates come, a round of placement is kept to a fraction of a superstep, since freshness pays for it.
+    fn effort(&self, cutoff: Position) -> f32 {
+        match self.previous.as_ref().filter(|previous| previous.stamp.cutoff < cutoff) {
+            Some(previous) => previous.duration.div_duration_f32(FULL_EFFORT_SUPERSTEP).clamp(EFFORT_MIN, 1.0),
+            None => 1.0,
         }
     }
 

@@ -31,4 +31,6 @@ pub(crate) struct Order {
     pub committed_base: u64,
     /// The most load that a worker may offer to move after this superstep. At 0 there is no round of placement.
     pub load_allowance: u64,
+    /// How much of a full round that one is.
+    pub effort: f32,
 }

@@ -27,8 +27,8 @@ impl Run {
         let was_placing = std::mem::replace(&mut self.is_placing, self.policy.wants_round(&standings));
         let mut granted_anywhere = 0;
         if self.is_placing {
-            let round =
-                Round { rank: self.partition.rank(), standings: &standings, load_allowance: order.load_allowance };
+            let Order { load_allowance, effort, .. } = *order;
+            let round = Round { rank: self.partition.rank(), standings: &standings, load_allowance, effort };
             let moves;
             (moves, granted_anywhere) = self.negotiate(round).await?;
             if granted_anywhere > 0 {

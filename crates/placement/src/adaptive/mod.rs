@@ -28,9 +28,9 @@ use self::upkeep::Upkeep;
 use crate::dice::Dice;
 use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, quota};
 
-/// The ties that a worker looks at between two supersteps: a few tens of milliseconds.
+/// The ties that a worker looks at in a round at full effort: about a tenth of a second.
 const ROUND_TIES: u64 = 2_000_000;
-/// The load that a worker sends in one round, and the load that it takes in.
+/// The load that a worker sends in such a round, and the load that it takes in.
 const ROUND_LOAD: u64 = 128_000;
 
 /// Whether a placement is looked after once it has been built.
@@ -67,6 +67,10 @@ impl Adaptive {
     fn market(&self, standings: &[Standing]) -> Market {
         Market::new(self.rank, standings, self.steering.terms())
     }
+}
+
+fn scaled(work: u64, round: Round<'_>) -> u64 {
+    (work as f32 * round.effort) as u64
 }
 
 impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
@@ -112,18 +116,18 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
 
     fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer> {
         let mut market = self.market(round.standings);
-        let allowance = round.load_allowance.min(ROUND_LOAD);
+        let allowance = round.load_allowance.min(scaled(ROUND_LOAD, round));
         if self.steering.stage() == Stage::Watching {
             return self.upkeep.offer(graph, &mut market, allowance);
         }
         match hubs::evict(graph, &mut self.pass.take_hubs(), &market, round) {
             Some(hub) => vec![hub],
-            None => self.pass.resume(graph, &mut market, allowance, &mut self.dice),
+            None => self.pass.resume(graph, &mut market, scaled(ROUND_TIES, round), allowance, &mut self.dice),
         }
     }
 
     fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool> {
-        let room = self.market(round.standings).room(self.rank).min(ROUND_LOAD);
+        let room = self.market(round.standings).room(self.rank).min(scaled(ROUND_LOAD, round));
         hubs::admit(requests).unwrap_or_else(|| quota::grant_within(requests, room))
     }
 }

@@ -1,7 +1,6 @@
 //! One chance for every vertex of a worker to move: draw a sketch, make a plan from it, and offer the plan's groups.
 //! Each step stops when the round's share of work is done, and goes on in the next round.
 
-use super::ROUND_TIES;
 use super::market::Market;
 use super::offering::Offering;
 use super::plan::{Plan, plan};
@@ -70,10 +69,11 @@ impl Pass {
         &mut self,
         graph: &impl LocalGraph,
         market: &mut Market,
+        ties: u64,
         allowance: u64,
         dice: &mut Dice,
     ) -> Vec<Offer> {
-        self.meter.refill(ROUND_TIES);
+        self.meter.refill(ties);
         let mut offers = Vec::new();
         let mut is_round_over = false;
         while !is_round_over {

@@ -252,7 +252,7 @@ impl Cluster {
     fn hold_round(&mut self) {
         self.rounds += 1;
         let (standings, load_allowance) = (self.standings.clone(), self.load_allowance);
-        let round = |rank| Round { rank, standings: &standings, load_allowance };
+        let round = |rank| Round { rank, standings: &standings, load_allowance, effort: 1.0 };
         let workers = self.partitions.par_iter().zip(&mut self.policies);
         let offered: Vec<Vec<Offer>> =
             workers.map(|(partition, policy)| policy.offer(partition, round(partition.rank))).collect();
