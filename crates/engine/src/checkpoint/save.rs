@@ -16,6 +16,12 @@ use crate::tasks::{RETRY_PAUSE, Task};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
+/// Workers take turns to write their bases, as if the store took this many bytes a second. All at once, they would hold
+/// up whatever shares a disk or a network with it, and that may be the log.
+const TURN_BYTES_PER_SECOND: f64 = 200e6;
+/// The longest that the last worker waits for its turn.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
+
 /// Writes an object's contents.
 type Writer = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
 
@@ -116,6 +122,10 @@ impl Saver {
                 let (key, name) = (key(&epoch, cut.number, kind), key(&epoch, cut.number, kind));
                 let object = host.runtime.offload(move || seal(&name, write)).await;
                 shared.bytes.fetch_add(object.len(), Ordering::Relaxed);
+                if let Kind::Base(rank) = kind {
+                    let turn = Duration::from_secs_f64(object.len() as f64 / TURN_BYTES_PER_SECOND);
+                    host.runtime.sleep(turn.min(TURN_WAIT_MAX / epoch.members.len() as u32) * rank as u32).await;
+                }
                 save(&host, &key, object, epoch.settings.trim_after.is_some()).await;
             }))
             .await;
