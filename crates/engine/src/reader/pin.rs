@@ -22,7 +22,9 @@ use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 /// The lead answers when the next superstep completes, and that may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(120);
 const QUERY_LIMIT: Duration = Duration::from_secs(10);
-const WORKERS_AT_ONCE: usize = 4;
+/// An export asks a few workers at once, and in a large cluster one in so many, lest round trips be all that it does.
+const WORKERS_AT_ONCE_MIN: usize = 4;
+const WORKERS_PER_ASKED: usize = 16;
 
 /// Items in pages, in no particular order. After an error the rest are missing.
 pub type Pages<T> = BoxStream<'static, Result<Vec<T>, ReadError>>;
@@ -187,7 +189,8 @@ impl Pin {
             .into_stream()
             .boxed()
         };
-        stream::iter(self.handle.ranks()).flat_map_unordered(WORKERS_AT_ONCE, of_worker).boxed()
+        let at_once = WORKERS_AT_ONCE_MIN.max(self.handle.ranks().len() / WORKERS_PER_ASKED);
+        stream::iter(self.handle.ranks()).flat_map_unordered(at_once, of_worker).boxed()
     }
 }
 
