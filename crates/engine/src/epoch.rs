@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
-use tidewater_model::Rank;
 use tidewater_model::hash::{below, mix};
+use tidewater_model::{Rank, VertexId};
 
 use crate::Settings;
 
@@ -59,15 +59,31 @@ impl Epoch {
     }
 }
 
-/// The worker that records a vertex's owner and serves its results, or gathers the group with this key.
+/// The worker that records a vertex's owner and serves its results.
 #[inline]
-pub(crate) fn home(key: u64, worker_count: usize) -> Rank {
-    below(mix(key), worker_count)
+pub(crate) fn home(id: VertexId, worker_count: usize) -> Rank {
+    below(mix(id), worker_count)
+}
+
+/// The worker that gathers the group with this key. It is not the key's [`home`], because a program may well choose keys
+/// by that same hash: communities are named after the member whose hash is least.
+#[inline]
+pub(crate) fn group_home(key: u64, worker_count: usize) -> Rank {
+    home(mix(key), worker_count)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn groups_named_after_their_least_hash_spread_evenly() {
+        let mut counts = [0; 10];
+        for first in (0..200_000).step_by(20) {
+            counts[group_home((first..first + 20).min_by_key(|&id| mix(id)).unwrap(), counts.len())] += 1;
+        }
+        assert!(counts.iter().all(|count| (850..1_150).contains(count)), "{counts:?}");
+    }
 
     fn backups(machines: &str) -> Vec<Option<Rank>> {
         let member =

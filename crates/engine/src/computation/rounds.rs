@@ -10,7 +10,7 @@ use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::surroundings::Around;
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
-use crate::epoch::home;
+use crate::epoch::group_home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 
@@ -103,7 +103,7 @@ impl<P: Program> Incremental<P> {
         let (mut members, mut leavers) = (Drafts::default(), Drafts::default());
         let worker_count = self.worker_count;
         let mut leave = |key: u64, slot: Slot| {
-            leavers.write_plain(home(key, worker_count), &Keyed { id: partition.id(slot), data: key });
+            leavers.write_plain(group_home(key, worker_count), &Keyed { id: partition.id(slot), data: key });
         };
         for slot in std::mem::take(&mut self.work.vanished) {
             self.program.group(self.outcomes[slot as usize]).into_iter().for_each(|key| leave(key, slot));
@@ -122,7 +122,7 @@ impl<P: Program> Incremental<P> {
                 leave(former, slot);
             }
             match group {
-                Some(key) => members.write_plain(home(key, worker_count), &Keyed { id, data: outcome }),
+                Some(key) => members.write_plain(group_home(key, worker_count), &Keyed { id, data: outcome }),
                 None => {
                     let row = self.program.row(outcome, &Default::default());
                     self.publication.writer(&self.schema, worker_count).row(id, &row);
