@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
-/// Up to this many workers, the second hop costs more than the frames that it saves.
-const DIRECT_WORKERS_MAX: usize = 24;
+/// Up to this many workers, the second hop costs more than the frames that it saves. See `docs/benchmarks.md`.
+const DIRECT_WORKERS_MAX: usize = 16;
 
 /// How workers reach each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
