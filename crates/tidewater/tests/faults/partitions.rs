@@ -2,6 +2,8 @@
 //!
 //! Clients can always reach both gateways, so that whatever a cut-off side believes comes out.
 
+mod stale_leader;
+
 use std::process::Command;
 
 use tempfile::TempDir;

@@ -1,0 +1,124 @@
+//! A broker that is cut off from the rest of Kafka goes on telling its clients that it leads. They must find out.
+//!
+//! The cut is aimed at the leader of each topic in turn, and lasts until those who use that topic have carried on.
+
+use std::process::Command;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::client::DefaultClientContext;
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::util::Timeout;
+use tidewater_harness::{PATIENCE, Process, wait_for};
+use tidewater_storage::{KafkaSpec, LogSpec, open_log};
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+
+use super::{BROKERS, CONTROLLERS, GATEWAYS, address, cut, heal, list, number, start};
+use crate::BINARY;
+use crate::site::in_namespaces;
+
+const QUESTION_LIMIT: Duration = Duration::from_secs(2);
+
+#[test]
+fn the_logs_move_on_without_it() {
+    in_namespaces(|| {
+        let (_machines, clients) = start();
+        cut_off_the_leader_of("tidewater-control");
+        clients.carry_on("cutting off the leader of the control log");
+        heal();
+
+        let stale = cut_off_the_leader_of("tidewater-updates");
+        clients.carry_on("cutting off the leader of the update log");
+        // The log must outgrow whatever the old leader took and could not copy.
+        clients.endure(100);
+        read_the_latest_knowing_only(stale, clients.progress().acknowledged);
+        heal();
+        clients.acquit();
+    });
+}
+
+/// A bad record tries the feed's consumer and its producer, and writes nothing that the audit would not expect.
+#[test]
+fn a_feed_moves_on_without_it() {
+    in_namespaces(|| {
+        let (_machines, clients) = start();
+        let replicas = BROKERS.map(|name| number(name) as i32);
+        for topic in ["calls", "rejects"] {
+            let assignment = [&replicas[..]];
+            let new = NewTopic::new(topic, 1, TopicReplication::Variable(&assignment));
+            let options = AdminOptions::new().request_timeout(Some(PATIENCE));
+            block_on(admin(&BROKERS).create_topics([&new], &options)).unwrap().remove(0).unwrap();
+        }
+        let mut feed = Command::new(BINARY);
+        feed.args(["feed", "calls", "--topic=calls", "--dead-letters=rejects"]);
+        feed.env("TIDEWATER_URL", format!("http://{}:7400", address(GATEWAYS[0])));
+        let _feed = Process::spawn(feed.env("TIDEWATER_KAFKA", spec(&BROKERS).to_string()));
+
+        send_a_bad_record(&BROKERS);
+        let stale = cut_off_the_leader_of("calls");
+        send_a_bad_record(&all_but(stale));
+        heal();
+        clients.carry_on("healing");
+        clients.acquit();
+    });
+}
+
+/// Returns its name once all the others have heard that it no longer leads.
+fn cut_off_the_leader_of(topic: &str) -> &'static str {
+    let stale = wait_for("every broker to agree, and be in sync", || {
+        let views = BROKERS.map(|name| view_of(name, topic));
+        let (leader, in_sync) = views[0]?;
+        (in_sync == BROKERS.len() && views.iter().all(|&view| view == views[0])).then_some(leader)
+    });
+    cut(&[stale], &[&CONTROLLERS[..], &BROKERS].concat());
+    for name in all_but(stale) {
+        wait_for("a new leader", || view_of(name, topic).filter(|&(leader, _)| leader != stale));
+    }
+    assert_eq!(view_of(stale, topic).unwrap().0, stale);
+    stale
+}
+
+/// Which broker leads a topic and how many are in sync, in the opinion of this one.
+fn view_of(broker: &str, topic: &str) -> Option<(&'static str, usize)> {
+    let metadata = wait_for(&format!("an answer from {broker}"), || {
+        let metadata = admin(&[broker]).inner().fetch_metadata(Some(topic), QUESTION_LIMIT).ok()?;
+        // A new client may already have wandered off to another broker.
+        metadata.orig_broker_name().starts_with(&format!("{}:", address(broker))).then_some(metadata)
+    });
+    let partition = metadata.topics().first()?.partitions().first()?;
+    let leader = BROKERS.into_iter().find(|name| number(name) as i32 == partition.leader())?;
+    Some((leader, partition.isr().len()))
+}
+
+/// The stale broker will say that there is no such position, and that must not be taken for a loss.
+fn read_the_latest_knowing_only(stale: &str, position: u64) {
+    let runtime = Runtime::new().unwrap();
+    let log = open_log(&LogSpec::Kafka(spec(&[stale])), "updates", runtime.handle()).unwrap();
+    let next = runtime.block_on(async { timeout(PATIENCE, log.read_after(position).next()).await });
+    assert_eq!(next.unwrap().unwrap().position, position + 1);
+    wait_for("the true end of the log", || runtime.block_on(log.end()).ok().filter(|&end| end > position));
+}
+
+/// Waits until the feed has set it aside.
+fn send_a_bad_record(brokers: &[&str]) {
+    let rejects = || Some(admin(brokers).inner().fetch_watermarks("rejects", 0, QUESTION_LIMIT).ok()?.1);
+    let before = wait_for("a count of the rejects", rejects);
+    let mut config = spec(brokers).producer_config();
+    let producer: FutureProducer = config.set("message.timeout.ms", PATIENCE.as_millis().to_string()).create().unwrap();
+    block_on(producer.send(FutureRecord::<(), _>::to("calls").payload("not a call"), Timeout::Never)).unwrap();
+    wait_for("the feed to set a record aside", || rejects().filter(|&count| count > before));
+}
+
+fn all_but(broker: &str) -> Vec<&'static str> {
+    BROKERS.into_iter().filter(|&name| name != broker).collect()
+}
+
+fn admin(brokers: &[&str]) -> AdminClient<DefaultClientContext> {
+    spec(brokers).client_config().create().unwrap()
+}
+
+fn spec(brokers: &[&str]) -> KafkaSpec {
+    format!("kafka://{}", list(brokers, |name| format!("{}:9092", address(name)))).parse().unwrap()
+}
