@@ -12,6 +12,7 @@ const TOOLS: &[(&str, &str)] = &[
     ("c++", "g++"),
     ("java", "default-jre-headless"),
     ("mvn", "maven"),
+    // Too old to build SeaweedFS, but the tests use it to fetch a Go that is not.
     ("go", "golang-go"),
     ("python3", "python3-venv"),
     ("promtool", "prometheus"),
