@@ -17,7 +17,7 @@ looked hardest (incremental rounds, hubs, both ends of an edge moving at once) o
 | One failed read of an import cost an epoch, and a missing one cost epochs for ever | The storms' counts | `2f3bc9d`: retry, or halt and say why |
 | The log could be trimmed while one object was in every kept checkpoint | Reading only: **no seed hit it**, though it could have lost acknowledged updates | `aeed6fa`, with a unit test |
 | A worker that thawed in an old epoch reported collected checkpoints and a trimmed log as damage | Storms; the first fix still left 2 in 15,000. `sleeper` then failed 14 of 20 | `8ccb80b`, `9e7508f`: ask the control log first |
-| Forged frames, responses and checkpoints caused a 6 GiB allocation, and panics in ten places | Fuzzing with resealed checksums | `3186810`, `a0796f6`, `a777b7d` |
+| Forged frames, responses and checkpoints caused a 6 GiB allocation, and panics in nine places | Fuzzing with resealed checksums | `3186810`, `a0796f6`, `a777b7d` |
 
 Random storms missed both livelocks, because their faults heal and a livelock then ends. It takes a fault that stays,
 which is what the drills are for.
@@ -60,3 +60,63 @@ brought the `saved` check, faults aimed at recoveries, and the `zombie-epoch` dr
 
 The stale frame is still caught only by luck. The gateway and the real logs are outside the simulator, so the early
 acknowledgement proves that the check works, and nothing about them.
+
+## The long campaign
+
+70,000 storms ran, from seed 1,000,000, on 12 threads of a busy machine. **That is short of the 100,000 intended**, for
+lack of time; `storm --seed 1070000 --count 30000` runs the rest. The engine changed meanwhile:
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `a0796f6` | 15,000 | 2 |
+| `9e7508f` | 30,000 | 0 |
+| `3cdd5e6` | 25,000 | 0 |
+
+The two failures (1002867 and 1010146) were the false alarm that `9e7508f` fixed. Between them the runs reached:
+
+```
+      283,071  checkpoint writes retried
+      114,825  checkpoints not cached
+       21,628  chores put off
+    2,142,568  compactions
+      204,469  control appends retried
+      326,154  epochs
+       37,826  epochs given up: a frame was lost
+       10,219  epochs given up: a peer was silent
+        6,133  epochs given up: cut off
+        1,907  epochs given up: superseded
+    2,126,266  exports checked
+      105,433  failed appends that landed later
+       16,867  fallbacks to an older checkpoint
+       31,518  fault: broken connections
+       18,877  fault: computing stalled
+       33,045  fault: crash
+       33,146  fault: crash, disk corrupt
+       32,886  fault: crash, disk lost
+       32,587  fault: crash, disk stale
+       37,752  fault: damaged checkpoints
+        9,363  fault: dead store
+       31,570  fault: delays
+       56,453  fault: freeze
+        9,430  fault: full disk
+        9,439  fault: full memory
+        9,452  fault: migration paused or capped
+       50,527  fault: partition
+       37,850  fault: partition, one way
+       18,965  fault: restart on other workers
+       18,887  fault: worker added
+       19,145  fault: worker retired
+       36,853  faults aimed at a recovery
+        3,101  hubs demoted
+       20,492  hubs offered
+        4,299  hubs promoted
+       63,259  import reads retried
+   55,710,647  moves
+   23,844,098  reads checked
+    2,522,743  reads refused
+    5,914,748  records acknowledged
+    2,514,321  records trimmed
+       70,000  seeds
+   23,547,266  supersteps
+    3,471,148  virtual seconds
+```
