@@ -21,9 +21,12 @@ def plot(runs, title, path):
     figure.suptitle(title)
     panels = figure.subplots(1, len(stages), squeeze=False)[0]
     for index, (panel, stage) in enumerate(zip(panels, stages)):
+        end = max(run[index]["cuts"][-1][0] for run in runs.values())
         for policy, (label, colour) in STYLES.items():
             if policy in runs:
-                panel.plot(*zip(*runs[policy][index]["cuts"]), label=label, color=colour, linewidth=1.8)
+                # A stage ends when the cluster is idle, so its last cut would stand for ever.
+                cuts = runs[policy][index]["cuts"]
+                panel.plot(*zip(*cuts, (end, cuts[-1][1])), label=label, color=colour, linewidth=1.8)
         panel.axhline(stage["offline_cut"], label="KaMinPar, offline", color="black", linestyle="--", linewidth=1)
         panel.set(title=stage["title"], xlabel="seconds", ylim=(0, 1))
         panel.margins(x=0)

@@ -8,6 +8,7 @@ Every run ends with `tidewater verify`, and a run that fails it gives no figures
 
 import argparse
 import json
+import re
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
@@ -58,7 +59,7 @@ class Experiment:
         cluster.status()
         cluster.run("migration", "pause")
         if options.edges:
-            position = json.loads(cluster.run("import", options.edges, "--json"))["position"]
+            position = re.search(r"position (\d+)", cluster.run("import", options.edges))[1]
             cluster.status(f"min_cutoff={position}")
         else:
             cluster.run(*self.workload(), "--load-only", "0/1")

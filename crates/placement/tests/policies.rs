@@ -197,7 +197,26 @@ fn a_cap_on_migration_only_slows_building() {
     let mut cluster = Cluster::new(Strategy::Adaptive, 4, 1, &towns(&[200; 30]));
     cluster.load_allowance = 300;
     settle(&mut cluster);
-    assert!(cluster.cut() < 0.06, "{}", cluster.cut());
+    assert!(cluster.cut() < 0.06 && cluster.offered_max <= 300, "{} {}", cluster.cut(), cluster.offered_max);
+}
+
+#[test]
+fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hands() {
+    let edges = towns(&[20_000; 16]);
+    let mut cluster = Cluster::new(Strategy::Adaptive, 2, 1, &edges);
+    let mut visitors = (1_000_000..).step_by(500);
+    while cluster.step() {
+        let first = visitors.next().unwrap();
+        for visitor in first..first + 500 {
+            let host = |visitor| pick(0, 320_000, [visitor, 0, 3]);
+            cluster.set_edge(visitor - 500, host(visitor - 500), false);
+            cluster.set_edge(visitor, host(visitor), true);
+        }
+        assert!(cluster.rounds < 2_000 && cluster.imbalance() <= 1.15);
+    }
+    assert!(cluster.standings.iter().all(|standing| standing.load > 1_400_000));
+    assert!(cluster.ties_read_max <= 2_100_000 && cluster.offered_max <= 128_000);
+    assert!(cluster.cut() < 0.05, "{}", cluster.cut());
 }
 
 #[test]

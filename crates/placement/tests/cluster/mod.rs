@@ -1,5 +1,7 @@
 //! A cluster's worth of policies over one graph in memory: the engine's part in placement, and nothing else of it.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 use tidewater_model::hash::{Map, below, mix};
@@ -33,6 +35,7 @@ pub struct Partition {
     free: Vec<Slot>,
     changed: Vec<Slot>,
     standing: Standing,
+    ties_read: AtomicU64,
 }
 
 impl Partition {
@@ -111,6 +114,7 @@ impl LocalGraph for Partition {
     }
 
     fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
+        self.ties_read.fetch_add(self.vertex(slot).ties.len() as u64, Relaxed);
         for tie in &self.vertex(slot).ties {
             visit(tie.slot, u32::from(tie.outward) + u32::from(tie.inward));
         }
@@ -134,6 +138,9 @@ pub struct Cluster {
     pub moves: u64,
     /// Moves that undid the vertex's last one, within `UNDO_ROUNDS` of it.
     pub returns: u64,
+    /// The most ties that one policy has read in one superstep, and the most load that one has offered.
+    pub ties_read_max: u64,
+    pub offered_max: u64,
 }
 
 const UNDO_ROUNDS: u64 = 10;
@@ -153,6 +160,8 @@ impl Cluster {
             rounds: 0,
             moves: 0,
             returns: 0,
+            ties_read_max: 0,
+            offered_max: 0,
         };
         cluster.restart(strategy, workers, seed);
         for &(src, dst) in edges {
@@ -173,6 +182,7 @@ impl Cluster {
             free: Vec::new(),
             changed: Vec::new(),
             standing: Standing::default(),
+            ties_read: AtomicU64::default(),
         };
         let mut old = std::mem::replace(&mut self.partitions, (0..workers).map(empty).collect());
         for (owner, slot) in self.places.iter_mut().flatten() {
@@ -246,6 +256,8 @@ impl Cluster {
         if answers[0] {
             self.hold_round();
         }
+        let ties_read = self.partitions.iter().map(|partition| partition.ties_read.swap(0, Relaxed));
+        self.ties_read_max = ties_read.fold(self.ties_read_max, u64::max);
         answers[0]
     }
 
@@ -258,7 +270,7 @@ impl Cluster {
             workers.map(|(partition, policy)| policy.offer(partition, round(partition.rank))).collect();
         let mut inboxes = vec![Vec::new(); standings.len()];
         for (from, offers) in offered.iter().enumerate() {
-            assert!(offers.iter().map(|offer| offer.request.load).sum::<u64>() <= load_allowance);
+            self.offered_max = self.offered_max.max(offers.iter().map(|offer| offer.request.load).sum());
             for offer in offers {
                 let load: u64 = offer.vertices.iter().map(|&slot| self.partitions[from].load(slot)).sum();
                 assert!(offer.to != from && offer.request.load == load);
