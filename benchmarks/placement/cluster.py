@@ -4,7 +4,7 @@ import json
 import subprocess
 import threading
 import time
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 SAMPLE_INTERVAL_S = 0.25
 
@@ -33,6 +33,11 @@ class Cluster:
             except OSError:
                 time.sleep(SAMPLE_INTERVAL_S)
         raise RuntimeError("the cluster has stopped")
+
+    def apply(self, csv):
+        """Sends one batch, and waits until reads show it."""
+        with urlopen(Request(f"{self.url}/v1/updates", csv.encode(), {"Content-Type": "text/csv"})) as answer:
+            self.status(f"min_cutoff={json.load(answer)['position']}")
 
     def wait_until(self, condition):
         while not condition(status := self.status()):

@@ -3,14 +3,17 @@
 
 Each policy gets a fresh cluster. The graph is loaded with migration paused, and then goes through these stages:
 building, while updates flow; churn, in which every edge is replaced once; and, if asked for, a mass relocation.
+A cluster that is slow has fewer, larger supersteps, which saves it bytes; --steps gives all the very same ones.
 Every run ends with `tidewater verify`, and a run that fails it gives no figures.
 """
 
 import argparse
 import json
 import re
+import subprocess
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -20,6 +23,7 @@ from plot import STYLES, plot
 
 ROOT = Path(__file__).resolve().parents[2]
 RELOCATION_SECONDS = 20
+STEP_UPDATES = 5_000
 
 
 def parse_options():
@@ -36,6 +40,7 @@ def parse_options():
     add("--build-seconds", type=int, default=45, help="how long they flow; building may go on after that")
     add("--churn-rate", type=int, default=200_000, help="updates a second in the churn")
     add("--churn", type=float, default=1, help="how many times every edge is replaced; 0 skips the stage")
+    add("--steps", type=int, default=0, help="instead of any stream, this many batches, each in a superstep of its own")
     add("--relocation", type=float, default=0, help="the share of subscribers who then relocate at once")
     add("--port", type=int, default=7400, help="the first of the cluster's ports")
     add("--binary", default=str(ROOT / "target/release/tidewater"), help="made by `cargo build --release`")
@@ -46,64 +51,94 @@ def parse_options():
 class Experiment:
     """One policy on one cluster."""
 
-    def __init__(self, options, cluster, yardstick):
-        self.options, self.cluster, self.yardstick = options, cluster, yardstick
-        self.streams = []
+    def __init__(self, options, policy, cluster, yardstick):
+        self.options, self.policy, self.cluster, self.yardstick = options, policy, cluster, yardstick
+        self.streams, self.began = [], 0
 
     def workload(self):
         sparse = ["--sparse"] if self.options.sparse else []
-        return ["bench", "--subscribers", self.options.subscribers, "--seed", self.options.seed, *sparse]
+        return ["--subscribers", self.options.subscribers, "--seed", self.options.seed, *sparse]
 
     def run(self):
-        options, cluster = self.options, self.cluster
-        cluster.status()
-        cluster.run("migration", "pause")
-        if options.edges:
-            position = re.search(r"position (\d+)", cluster.run("import", options.edges))[1]
-            cluster.status(f"min_cutoff={position}")
-        else:
-            cluster.run(*self.workload(), "--load-only", "0/1")
-        cluster.start_sampling()
-        stages = [self.stage("Building from hash", options.build_rate, 0 if options.edges else options.build_seconds)]
-        if options.churn and not options.edges:
+        options = self.options
+        self.load()
+        has_streams = not (options.edges or options.steps)
+        stream = partial(self.stream, options.build_rate, options.build_seconds) if has_streams else self.build_at_rest
+        stages = [self.stage("Building from hash", stream)]
+        if options.steps:
+            stages.append(self.stage(f"{options.steps} supersteps of {STEP_UPDATES:,} updates", self.steps))
+        if has_streams and options.churn:
             seconds = max(1, round(2 * options.churn * stages[0]["edges"] / options.churn_rate))
-            stages.append(self.stage(f"Churn: {options.churn:.0%} of edges replaced", options.churn_rate, seconds))
-        if options.relocation:
-            start = sum(seconds for _, seconds in self.streams) + 1
-            event = ["--relocation", f"{options.relocation}@{start}+1"]
+            title = f"Churn: {options.churn:.0%} of edges replaced"
+            stages.append(self.stage(title, partial(self.stream, options.churn_rate, seconds)))
+        if has_streams and options.relocation:
+            event = ["--relocation", f"{options.relocation}@1+1"]
             title = f"{options.relocation:.0%} relocate at once"
-            stages.append(self.stage(title, options.build_rate, RELOCATION_SECONDS, *event))
-        print(cluster.run("verify").strip(), flush=True)
+            stages.append(self.stage(title, partial(self.stream, options.build_rate, RELOCATION_SECONDS, *event)))
+        print(self.cluster.run("verify").strip(), flush=True)
         return stages
 
-    def stage(self, title, rate, seconds, *event):
+    def load(self):
         cluster = self.cluster
-        before, stream = cluster.status("workers=true"), None
-        if seconds:
-            earlier = ["--after", ",".join(f"{rate}x{seconds}" for rate, seconds in self.streams)] * bool(self.streams)
-            pace = ["--rate", rate, "--duration", seconds, *earlier, *event]
-            stream = cluster.start(*self.workload(), "--loaded", *pace, "--verify", "none", "--json")
-            self.streams.append((rate, seconds))
-            cluster.wait_until(lambda status: status["cutoff"] > before["cutoff"] or stream.poll() is not None)
-        began = cluster.seconds()
-        cluster.run("migration", "resume")
-        report = json.loads(finish(stream)) if stream else None
+        cluster.status()
+        cluster.run("migration", "pause")
+        if self.options.edges:
+            position = re.search(r"position (\d+)", cluster.run("import", self.options.edges))[1]
+            cluster.status(f"min_cutoff={position}")
+        else:
+            cluster.run("bench", *self.workload(), "--load-only", "0/1")
+        cluster.start_sampling()
+
+    def stage(self, title, drive):
+        """`drive` calls `begin` when its updates are about to flow, and returns a report on them, if it has one."""
+        cluster = self.cluster
+        before = cluster.status("workers=true")
+        report = drive()
         cluster.wait_until_idle()
         after = cluster.status("workers=true")
         if after["epoch"] != before["epoch"]:
             raise RuntimeError("the cluster had to recover, which restarted its counters")
-        samples = [{**sample, "seconds": sample["seconds"] - began} for sample in cluster.samples]
+        samples = [{**sample, "seconds": sample["seconds"] - self.began} for sample in cluster.samples]
         samples = [sample for sample in samples if sample["seconds"] >= 0]
         offline = self.yardstick.start(cluster, after["checksum"])
         return {"title": title, "offline_cut": offline} | figures(before, after, samples, report)
+
+    def begin(self):
+        self.began = self.cluster.seconds()
+        self.cluster.run("migration", "resume")
+
+    def build_at_rest(self):
+        superstep = self.cluster.status()["superstep"]
+        self.begin()
+        self.cluster.status(f"min_superstep={superstep + 1}")
+        self.cluster.wait_until(lambda status: status["placement_passes"] or self.policy == "hash")
+
+    def stream(self, rate, seconds, *event):
+        cutoff = self.cluster.status()["cutoff"]
+        earlier = ["--after", ",".join(self.streams)] if self.streams else []
+        pace = ["--rate", rate, "--duration", seconds, *earlier, *event]
+        bench = self.cluster.start("bench", *self.workload(), "--loaded", *pace, "--verify", "none", "--json")
+        self.streams.append(f"{rate}x{seconds}")
+        self.cluster.wait_until(lambda status: status["cutoff"] > cutoff or bench.poll() is not None)
+        self.begin()
+        return json.loads(finish(bench))
+
+    def steps(self):
+        with tempfile.TemporaryDirectory() as folder:
+            pace = ["--rate", STEP_UPDATES, "--duration", 2 * self.options.steps, "--out", folder]
+            subprocess.run([self.options.binary, "simulate", *map(str, self.workload() + pace)], check=True)
+            header, *rows = [row.split(",", 1)[1] for row in Path(folder, "stream.csv").read_text().splitlines()]
+        self.begin()
+        for first in range(0, self.options.steps * STEP_UPDATES, STEP_UPDATES):
+            self.cluster.apply("\n".join([header, *rows[first : first + STEP_UPDATES]]))
+        print(f"The steps took {self.cluster.seconds() - self.began:.1f} s.")
 
 
 class Yardstick:
     """KaMinPar's cuts, worked out in the background. All policies see the same graphs, so each is done once."""
 
-    def __init__(self, folder, parts):
-        self.folder, self.parts, self.cuts = folder, parts, {}
-        self.pool = ProcessPoolExecutor(2, get_context("spawn"))
+    def __init__(self, pool, folder, parts):
+        self.pool, self.folder, self.parts, self.cuts = pool, folder, parts, {}
 
     def start(self, cluster, checksum):
         if checksum not in self.cuts:
@@ -154,13 +189,16 @@ def describe(stage):
 
 def main():
     options, runs = parse_options(), {}
-    with tempfile.TemporaryDirectory() as folder:
-        yardstick = Yardstick(Path(folder), options.workers)
+    with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(2, get_context("spawn")) as pool:
+        yardstick = Yardstick(pool, Path(folder), options.workers)
         for policy in options.policies:
             print(f"Running {policy}.", flush=True)
             settings = ["--workers", str(options.workers), "--programs", options.programs, "--placement", policy]
-            with tempfile.TemporaryDirectory() as data, Cluster(options.binary, data, options.port, settings) as cluster:
-                runs[policy] = Experiment(options, cluster, yardstick).run()
+            with (
+                tempfile.TemporaryDirectory() as data,
+                Cluster(options.binary, data, options.port, settings) as cluster,
+            ):
+                runs[policy] = Experiment(options, policy, cluster, yardstick).run()
             for stage in runs[policy]:
                 stage["offline_cut"] = stage["offline_cut"].result()
                 print(f"{policy}: {stage['title']}: {describe(stage)}", flush=True)

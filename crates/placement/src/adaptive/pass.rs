@@ -39,10 +39,9 @@ impl Pass {
 
     pub(super) fn forget_slots(&mut self) {
         self.hubs.clear();
-        self.step = match self.step {
-            Step::Done | Step::Offering(_) => Step::Done,
-            Step::Ready | Step::Drawing(_) | Step::Planning(..) => Step::Ready,
-        };
+        if self.is_busy() {
+            self.step = Step::Ready;
+        }
     }
 
     pub(super) fn is_busy(&self) -> bool {
