@@ -159,7 +159,7 @@ impl Steering {
     fn terms_of(&self, stage: Stage) -> Terms {
         let squeezed_slack = (LOOSE_SLACK - SQUEEZE_STEP * self.history.len() as f32).max(TIGHT_SLACK);
         let (slack, fare, margin) = match stage {
-            Stage::Watching => (UPKEEP_SLACK, 0.1, 2.0),
+            Stage::Watching => (UPKEEP_SLACK, 0.1, 3.0),
             Stage::Surveying => (TIGHT_SLACK, 0.005, 0.0),
             Stage::Gathering => (LOOSE_SLACK, 0.02, 1.0),
             Stage::Refining => (LOOSE_SLACK, 0.005, 0.0),
