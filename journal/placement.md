@@ -21,7 +21,8 @@ Putting that margin back reproduces the failure, and hardly touches a dense grap
 | Margin of 1 | 1.67 | 3.01 | 1.11 | 1.01 (3.05) | 1.07 (3.03) |
 | No margin, fare 0.02 instead of 0.005 | 1.26 | 1.22 | 1.03 | 1.05 (2.78) | 1.08 (2.90) |
 
-The margin does save moves. So building has it while the cut falls briskly, and then drops it: 1.00 (3.33) became 1.02 (2.91).
+The margin does save moves. So building has it while the cut falls briskly, and then drops it: with it in
+the first ten passes, 3.33 moves became 3.00 at the same cut.
 
 ## Which groups
 
@@ -37,9 +38,9 @@ The margin does save moves. So building has it while the cut falls briskly, and 
 
 ## Fewer moves
 
-The first version at 1M on 64 workers took 3.7 moves a vertex, most of them in the first ten passes.
+The first version at 1M on 64 workers took 3.7 moves a vertex. At 200,000, four in five were in the first ten passes.
 
-- **One direction a round** between two workers, instead of a coin: moves undone fell from 10% to 5% on the dense graph, and from
+- **One direction a round** between two workers: moves undone fell from 10% to 5% on the dense graph, and from
   14% to 5% on the sparse one, against no damping at all (draft, 16 workers).
 - **Moves for price alone only from nearly full workers:** 3.40 to 3.19. None larger than the sender's surplus: 3.33 to 3.12.
   That limit left one new worker among 25 half empty, as nobody had a whole town to spare, so it is lifted while one is vacant.
@@ -70,7 +71,7 @@ I expected a wider margin to bring the undone moves under 1%. It did not, and I 
 On 64 real workers in churn, busy time fitted 0.82 of a worker's relative load plus 0.18 of its relative mirrors: a mirror costs
 about two units of load. Mirrors reached 1.76 of the mean, on workers with about twice the usual cut edges.
 Counting mirrors beyond 1.2 of the mean as load took the modelled worst time from 1.27 to 1.13 on 64 workers and from 1.36 to 1.22
-on 120, at the same cut. On real clusters, with other seeds, the busiest worker other than worker 0 went from 1.25 to 1.15.
+on 120, at the same cut. On real clusters, with other seeds, the busiest worker other than worker 0 went from 1.25 to 1.15 and 1.19.
 
 Worker 0 also sequences the updates, and was the busiest of all, at 1.2 to 1.6 of the mean. Placement does not yet allow for that.
 
@@ -78,7 +79,7 @@ Worker 0 also sequences the updates, and was the busiest of all, at 1.2 to 1.6 o
 
 A pass is an `async` function that charges a meter for the ties it reads, and is polled once a round. With 8M of load on each of
 two workers, a round's deciding took 32 ms of CPU at the median and 90 ms at worst, and had at most 87 MB allocated, which is
-23 bytes an edge, given back after each pass. On real workers, shipping the vertices takes several times longer than deciding.
+23 bytes an edge, given back after each pass. In a profile of real workers' first passes, shipping took several times longer than deciding.
 
 A new epoch on a placement that churn had worn for a whole replacement made one survey and no moves, on 16, 64 and 120 workers.
 At 1M, going from 16 workers to 20 took 14 passes and 0.40 moves a vertex, where 0.2 is the least possible; 64 to 80 took 0.58.

@@ -78,6 +78,7 @@ fn ends(row: &str, first_column: usize) -> Result<(u64, u64)> {
 /// Prints the state of the cluster, with the moves since the last report.
 fn report(title: &str, cluster: &mut Cluster) {
     let (moves, returns) = (std::mem::take(&mut cluster.moves), std::mem::take(&mut cluster.returns));
+    cluster.last_moves.clear();
     println!(
         "{title}: cut {:.4}, imbalance {:.3}, at most {} mirrors, \
          {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",

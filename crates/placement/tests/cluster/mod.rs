@@ -128,7 +128,7 @@ pub struct Cluster {
     numbers: Map<VertexId, u32>,
     places: Vec<Option<(Rank, Slot)>>,
     /// For each vertex that has moved: where from, and in which round.
-    last_moves: Map<u32, (Rank, u64)>,
+    pub last_moves: Map<u32, (Rank, u64)>,
     /// The operator's cap.
     pub load_allowance: u64,
     /// As of the last superstep.
