@@ -64,7 +64,9 @@ Upkeep's margin, after every edge was replaced at 1M subscribers:
 | 2 | 1.10 | 0.0069 | 0.4% | 0.232 | 0.0029 | 1.3% |
 | **3** | 1.12 | 0.0048 | 0.3% | 0.236 | 0.0024 | 1.4% |
 
-I expected a wider margin to bring the undone moves under 1%. It did not, and I have not found out which moves they are.
+I expected a wider margin to bring the undone moves under 1%, and it did not. All 504 of them on 64 workers turned out to reverse
+*building's* last, narrow moves. Of upkeep's own moves, none was undone within ten rounds, on 16 workers or 64. The replay now
+counts only those.
 
 ## What sets the slowest worker's time
 
