@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tempfile::NamedTempFile;
 use tidewater_audit::{Check, Plan, Progress, Recorder, Verdict};
 use tidewater_harness::{Cluster, Node, wait_for};
 
@@ -19,14 +20,18 @@ pub const WINDOW: &str = "--window=12s";
 /// The load on a cluster, however that was started.
 pub struct Clients {
     recorder: Recorder,
+    // Dropped after the recorder has finished writing it.
+    history: Evidence,
     gateways: Vec<String>,
     started: Instant,
 }
 
 impl Clients {
-    pub fn start(plan: Plan) -> Self {
+    pub fn start(mut plan: Plan) -> Self {
+        let history = Evidence(NamedTempFile::with_suffix(".history.gz").unwrap());
+        plan.history.get_or_insert_with(|| history.0.path().into());
         let gateways = plan.gateways.clone();
-        Self { recorder: Recorder::start(plan).unwrap(), gateways, started: Instant::now() }
+        Self { recorder: Recorder::start(plan).unwrap(), history, gateways, started: Instant::now() }
     }
 
     pub fn progress(&self) -> Progress {
@@ -88,7 +93,7 @@ impl Clients {
 
     /// Ends the load. Every promise must have held, and every check must have had something to judge.
     pub fn acquit(self) -> Verdict {
-        let verdict = self.recorder.finish().unwrap();
+        let (_history, verdict) = (self.history, self.recorder.finish().unwrap());
         println!("{verdict}");
         assert!(verdict.is_clean(), "a promise was broken");
         assert!(Check::ALL.iter().all(|check| verdict.counts.contains_key(check)), "a check had nothing to judge");
@@ -100,6 +105,18 @@ impl Clients {
         let verdict = self.recorder.abandon().unwrap();
         println!("{verdict}");
         verdict.broken()
+    }
+}
+
+/// A file of history that outlasts its test if that fails.
+struct Evidence(NamedTempFile);
+
+impl Drop for Evidence {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the history is kept in {}", self.0.path().display());
+        }
     }
 }
 
