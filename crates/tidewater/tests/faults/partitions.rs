@@ -156,22 +156,22 @@ fn start() -> ((Vec<Process>, TempDir), Clients) {
         ));
     }
     let folder = tempfile::tempdir().unwrap();
-    let launch = |name| {
-        let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {}", arguments(name));
+    let launch = |name, arguments: String| {
+        let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {arguments}");
         Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&folder))
     };
-    let mut nodes: Vec<_> = everyone().into_iter().map(launch).collect();
-    let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
+    let mut nodes: Vec<_> = everyone().into_iter().map(|name| launch(name, arguments(name))).collect();
     // A node gives up if Kafka is slow to start, and expects whatever runs it to start it again.
-    for name in COORDINATORS.into_iter().chain(GATEWAYS) {
-        let node = &mut nodes[number(name) - 1];
-        wait_for(&format!("{name} to listen"), || {
+    wait_for("every node to start", || {
+        for (name, node) in everyone().into_iter().zip(&mut nodes) {
             if node.ended().is_some() {
-                *node = launch(name);
+                *node = launch(name, arguments(name).replace(" --new", ""));
             }
-            node.output().contains("INFO listening").then_some(())
-        });
-    }
+        }
+        let listens = |name: &&str| nodes[number(name) - 1].output().contains("INFO listening");
+        COORDINATORS.iter().chain(&GATEWAYS).all(listens).then_some(())
+    });
+    let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
     let clients = Clients::start(Plan::new(urls));
     clients.carry_on("the start");
     ((nodes, folder), clients)
