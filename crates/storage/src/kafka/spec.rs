@@ -30,10 +30,18 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
     ("reconnect.backoff.max.ms", "500"),
 ];
 
-const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0"), ("request.timeout.ms", "1000"), ("message.timeout.ms", "5000")];
+const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0"), ("request.timeout.ms", "1000")];
 
-/// With several requests in flight, some acknowledgements after a fault name no offset.
-const PRODUCER_FIXED: &[(&str, &str)] = &[("acks", "all"), ("enable.idempotence", "true"), ("max.in.flight", "1")];
+const PRODUCER_FIXED: &[(&str, &str)] = &[
+    ("acks", "all"),
+    ("enable.idempotence", "true"),
+    // With several requests in flight, some acknowledgements after a fault name no offset.
+    ("max.in.flight", "1"),
+    // When the library gives up on a record, it sends the rest of that batch as new, though Kafka may have them. They
+    // would be in the log before the positions that their writers are told. So it never does, under either name.
+    ("message.timeout.ms", "0"),
+    ("delivery.timeout.ms", "0"),
+];
 
 const CONSUMER: &[(&str, &str)] = &[
     // The library wants a group, though a reader that is assigned its partition never joins one.
@@ -72,7 +80,7 @@ impl KafkaSpec {
         self.config(CONSUMER, CONSUMER_FIXED)
     }
 
-    /// Settings for a producer whose acknowledgements mean that a record is durable.
+    /// Settings for a producer whose acknowledgements mean that a record is durable. It never gives up on one.
     pub fn producer_config(&self) -> ClientConfig {
         let mut config = self.config(PRODUCER, PRODUCER_FIXED);
         config.set("message.max.bytes", BATCH_BYTES_MAX.to_string());

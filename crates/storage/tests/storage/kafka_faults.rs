@@ -187,3 +187,37 @@ async fn survives_a_crash_that_wipes_the_last_leader() {
     traffic.flows("under a new leader").await;
     traffic.assert_nothing_lost(&spec).await;
 }
+
+/// Two records share a batch that the leader has and cannot confirm, and the older one runs out of time. If the younger
+/// were then sent as new, it would be in the log before the position that its writer is told.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_is_not_sent_anew_when_its_neighbour_fails() {
+    let site = Site::new().await;
+    let (kafka, mut spec) = site.kafka().await;
+    let (plain, (members, _)) = (updates(&spec), replicas(&kafka, &spec).await);
+    spec.properties.insert("linger.ms".into(), "4000".into());
+    let lingering = updates(&spec);
+    insist(&*lingering, "first".into()).await;
+
+    // Without controllers, the leader cannot drop the followers that it waits for.
+    let (followers, controllers) = (&members[1..], controllers(&kafka));
+    controllers.iter().chain(followers).for_each(|member| signal(member.pid, Signal::STOP));
+    let older = async {
+        assert!(lingering.append("older".into()).await.is_err());
+        followers.iter().for_each(|member| signal(member.pid, Signal::CONT));
+    };
+    let younger = async {
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+        lingering.append("younger".into()).await
+    };
+    let ((), told) = tokio::join!(older, younger);
+    controllers.iter().for_each(|member| signal(member.pid, Signal::CONT));
+
+    let (mut reader, mut found) = (plain.read_after(0), Vec::new());
+    for _ in 0..insist(&*plain, "last".into()).await {
+        found.extend(Some(reader.next().await.unwrap()).filter(|entry| entry.payload == "younger"));
+    }
+    println!("the writer was told {told:?}");
+    assert!(found.len() <= 1, "{found:?}");
+    assert!(told.ok().is_none_or(|position| found[0].position == position), "{found:?}");
+}

@@ -5,11 +5,11 @@
 use std::process::Command;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{FutureProducer, FutureRecord};
-use rdkafka::util::Timeout;
 use tidewater_harness::{PATIENCE, Process, wait_for};
 use tidewater_storage::{KafkaSpec, LogSpec, open_log};
 use tokio::runtime::Runtime;
@@ -105,9 +105,9 @@ fn read_the_latest_knowing_only(stale: &str, position: u64) {
 fn send_a_bad_record(brokers: &[&str]) {
     let rejects = || Some(admin(brokers).inner().fetch_watermarks("rejects", 0, QUESTION_LIMIT).ok()?.1);
     let before = wait_for("a count of the rejects", rejects);
-    let mut config = spec(brokers).producer_config();
-    let producer: FutureProducer = config.set("message.timeout.ms", PATIENCE.as_millis().to_string()).create().unwrap();
-    block_on(producer.send(FutureRecord::<(), _>::to("calls").payload("not a call"), Timeout::Never)).unwrap();
+    let producer: FutureProducer = spec(brokers).producer_config().create().unwrap();
+    let mut delivery = producer.send_result(FutureRecord::<(), _>::to("calls").payload("not a call")).unwrap();
+    wait_for("Kafka to take a record", || (&mut delivery).now_or_never()).unwrap().unwrap();
     wait_for("the feed to set a record aside", || rejects().filter(|&count| count > before));
 }
 
