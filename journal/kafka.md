@@ -36,6 +36,52 @@ A deposed leader can say that the log is shorter than it is, and a log can be cu
 reader whose place is denied connects afresh and rereads its last record. Different bytes end it at once; a short log does
 only after ten seconds of denials. The clock can cause a needless stop there, never a wrong answer.
 
+## A leader that never hears that it was deposed
+
+The audit cut one broker off from the rest of Kafka and left it within reach of Tidewater. Kafka chose a new leader, and no
+superstep completed for the three minutes that the test waited. Killing and freezing had never shown this, because they break
+the connection. This broker answers fetches with nothing, and tells anyone who asks that it still leads.
+
+Every client asked twice a second, and librdkafka already prefers the higher leader epoch. But it puts the question to the
+broker that it spoke to last, and for a reader that is always the leader. So readers were stuck for good: the lead's, the
+coordinators' and the gateways'. Producers got away by luck, being replaced at each time-out: the lead's timed out twice,
+ten seconds apart. The feed, which never gives up on a client, was stuck too.
+
+The options were tried with `cargo test -p tidewater --test faults stale_leader`, which aims the cut at the leader of each topic:
+
+| Option | Longest stall of results |
+|---|---|
+| As it was | Over 180 s, when the test gave up |
+| Connect to every broker (`enable.sparse.connections=false`) | The same: the leader is still the one spoken to last |
+| That, and fetches that wait a second, which makes the library ask around them | 10.3 s; it does nothing for producers |
+| **After a second of silence, speak to every broker** | 4.4 and 4.1 s, of which about three are Kafka's |
+
+A second client as a witness was not built. The Rust binding does not show leader epochs, so it could not say which of two
+brokers is right, and every stuck client would have to be replaced, with whatever it had queued.
+
+The only call that goes to every broker is the one that lists consumer groups, so that is sent, and nobody waits for the answer.
+This leans on how the library picks a broker, which it does not promise; the test will say if that changes. A busy client of the
+logs sends nothing more. Two idle clusters of four workers ran side by side on a busy machine, one with the change:
+
+| | Without | With |
+|---|---|---|
+| Tidewater's processes, % of one core, in four spells of 40 s | 3.5 to 4.3 | 4.1 to 5.0 |
+| Kafka's eight, newly started | 22 to 34 | 26 to 41 |
+| A lone write until it can be read, median of 40, in two runs | 57 and 73 ms | 62 and 70 ms |
+
+The ten seconds of denials above had assumed that a deposed leader soon learns the truth. A reader that is denied now hears the
+other brokers first, and keeps the client that found the true leader.
+
+## A record in the log before its position
+
+Once, on an overloaded machine, the audit found a superstep with one batch more than its cutoff allowed. Idempotence was meant
+to rule that out, and it has a hole. When a record runs out of time, librdkafka starts a new sequence and sends the younger
+records of the same batch as new, though Kafka may have them. A test that makes two records share a batch showed it at the first
+try: the younger was at positions 3 and 4, and its writer was told 4. Its updates apply only once, but they applied early.
+
+`enable.gapless.guarantee` leaves out time-outs, by its own description. So the library now has no time limit at all. Ours ends
+the append after six seconds and discards the producer, whose other records go on under their old numbers. The writer is told 3.
+
 ## Knowing that a disk is not what it was
 
 | Option | Empty disk | Old copy |
