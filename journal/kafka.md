@@ -54,7 +54,7 @@ The options were tried with `cargo test -p tidewater --test faults stale_leader`
 | As it was | Over 180 s, when the test gave up |
 | Connect to every broker (`enable.sparse.connections=false`) | The same: the leader is still the one spoken to last |
 | That, and fetches that wait a second, which makes the library ask around them | 10.3 s; it does nothing for producers |
-| **After a second of silence, speak to every broker** | 4.4 and 4.1 s, of which about three are Kafka's |
+| **After a second of silence, speak to every broker** | 4.4, 4.1 and 5.4 s, of which about three are Kafka's |
 
 A second client as a witness was not built. The Rust binding does not show leader epochs, so it could not say which of two
 brokers is right, and every stuck client would have to be replaced, with whatever it had queued.
