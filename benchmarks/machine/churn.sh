@@ -3,4 +3,4 @@
 . "$(dirname "$0")/common.sh"
 
 start --workers 8
-run churn 400000 110 --subscribers 500000 --writers 8 --bulk --settle 60 --verify sampled
+run churn 400000 110 --subscribers 500000 --writers 8 --bulk --settle 30 --verify sampled

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# against.sh BINARY...: builds of different commits in turn, three times, each with its own `bench` and the same seeds.
+. "$(dirname "$0")/common.sh"
+
+for round in 1 2 3; do
+    for binary in "$@"; do
+        echo "$binary"
+        "$binary" bench --log kafka --workers 24 --subscribers 2000000 --seed $((SEED + round)) --bulk --settle 15 \
+            --rate 200000 --reads 20000 --writers 8 --duration 15 --verify sampled --samples 2 \
+            --out "$RESULTS/against.json" >/dev/null
+        python3 "$here/summarise.py" "$RESULTS/against.json"
+    done
+done
