@@ -33,6 +33,8 @@ pub(crate) struct Heartbeat {
     pub epoch: u64,
     /// Why it has given up that epoch, if it has.
     pub trouble: Option<Trouble>,
+    /// How long its supersteps are taking just now.
+    pub pace: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

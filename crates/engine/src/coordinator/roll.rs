@@ -8,6 +8,8 @@ use crate::protocol::Heartbeat;
 
 /// Workers that have been silent for this long are forgotten.
 const MEMORY: Duration = Duration::from_secs(600);
+/// The longest grace, in failure timeouts.
+const GRACE_TIMEOUTS_MAX: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Roll {
@@ -67,8 +69,8 @@ impl Roll {
     }
 
     pub(super) fn is_silent(&self, name: &str, now: Duration) -> bool {
-        let last_heard = self.heard.get(name).map_or(Duration::ZERO, |heard| heard.at);
-        now - last_heard.max(self.listening_since) >= self.failure_timeout
+        let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
+        now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
     }
 
     pub(super) fn has_restarted(&self, member: &Member) -> bool {
@@ -80,6 +82,12 @@ impl Roll {
     }
 
     fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
-        now - heard.at < self.failure_timeout * 2 / 3
+        now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
+    }
+
+    /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them further.
+    /// So a worker that was already slow when it was last heard is given longer. One that was quick is not.
+    fn grace(&self, heard: &Heard) -> Duration {
+        heard.heartbeat.pace.saturating_mul(2).min(self.failure_timeout * GRACE_TIMEOUTS_MAX)
     }
 }

@@ -8,7 +8,7 @@ use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{BulkChunk, Change, Edge};
 
-use super::laps::Laps;
+use super::laps::{Laps, Pace};
 use super::superstep::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
@@ -30,6 +30,7 @@ impl Run {
             let (_, wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
             if std::mem::take(&mut is_first) {
                 self.laps = Laps::start(&self.node.host.runtime);
+                self.node.note_pace(Pace::begin);
                 if wave.is_afresh {
                     self.forget_results()?;
                 }

@@ -40,3 +40,29 @@ impl Laps {
         }
     }
 }
+
+/// How long supersteps are taking, which the network's thread tells the coordinators.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// When the present superstep, or recovery, began.
+    began: Option<Duration>,
+    /// When the last one ended, and how long it took.
+    last: (Duration, Duration),
+}
+
+impl Pace {
+    pub(super) fn begin(&mut self, now: Duration) {
+        self.began.get_or_insert(now);
+    }
+
+    pub(super) fn end(&mut self, now: Duration) {
+        self.last = (now, now - self.began.take().unwrap_or(now));
+    }
+
+    /// A long superstep goes on counting for as long again, since the next is likely to be as long.
+    pub(super) fn at(&self, now: Duration) -> Duration {
+        let (ended, took) = self.last;
+        let present = now.saturating_sub(self.began.unwrap_or(now));
+        if now < ended + took { present.max(took) } else { present }
+    }
+}

@@ -20,6 +20,7 @@ use tidewater_host::{Address, Host, Service};
 use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
+use self::laps::Pace;
 use self::superstep::Run;
 use crate::error::EpochError;
 use crate::exchange::Mailbox;
@@ -73,6 +74,7 @@ struct Status {
     control: ControlState,
     /// Why this worker has given up that epoch, if it has.
     trouble: Option<Trouble>,
+    pace: Pace,
 }
 
 impl Worker {
@@ -134,18 +136,28 @@ impl Node {
         rank: Rank,
         control: ControlState,
     ) -> Result<Infallible, EpochError> {
+        self.note_pace(Pace::begin);
         let mut run = Run::recover(self, epoch, rank, control).await?;
         loop {
             run.superstep().await?;
+            self.note_pace(Pace::end);
         }
+    }
+
+    fn note_pace(&self, note: fn(&mut Pace, Duration)) {
+        self.status.with(|status| note(&mut status.pace, self.host.runtime.now()));
     }
 
     /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
     async fn send_heartbeats(self: Arc<Self>, coordinator: Address) {
         loop {
-            let (epoch, trouble) = self.status.with(|status| (status.control.epoch_number(), status.trouble.clone()));
-            let heartbeat =
-                Heartbeat { member: self.config.member.clone(), is_spare: self.config.is_spare, epoch, trouble };
+            let heartbeat = self.status.with(|status| Heartbeat {
+                member: self.config.member.clone(),
+                is_spare: self.config.is_spare,
+                epoch: status.control.epoch_number(),
+                trouble: status.trouble.clone(),
+                pace: status.pace.at(self.host.runtime.now()),
+            });
             match ask::<Option<ControlState>>(
                 &self.host,
                 &coordinator,
@@ -156,7 +168,7 @@ impl Node {
             {
                 Some(Some(control)) => self.status.update(|status| {
                     if control.epoch_number() > status.control.epoch_number() {
-                        *status = Status { control, trouble: None };
+                        *status = Status { control, ..Status::default() };
                     }
                 }),
                 Some(None) => {}

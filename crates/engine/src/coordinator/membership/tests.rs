@@ -29,7 +29,13 @@ impl Stage {
 
     fn worker(&mut self, name: char) -> &mut Heartbeat {
         let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
-        self.workers.entry(name).or_insert(Heartbeat { member, is_spare: name.is_uppercase(), epoch: 0, trouble: None })
+        self.workers.entry(name).or_insert(Heartbeat {
+            member,
+            is_spare: name.is_uppercase(),
+            epoch: 0,
+            trouble: None,
+            pace: Duration::ZERO,
+        })
     }
 
     fn give_up(&mut self, name: char, suspect: Option<char>, is_fatal: bool) {
@@ -171,4 +177,13 @@ fn a_halted_cluster_waits_for_a_restart() {
     assert!(stage.run("abc", 60).is_empty());
     stage.worker('b').member.incarnation += 1;
     assert_eq!(stage.tick("ab").unwrap(), "abc");
+}
+
+#[test]
+fn a_worker_whose_supersteps_were_slow_may_be_silent_for_longer_but_not_for_ever() {
+    let mut stage = Stage::running(3, "abc");
+    stage.worker('c').pace = Duration::from_secs(60);
+    assert!(stage.run("abc", 1).is_empty());
+    assert!(stage.run("ab", 7).is_empty());
+    assert_eq!(stage.run("ab", 2), ["ab"]);
 }
