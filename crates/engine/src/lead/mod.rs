@@ -3,6 +3,7 @@
 mod desk;
 mod intake;
 mod order;
+mod seen;
 mod sequencer;
 
 use std::collections::VecDeque;

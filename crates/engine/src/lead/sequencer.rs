@@ -8,6 +8,8 @@ use tidewater_model::format::append;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Source, Time};
 
+use super::seen::Seen;
+
 /// Stream time: the greatest time of any insert so far.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StreamClock {
@@ -69,8 +71,8 @@ pub(crate) struct Sequencer {
     pub last_checksum: u64,
     pub log_checksum: u64,
     pub clock: StreamClock,
-    /// Every id ever applied. A source that counts upwards costs a few bytes for every 65,536 updates.
-    seen: BTreeMap<Source, RoaringTreemap>,
+    /// Every id ever applied. A source that counts upwards without gaps costs next to nothing.
+    seen: BTreeMap<Source, Seen>,
 }
 
 impl Sequencer {
@@ -100,15 +102,11 @@ impl Sequencer {
         }
     }
 
-    /// `None` if every row was seen before. The work is a step for every 65,536 rows, not for each.
+    /// `None` if every row was seen before.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
         let seqs = chunk.seqs().expect("decoding checks the numbers of a chunk");
-        let seen = self.seen.entry(chunk.source.clone()).or_default();
-        let mut repeats = RoaringTreemap::new();
-        repeats.insert_range(seqs.clone());
-        repeats &= &*seen;
-        repeats.optimize();
-        (seen.insert_range(seqs) > 0).then(|| {
+        let repeats = self.seen.entry(chunk.source.clone()).or_default().insert_range(seqs);
+        (repeats.len() < chunk.rows).then(|| {
             let clock = self.clock;
             self.clock.advance(chunk.latest.unwrap_or(0));
             AdmittedChunk { chunk, clock, repeats }
@@ -116,9 +114,7 @@ impl Sequencer {
     }
 
     pub(crate) fn save(&mut self) -> Vec<u8> {
-        for seen in self.seen.values_mut() {
-            seen.optimize();
-        }
+        self.seen.values_mut().for_each(Seen::compress);
         let mut bytes = Vec::new();
         append(&mut bytes, self);
         bytes
