@@ -8,6 +8,8 @@ mod tests;
 
 use std::time::Duration;
 
+use tidewater_model::Superstep;
+
 use super::quarantine::{Offence, Quarantine};
 use super::roll::Roll;
 use crate::protocol::{Heartbeat, Trouble};
@@ -17,6 +19,8 @@ use crate::{ControlState, Member};
 const GATHERING: Duration = Duration::from_secs(1);
 /// The longest wait for missing workers, in failure timeouts.
 const PATIENCE: u32 = 10;
+/// A recovery that takes longer than this may need the workers that are being left out.
+const RECOVERY_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -33,19 +37,39 @@ pub(super) struct Membership {
     /// Since when this coordinator has had a reason for a new epoch, and been the active one without a break.
     waiting_since: Duration,
     last_decision: Duration,
+    recovery: Recovery,
+}
+
+/// When the recovery that the last claim set off counts as over: at a superstep's declaration, or else at a time.
+#[derive(Debug, Default)]
+struct Recovery {
+    superstep: Superstep,
+    deadline: Duration,
 }
 
 impl Membership {
     pub(super) fn new(expected_workers: usize, failure_timeout: Duration, now: Duration) -> Self {
         let (roll, quarantine) = (Roll::new(failure_timeout, now), Quarantine::default());
-        Self { roll, expected_workers, quarantine, waiting_since: now, last_decision: now }
+        Self {
+            roll,
+            expected_workers,
+            quarantine,
+            waiting_since: now,
+            last_decision: now,
+            recovery: Recovery::default(),
+        }
     }
 
     /// The active coordinator calls this often, and a standby never does.
     pub(super) fn decide(&mut self, state: &ControlState, now: Duration) -> Decision {
         self.roll.note_running(now);
-        if now - std::mem::replace(&mut self.last_decision, now) > self.roll.failure_timeout / 4 {
+        let elapsed = now - std::mem::replace(&mut self.last_decision, now);
+        if elapsed > self.roll.failure_timeout / 4 {
             self.waiting_since = now;
+        }
+        // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
+        if state.declared.superstep < self.recovery.superstep && now < self.recovery.deadline {
+            self.quarantine.disregard(elapsed);
         }
         if state.halted.is_none()
             && let Some((_, trouble)) = self.troubles(state).find(|(_, trouble)| trouble.is_fatal)
@@ -59,7 +83,11 @@ impl Membership {
         let growth = || (members.len() > current(state).len()).then(|| format!("{} workers are ready", members.len()));
         let decision = match fault.or_else(growth).filter(|_| !is_held) {
             Some(_) if self.should_wait(state, &members, now) => return Decision::Wait,
-            Some(reason) => Decision::Claim { members, reason },
+            Some(reason) => {
+                // An epoch's second declaration is the log's first sign that it has completed a superstep.
+                self.recovery = Recovery { superstep: state.declared.superstep + 2, deadline: now + RECOVERY_MAX };
+                Decision::Claim { members, reason }
+            }
             None => Decision::Wait,
         };
         self.waiting_since = now;

@@ -43,6 +43,11 @@ impl Quarantine {
         record.free_from = if record.strikes >= STRIKES_MAX { now + TERM } else { now };
     }
 
+    /// Makes some time that has just passed count towards neither a term nor forgiveness.
+    pub(super) fn disregard(&mut self, time: Duration) {
+        self.records.values_mut().for_each(|record| record.free_from += time);
+    }
+
     pub(super) fn holds(&self, name: &str, now: Duration) -> bool {
         self.records.get(name).is_some_and(|record| now < record.free_from)
     }

@@ -13,12 +13,15 @@ struct Stage {
     state: ControlState,
     now: Duration,
     workers: BTreeMap<char, Heartbeat>,
+    /// Whether supersteps are being declared.
+    is_serving: bool,
 }
 
 impl Stage {
     fn new(expected: usize) -> Self {
         let membership = Membership::new(expected, TIMEOUT, Duration::ZERO);
-        Self { membership, state: ControlState::default(), now: Duration::ZERO, workers: BTreeMap::new() }
+        let (state, now, workers) = Default::default();
+        Self { membership, state, now, workers, is_serving: true }
     }
 
     fn running(expected: usize, names: &str) -> Self {
@@ -50,6 +53,7 @@ impl Stage {
 
     fn tick(&mut self, names: &str) -> Option<String> {
         self.now += TICK;
+        self.state.declared.superstep += u64::from(self.is_serving);
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
             self.membership.roll.hear(heartbeat, self.now);
@@ -160,6 +164,29 @@ fn only_a_worker_that_restarts_again_and_again_is_left_out_and_never_the_last() 
         };
         assert_eq!((0..3).flat_map(restart).collect::<Vec<_>>(), [names, names, last]);
     }
+}
+
+#[test]
+fn a_slow_recovery_is_not_cut_short_to_try_a_suspect_again() {
+    for (is_serving, seconds) in [(true, 35), (false, 250)] {
+        let mut stage = Stage::running(3, "abc");
+        stage.is_serving = false;
+        stage.give_up('a', Some('b'), false);
+        assert_eq!(stage.run("abc", 100), ["ac"]);
+        stage.is_serving = is_serving;
+        assert_eq!(stage.run("abc", seconds), ["abc"]);
+    }
+}
+
+#[test]
+fn a_worker_that_dies_late_in_every_recovery_is_left_out() {
+    let mut stage = Stage::running(3, "abc");
+    stage.is_serving = false;
+    let restart = |_| {
+        stage.worker('c').member.incarnation += 1;
+        stage.run("abc", 20)
+    };
+    assert_eq!((0..3).flat_map(restart).collect::<Vec<_>>(), ["abc", "abc", "ab"]);
 }
 
 #[test]
