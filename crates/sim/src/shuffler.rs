@@ -52,7 +52,7 @@ impl Policy<Partition> for Shuffler {
     }
 
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
-        standings.len() > 1 && self.shared_dice.u8(..5) < 2
+        standings.len() > 1 && self.shared_dice.u8(..5) < 3
     }
 
     fn offer(&mut self, graph: &Partition, round: Round<'_>) -> Vec<Offer> {

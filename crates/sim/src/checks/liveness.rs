@@ -40,8 +40,6 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
     loop {
         progress(load, GATEWAYS[1]).await?;
         let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
-        // A cut takes a superstep, after which random moves call for another cut. Only a pause makes sure of idleness.
-        cluster.steer(|orders| orders.migration_bytes_per_second = Some(0)).await;
         world.sleep(QUIET).await;
         let number = cluster.control().epoch_number();
         require!(
@@ -56,6 +54,10 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         }
         require!("collected", world.now() < deadline || litter.is_none(), "{litter:?}");
         require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
+        // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
+        if cluster.plan.lock().is_shuffled {
+            cluster.steer(|orders| orders.migration_bytes_per_second = Some(0)).await;
+        }
     }
 }
 
