@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
@@ -22,11 +22,13 @@ async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
     let stored = client.store_chunk(&chunk, object).await.unwrap();
 
     cluster.node("worker-0").freeze();
-    let mut taken = 0;
+    let (mut taken, began) = (0, Instant::now());
     while client.log_chunk(&stored).await.is_ok() {
         taken += 1;
         assert!(taken <= 16, "there is no end to what the gateway takes");
     }
+    // Only on a very slow machine does the limit on the backlog's age come before the one on its size.
+    assert!(taken == 16 || began.elapsed() > Duration::from_secs(30), "only {taken} chunks were taken");
     let refused = post_rows(&cluster, "a,1,flag,1,,,").await;
     refused.assert_refused(429, "behind");
     assert_eq!(refused.number("retry-after"), 1);

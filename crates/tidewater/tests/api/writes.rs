@@ -62,12 +62,14 @@ async fn only_a_sound_chunk_that_is_in_the_store_can_be_logged() {
 #[tokio::test]
 async fn a_client_writes_and_reads_through_the_loss_of_either_gateway() {
     let cluster = start(&["--workers", "2"]).await;
-    let client = cluster.client();
+    let (client, mut latest) = (cluster.client(), 0);
     for seq in 0..40 {
         if seq % 20 == 5 {
             cluster.node(&format!("gateway-{}", seq / 20)).kill();
         }
         client.write(&Batch::numbered(Source::new("a").unwrap(), seq, [insert(1, 2, 1, 0)])).await.unwrap();
+        let superstep = client.subscriber(seq, Wanted::LATEST).await.unwrap().superstep;
+        assert!(superstep >= std::mem::replace(&mut latest, superstep));
     }
     await_position(&cluster, 40).await;
     assert_eq!(edges(&cluster).await, [[1, 2, 40, 0]]);

@@ -117,7 +117,7 @@ fn number(name: &str) -> usize {
 }
 
 fn address(name: &str) -> String {
-    format!("10.77.0.{}", number(name))
+    format!("10.99.0.{}", number(name))
 }
 
 fn list(names: &[&str], entry: impl Fn(&str) -> String) -> String {
@@ -143,7 +143,7 @@ fn heal() {
 
 /// Wires up the machines, starts each one's node, and puts them under load.
 fn start() -> ((Vec<Process>, TempDir), Clients) {
-    shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.77.0.254/24 dev hub");
+    shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.99.0.254/24 dev hub");
     for name in everyone() {
         shell(&format!(
             "ip netns add {name}
@@ -164,7 +164,10 @@ fn start() -> ((Vec<Process>, TempDir), Clients) {
     // A node gives up if Kafka is slow to start, and expects whatever runs it to start it again.
     wait_for("every node to start", || {
         for (name, node) in everyone().into_iter().zip(&mut nodes) {
-            if node.ended().is_some() {
+            if let Some(status) = node.ended() {
+                // A crash or a refusal for good ends with another status, and a worker does not wait for Kafka at all.
+                let has_given_up = status.code() == Some(1) && !WORKERS.contains(&name);
+                assert!(has_given_up, "{name} ended with {status}:\n{}", node.output());
                 *node = launch(name, arguments(name).replace(" --new", ""));
             }
         }
