@@ -31,7 +31,20 @@ so rarer ones may remain. A forged checksum can still give a wrong value: peers 
 - `steady` first wanted every regular worker back at work. But a spare rightly keeps its place, so it now wants exactly
   as many members as there are regular workers.
 - `collected` wants no stray object in an idle cluster, but random moves and checkpoints can keep each other going for
-  ever. The traces showed garbage being collected all along. It now pauses migration first, and asserts the same.
+  ever. The traces showed garbage being collected all along. So if moves are random and a first look finds litter, it
+  pauses migration and asserts the same. For a while it paused every policy, and before the first look, and random moves came
+  in 2 supersteps of 5 instead of 3. A review found that needlessly lax: the tests' seeds pass without either.
+
+## What reading found
+
+The simulated cluster is small and recovers at once, which hid these. Each now has a test.
+
+| What could go wrong | Without the fix | Fix |
+|---|---|---|
+| A lead that reached everything but the logs stalled the cluster | `stranded-lead` failed 40 of 40 | It falls silent if a peer does reach them. Blaming it would bring it back every 30 s, and would cost epochs when the logs are down for all |
+| A wiped control log went unnoticed if listing the store took over 2 s | `slow-listing` failed 11 of 20 | A blank log waits for the listing |
+| Ten seconds into a recovery, one failed read gave up the checkpoint, at worst for the whole log | `long-recovery` failed 2 of 40 | Patience counts from the start of the outage |
+| A recovery that outlasted a quarantine was cut short to try the suspect again, for ever | Reading only | Quarantines stand still during a recovery |
 
 ## Planted bugs
 

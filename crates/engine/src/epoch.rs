@@ -7,6 +7,9 @@ use tidewater_model::{Rank, VertexId};
 
 use crate::Settings;
 
+/// About how many workers are asked for a second opinion.
+const WITNESSES: usize = 4;
+
 /// One run of a worker's process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -51,6 +54,11 @@ impl Epoch {
         let neighbours = self.members.iter().filter(|member| member.machine == *machine).count();
         let mut candidates = (0..count).map(|step| (home + neighbours + step) % count);
         candidates.find(|&rank| self.members[rank].machine != *machine).or((count > 1).then_some((home + 1) % count))
+    }
+
+    /// A few workers besides the `parties`. Spread over the ranks, they are unlikely to share a machine.
+    pub(crate) fn witnesses(&self, parties: &[Rank]) -> impl Iterator<Item = Rank> {
+        (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / WITNESSES + 1)
     }
 
     /// [`Epoch::backup`] of every home.

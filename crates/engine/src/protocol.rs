@@ -62,6 +62,8 @@ pub(crate) enum ToWorker {
     Pin { epoch: u64, is_afresh: bool },
     /// What the query says, or `None` if the pin is gone.
     Pinned { pin: PinId, query: PinnedQuery },
+    /// Whether both logs answer it just now, as a `bool`.
+    ReachesLogs,
 }
 
 /// Makes a call. `None` stands for every way of getting no usable answer, since callers treat them all alike.

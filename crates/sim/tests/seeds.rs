@@ -44,6 +44,11 @@ fn a_worker_that_its_peers_cannot_reach_is_left_out_and_nobody_else() {
 }
 
 #[test]
+fn a_lead_that_alone_cannot_reach_the_logs_makes_way() {
+    passes(Scenario::StrandedLead, 40, &["leads that made way"]);
+}
+
+#[test]
 fn the_two_sides_of_a_partition_do_not_take_turns() {
     passes(Scenario::SplitCluster, 20, &[]);
 }
@@ -96,6 +101,16 @@ fn with_the_log_trimmed_a_dead_store_and_a_bad_object_lose_nothing() {
 #[test]
 fn a_wiped_control_log_is_refused() {
     passes(Scenario::WipedControlLog, 20, &[]);
+}
+
+#[test]
+fn a_wiped_control_log_is_refused_however_long_the_store_takes_to_list() {
+    passes(Scenario::SlowListing, 20, &[]);
+}
+
+#[test]
+fn a_long_recovery_outlasts_brief_outages_of_the_store() {
+    passes(Scenario::LongRecovery, 40, &[]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tidewater_graph::Graph;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::Rank;
@@ -21,14 +22,16 @@ const FETCHES_AT_ONCE: usize = 16;
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
-    patient_until: Duration,
+    patience: Duration,
+    /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
+    down_since: Mutex<Option<Duration>>,
 }
 
 impl<'a> Loader<'a> {
     /// If the log may have been trimmed, nothing can stand in for the store, so it is waited for however long it takes.
     pub(crate) fn new(host: &'a Host, checkpoints: &[Checkpoint]) -> Self {
         let is_only_copy = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-        Self { host, patient_until: if is_only_copy { Duration::MAX } else { host.runtime.now() + STORE_PATIENCE } }
+        Self { host, patience: if is_only_copy { Duration::MAX } else { STORE_PATIENCE }, down_since: Mutex::default() }
     }
 
     /// The graph that the worker `rank` held.
@@ -54,12 +57,17 @@ impl<'a> Loader<'a> {
             return Ok(contents);
         }
         loop {
-            match self.host.store.get(&key).await {
-                Err(StoreError::Unavailable(_)) if self.host.runtime.now() < self.patient_until => {
-                    self.host.runtime.sleep(RETRY_PAUSE).await;
-                }
-                outcome => return Ok(open(&key, &outcome?)?),
+            let outcome = self.host.store.get(&key).await;
+            if !self.is_worth_retrying(&outcome) {
+                return Ok(open(&key, &outcome?)?);
             }
+            self.host.runtime.sleep(RETRY_PAUSE).await;
         }
+    }
+
+    fn is_worth_retrying(&self, outcome: &Result<Bytes, StoreError>) -> bool {
+        let (mut down_since, now) = (self.down_since.lock(), self.host.runtime.now());
+        *down_since = matches!(outcome, Err(StoreError::Unavailable(_))).then(|| down_since.unwrap_or(now));
+        down_since.is_some_and(|since| now - since < self.patience)
     }
 }

@@ -90,7 +90,12 @@ fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
 /// Checkpoints from an epoch that the control log has never heard of mean that it was wiped or rolled back. Going on
 /// would give old superstep numbers new meanings.
 pub(super) async fn check_control_log(host: &Host, control: &Control, limit: Duration) -> Result<(), CoordinatorError> {
-    let keys = host.runtime.within(limit, host.store.list(FOLDER)).await.and_then(Result::ok).unwrap_or_default();
+    // A large cluster's checkpoints take long to list. That must not hold up a running one, but a blank log can wait.
+    let keys = match control.read(ControlState::epoch_number) {
+        0 => host.store.list(FOLDER).await.ok(),
+        _ => host.runtime.within(limit, host.store.list(FOLDER)).await.and_then(Result::ok),
+    };
+    let keys = keys.unwrap_or_default();
     let stored = keys.iter().filter_map(|key| Origin::of(key)).map(|origin| origin.epoch).max().unwrap_or(0);
     if stored > control.read(ControlState::epoch_number) {
         // The epoch may just be newer than what has been read so far.

@@ -32,8 +32,6 @@ const PROBE_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 /// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
 const UNANSWERED_PROBES_MAX: usize = 8;
-/// About how many other peers are tried before a silent one is blamed.
-const WITNESSES: usize = 4;
 /// A large frame on a slow link may take long, but not for ever.
 const PROBES_IN_TRANSIT_MAX: usize = 240;
 
@@ -166,10 +164,7 @@ impl Exchange {
 
     /// Whether others are as silent as `peer`, so that the fault is more likely here than there.
     async fn is_cut_off(&self, peer: Rank) -> bool {
-        let others = (0..self.epoch.members.len()).filter(|&other| other != peer && other != self.rank);
-        // Spread over the ranks, they are unlikely to share a machine.
-        let witnesses = others.step_by(self.epoch.members.len() / WITNESSES + 1);
-        let answers = join_all(witnesses.map(|witness| self.probe(witness))).await;
+        let answers = join_all(self.epoch.witnesses(&[peer, self.rank]).map(|witness| self.probe(witness))).await;
         !answers.is_empty() && answers.iter().all(Option::is_none)
     }
 

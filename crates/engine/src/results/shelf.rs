@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::Superstep;
+use tidewater_model::{Position, Superstep};
 
 use super::{Layout, Summary, Table};
 use crate::watched::Watched;
@@ -83,6 +83,11 @@ impl Shelf {
     /// Results that are no older than `proof`, and laid out as its epoch's are.
     pub(crate) fn at_least(&self, proof: Proof) -> Option<Arc<Published>> {
         self.complete(proof).filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)
+    }
+
+    /// The cutoff of the newest completed superstep.
+    pub(crate) fn cutoff(&self) -> Option<Position> {
+        self.0.with(|state| state.completed.as_ref().map(|newest| newest.summary.stamp.cutoff))
     }
 
     /// Waits for a completed superstep after this one.

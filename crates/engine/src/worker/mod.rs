@@ -4,6 +4,7 @@ mod apply;
 mod compute;
 mod directory;
 mod laps;
+mod lookout;
 mod migrate;
 mod publish;
 mod recovery;
@@ -75,6 +76,8 @@ struct Status {
     /// Why this worker has given up that epoch, if it has.
     trouble: Option<Trouble>,
     pace: Pace,
+    /// Whether it is withholding its heartbeats, so as to be left out.
+    is_away: bool,
 }
 
 impl Worker {
@@ -95,6 +98,7 @@ impl Worker {
         let heartbeats = node.config.coordinators.iter().map(|to| Arc::clone(&node).send_heartbeats(to.clone()));
         let mut tasks: Vec<Task> = heartbeats.map(|heartbeats| Task::spawn(&*node.host.runtime, heartbeats)).collect();
         tasks.push(Task::spawn(&*node.host.runtime, Arc::clone(&node).let_pins_lapse()));
+        tasks.push(Task::spawn(&*node.host.runtime, Arc::clone(&node).keep_lookout()));
         let mut control = ControlState::default();
         loop {
             let number = control.epoch_number();
@@ -151,6 +155,7 @@ impl Node {
     /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
     async fn send_heartbeats(self: Arc<Self>, coordinator: Address) {
         loop {
+            self.status.until(|status| (!status.is_away).then_some(())).await;
             let heartbeat = self.status.with(|status| Heartbeat {
                 member: self.config.member.clone(),
                 is_spare: self.config.is_spare,
@@ -168,7 +173,7 @@ impl Node {
             {
                 Some(Some(control)) => self.status.update(|status| {
                     if control.epoch_number() > status.control.epoch_number() {
-                        *status = Status { control, ..Status::default() };
+                        *status = Status { control, is_away: status.is_away, ..Status::default() };
                     }
                 }),
                 Some(None) => {}

@@ -34,6 +34,7 @@ impl Node {
                 self.host.network.send(&asker, message);
                 respond(&sent)
             }
+            ToWorker::ReachesLogs => respond(&self.reaches_logs().await),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
             ToWorker::Vertex { proof, id } => {
                 respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))

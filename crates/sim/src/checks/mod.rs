@@ -17,11 +17,12 @@ use crate::world::CHECKPOINTS;
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 10] = [
+const EXCUSES: [(&str, &str); 11] = [
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("a later epoch has been claimed", "epochs given up: superseded"),
+    ("this lead cannot reach the logs", "leads that made way"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
     ("the control log is unavailable", "control appends retried"),

@@ -30,6 +30,8 @@ pub enum Scenario {
     LostMachine,
     /// A worker that its peers cannot reach is left out, and nobody else is
     EstrangedWorker,
+    /// A lead that cannot reach the logs is left out, unless nobody can
+    StrandedLead,
     /// Two sides that cannot reach each other do not take turns
     SplitCluster,
     /// Workers that were given up for dead carry on, and show nothing
@@ -52,6 +54,10 @@ pub enum Scenario {
     OnlyCopy,
     /// A wiped control log is refused
     WipedControlLog,
+    /// It is refused even if the store is slow to list
+    SlowListing,
+    /// A long recovery does not give up its checkpoint for a brief outage
+    LongRecovery,
 }
 
 impl Scenario {
@@ -63,6 +69,7 @@ impl Scenario {
             Self::Storm => storm::run(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::EstrangedWorker => nodes::estranged_worker(load).await,
+            Self::StrandedLead => nodes::stranded_lead(load).await,
             Self::SplitCluster => nodes::split_cluster(load).await,
             Self::ZombieEpoch => nodes::zombie_epoch(load).await,
             Self::Sleeper => nodes::sleeper(load).await,
@@ -74,6 +81,8 @@ impl Scenario {
             Self::LostImport => storage::lost_import(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,
             Self::WipedControlLog => storage::wiped_control_log(load).await,
+            Self::SlowListing => storage::slow_listing(load).await,
+            Self::LongRecovery => storage::long_recovery(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.

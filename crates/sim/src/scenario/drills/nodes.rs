@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{Either, select};
-use tidewater_engine::Wanted;
+use tidewater_engine::{Epoch, Wanted};
 
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client::Question;
@@ -84,6 +84,27 @@ pub(crate) async fn estranged_worker(load: &Load) -> Verdict {
     let members: Vec<&String> = answer.layout.epoch.members.iter().map(|member| &member.name).collect();
     let is_fair = workers.iter().all(|&node| members.contains(&&name(node)) != (node == worker));
     require!("blame", is_fair, "node {worker} was cut off, and {members:?} went on");
+    recovery(load).await
+}
+
+/// The logs are lost to everyone, which costs no epoch, and then to the lead's machine, which is left out meanwhile.
+pub(crate) async fn stranded_lead(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let epoch = warm_up(load).await?.layout.epoch.clone();
+    let logs = pick(&mut dice, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL]);
+    let effect = pick(&mut dice, [Effect::Hold, Effect::Lose(100)]);
+    Fault::between(logs, !logs, effect).during(cluster, load.during(cluster.world.sleep(A_WHILE * 4))).await;
+    undisturbed(load, epoch.number).await?;
+
+    let beside_lead = epoch.members.iter().filter(|member| member.machine == epoch.members[Epoch::LEAD].machine);
+    let names: Vec<&String> = beside_lead.take(epoch.members.len() - 1).map(|member| &member.name).collect();
+    let stranded = cluster.nodes_where(|_| true).into_iter().filter(|&node| names.contains(&&name(node)));
+    let going_on = async {
+        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;
+        load.during(cluster.world.sleep(A_WHILE * 4)).await;
+        undisturbed(load, epoch).await
+    };
+    Fault::between(Parties::nodes(stranded), logs, effect).during(cluster, going_on).await?;
     recovery(load).await
 }
 

@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
 use crate::stream::Write;
-use crate::world::{Ledger, Logged};
+use crate::world::{Condition, Effect, Ledger, Logged, Parties};
 
 use super::{A_WHILE, undisturbed, warm_up};
 
@@ -78,6 +78,38 @@ pub(crate) async fn wiped_control_log(load: &Load) -> Verdict {
     warm_up(load).await?;
     tampered(cluster, &cluster.world.control, Vec::clear, "it was wiped or rolled back").await?;
     recovery(load).await
+}
+
+/// The same, with a store that often takes longer than the failure timeout to list, as a large cluster's always does.
+pub(crate) async fn slow_listing(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    warm_up(load).await?;
+    let wiping = tampered(cluster, &cluster.world.control, Vec::clear, "it was wiped or rolled back");
+    slow_store().during(cluster, wiping).await?;
+    recovery(load).await
+}
+
+/// A slow store draws a recovery out, and fails briefly now and then. That is no reason to fall back and replay more.
+pub(crate) async fn long_recovery(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    let flickering = async {
+        // The one worker that is left has to read every partition in turn.
+        Fault::Resize(1).during(cluster, async {}).await;
+        for _ in 0..5 {
+            world.sleep(A_WHILE).await;
+            Fault::DeadStore.during(cluster, world.sleep(A_WHILE / 4)).await;
+        }
+    };
+    slow_store().during(cluster, flickering).await;
+    let has_fallen_back = world.witness.warnings.lock().iter().any(|warning| warning.contains("falling back"));
+    require!("patient", !has_fallen_back, "a sound checkpoint was given up");
+    recovery(load).await
+}
+
+/// Its answers take up to just short of the time after which a request fails.
+fn slow_store() -> Fault {
+    Fault::Network(vec![Condition { from: Parties::STORE, to: !Parties::STORE, effect: Effect::Delay(2_900) }])
 }
 
 /// Restarts the cluster on a log that has been changed. It must complain in these words, and show nothing.
