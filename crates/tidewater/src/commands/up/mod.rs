@@ -96,7 +96,7 @@ async fn operate(
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
     let Arguments { port, workers, spares, log, .. } = arguments;
-    let addresses = Addresses::from_port(port)?;
+    let addresses = Addresses::from_port(port).await?;
     settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
     complete(&mut settings, folder, &addresses, workers)?;
     let heading =

@@ -3,14 +3,19 @@
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use clap::CommandFactory;
+use tokio::time::{Instant, sleep};
 
-use super::SETTINGS_FILE;
 use super::folder::Folder;
+use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
 use crate::supervisor::{Node, Ourselves};
+
+/// A dying node of the last run may let go of the folder's lock a moment before its port.
+const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The addresses that must be known in advance. Workers listen wherever the system lets them.
 pub struct Addresses {
@@ -20,15 +25,9 @@ pub struct Addresses {
 
 impl Addresses {
     /// The four ports from `port` up, if all are free.
-    pub fn from_port(port: u16) -> Result<Self> {
-        let at = |offset| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port + offset));
-            match TcpListener::bind(address) {
-                Ok(_) => Ok(address),
-                Err(error) => Err(anyhow!("cannot listen on port {}: {error}; choose another --port", address.port())),
-            }
-        };
-        Ok(Self { gateways: [at(0)?, at(1)?], coordinators: [at(2)?, at(3)?] })
+    pub async fn from_port(port: u16) -> Result<Self> {
+        let at = |offset| free_address(port + offset);
+        Ok(Self { gateways: [at(0).await?, at(1).await?], coordinators: [at(2).await?, at(3).await?] })
     }
 }
 
@@ -94,4 +93,13 @@ fn variables_of_roles() -> Arc<[OsString]> {
     let commands = CommandLine::command();
     let roles = ["worker", "coordinator", "gateway"].into_iter().filter_map(|role| commands.find_subcommand(role));
     roles.flat_map(clap::Command::get_arguments).filter_map(clap::Arg::get_env).map(Into::into).collect()
+}
+
+async fn free_address(port: u16) -> Result<SocketAddr> {
+    let (address, deadline) = (SocketAddr::from((Ipv4Addr::LOCALHOST, port)), Instant::now() + PORT_PATIENCE);
+    while let Err(error) = TcpListener::bind(address) {
+        ensure!(Instant::now() < deadline, "cannot listen on port {port}: {error}; choose another --port");
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(address)
 }
