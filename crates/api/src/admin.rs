@@ -29,3 +29,14 @@ pub struct MigrationCap {
     /// About how much each worker may spend. 0 pauses migration, and null lifts the cap.
     pub bytes_per_s: Option<u64>,
 }
+
+/// A superstep's results, and those of a run from scratch on the same graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recomputation {
+    /// The cutoff of both.
+    pub cutoff: u64,
+    /// A checksum of every result as it was being served, in hexadecimal.
+    pub incremental_digest: String,
+    /// The same of the run from scratch. It must be equal.
+    pub afresh_digest: String,
+}

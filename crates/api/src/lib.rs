@@ -9,7 +9,7 @@ mod status;
 mod timeline;
 mod writes;
 
-pub use admin::{MigrationCap, Orders, Retirement};
+pub use admin::{MigrationCap, Orders, Recomputation, Retirement};
 pub use alerts::{Alert, AlertEvent};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Profile, RingParts,

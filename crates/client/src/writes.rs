@@ -7,7 +7,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Acknowledgement, BINARY, MigrationCap, Orders, Retirement, StoredChunk};
+use tidewater_api::{Acknowledgement, BINARY, MigrationCap, Orders, Recomputation, Retirement, StoredChunk};
 use tidewater_model::{Batch, BulkChunk, Position, Record};
 
 use crate::gateways::ANSWER_LIMIT;
@@ -15,6 +15,8 @@ use crate::{Client, Error};
 
 /// A chunk is tens of megabytes, which go to the store and back.
 const CHUNK_LIMIT: Duration = Duration::from_secs(120);
+
+const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(300);
 
 impl Client {
     /// Returns once the whole batch is durable.
@@ -44,6 +46,11 @@ impl Client {
     /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
     pub async fn cap_migration(&self, bytes_per_s: Option<u64>) -> Result<Orders, Error> {
         self.post_json("/v1/admin/migration", &MigrationCap { bytes_per_s }, ANSWER_LIMIT).await
+    }
+
+    /// Has the cluster compute everything from scratch, and returns digests of its results before and after.
+    pub async fn recompute(&self) -> Result<Recomputation, Error> {
+        self.post_json("/v1/admin/recompute", &(), RECOMPUTATION_LIMIT).await
     }
 
     async fn post_json<T: DeserializeOwned>(

@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use tidewater_api::{MigrationCap, Orders, Retirement};
-use tidewater_engine::{ControlState, Steering};
+use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement};
+use tidewater_engine::{ControlState, Pin, Steering, Wanted};
 
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -77,6 +77,24 @@ pub async fn migration(
     let MigrationCap { bytes_per_s } = shared.small_bodies.receive_json(&headers, body).await?;
     shared.audit.record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
     steer(&shared, |steering| steering.migration_bytes_per_second = bytes_per_s).await
+}
+
+/// Recompute everything from scratch, and compare
+///
+/// A check for graphs too large for one machine. Results pause as in a recovery, and nothing may be written meanwhile.
+#[utoipa::path(post, path = "/v1/admin/recompute", tag = "Administration",
+    responses((status = OK, description = "The digests before and after", body = Recomputation)),
+)]
+pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recomputation>, Refusal> {
+    let (reader, wanted) = (shared.reader(ORDER_LIMIT).await?, Wanted { wait: ORDER_LIMIT, ..Wanted::default() });
+    // Each pin is let go before the next, so that workers never hold two whole tables for it.
+    let digest = async |pin: Pin| pin.digest().await.map(|digest| (pin.stamp().cutoff, format!("{digest:016x}")));
+    let (cutoff, incremental_digest) = digest(reader.pin(wanted).await?).await?;
+    let (afresh_cutoff, afresh_digest) = digest(reader.pin_afresh(wanted).await?).await?;
+    if afresh_cutoff != cutoff {
+        return Err(Refusal::new(StatusCode::CONFLICT, "updates came between the two runs; stop the writers first"));
+    }
+    Ok(Json(Recomputation { cutoff, incremental_digest, afresh_digest }))
 }
 
 async fn steer(shared: &Shared, change: impl Fn(&mut Steering)) -> Result<Json<Orders>, Refusal> {

@@ -63,6 +63,7 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .routes(routes!(log::log))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
+        .routes(routes!(admin::recompute))
         .route_layer(needs(Role::Admin));
     let anyone = OpenApiRouter::new()
         .routes(routes!(health::alive))

@@ -88,6 +88,12 @@ async fn an_analyst_flags_looks_and_exports() {
     assert_eq!(json(&cluster, &["rings"])["rings"][0]["label"], 5);
     assert!(run(&cluster, &["status", "--workers"]).unwrap().contains("8 vertices, 10 edges"));
 
+    let digests = || json(&cluster, &["verify", "--afresh"]);
+    let flagged = digests();
+    assert_eq!(flagged["incremental_digest"], flagged["afresh_digest"]);
+    await_position(&cluster, json(&cluster, &["unflag", "6"])["position"].as_u64().unwrap()).await;
+    assert_ne!(digests()["afresh_digest"], flagged["afresh_digest"]);
+
     run(&cluster, &["verify", "--cutoff", &cutoff, "--out", "past.csv"]).unwrap();
     let past = fs::read_to_string(cluster.dir().join("past.csv")).unwrap();
     assert!(past.starts_with("id,community,risk,score,flagged\n1,1,0,0,0\n") && past.lines().count() == 8);

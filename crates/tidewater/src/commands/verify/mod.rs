@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, Error, MAIN_PROGRAM, ProgramInfo, Status, Wanted};
+use tidewater_client::{Client, Error, MAIN_PROGRAM, ProgramInfo, Recomputation, Status, Wanted};
 use tidewater_model::{Edge, Position, Record};
 use tidewater_reference::{Graph, Program, Snapshot};
 use tokio::sync::mpsc;
@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Whose results to write. By default the fraud program's, or else those of the cluster's first
     #[arg(long, requires = "cutoff")]
     program: Option<String>,
+    /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests. Stop the writers first
+    #[arg(long, conflicts_with_all = ["cutoff", "min_cutoff"])]
+    afresh: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -48,6 +51,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.client()?;
     if let Some((cutoff, out)) = arguments.cutoff.zip(arguments.out) {
         return recompute(&client, cutoff, arguments.program.as_deref(), &out).await;
+    }
+    if arguments.afresh {
+        let both = client.recompute().await?;
+        arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, afresh_digest }| {
+            format!("At cutoff {cutoff} the results' digest was {incremental_digest}, and from scratch it is {afresh_digest}.")
+        })?;
+        ensure!(both.incremental_digest == both.afresh_digest, "the incremental results were wrong");
+        return Ok(());
     }
     let verdict = verify(&client, Wanted::including(arguments.min_cutoff)).await?;
     arguments.output.print(&verdict, ToString::to_string)?;
