@@ -30,3 +30,15 @@ a sweep (`5eb0b5d`).
 Every failure costs every worker a reload and a full run, however small the failure. Adding or retiring a worker does
 too. Rebuilding only the lost partition would be quicker, but needs the survivors to roll back an unfinished superstep,
 which is a second path through the code that runs only when things are already going wrong.
+
+## On a slow network
+
+With each worker machine's link capped at 100 Mbit/s, a large superstep cost a healthy worker its heartbeats for two
+seconds. The needless recovery filled the links again and caused another, and results stood still for 80 s. I had thought that
+heartbeats on their own connection and thread were enough; they share the link's losses all the same. A worker now reports how
+long its supersteps are taking, and is given twice that as grace, up to three more timeouts (`9a6530c`). One that dies while the
+cluster is quick is noticed as soon as ever. No worker was taken for dead in the capped runs after that.
+
+Two things remain. PageRank under hash placement kept those links full for 25 s at a time, and twice a frame was lost and the
+epoch ended; presumably a starved connection reached its 8 s limit. Keeping the last two exchanges' frames and sending one again
+would make that free. And a base's upload is not throttled, so on such a link it seems to be what stalls results for 7 to 11 s.

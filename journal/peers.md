@@ -25,3 +25,18 @@ A reduction rereads all of a hub's votes when one changes. I expected that count
 everywhere. In three alternating pairs of runs it cut the CPU of 500 changes from 353, 357 and 414 ms to 278, 298 and 296,
 but made 5,000 changes slower every time (428, 324 and 434 ms against 712, 1,073 and 603), presumably because it doubles the
 exchanges. Neither variant is the better, so both run, and Tidewater should be held to the best of each column.
+
+## After prefetching and cached audiences
+
+The same command at `913dd30`, seed 31, one run, again on shared cores (load average about 150).
+[storage.md](storage.md) and [checkpoints.md](checkpoints.md) say what changed.
+
+| CPU ms / latency ms / MiB | Tidewater | Differential | Differential, hubs split | Plain loop |
+|---|---|---|---|---|
+| From nothing | 24,600 / 8,494 / 1,680 | 39,317 / 11,735 / 1,900 | 40,997 / 28,492 / 1,905 | 2,992 / 958 / 205 |
+| 500 changes | 76 / 54 / 1,092 | 345 / 129 / 1,898 | 276 / 239 / 1,907 | 3,088 / 957 / 215 |
+| 5,000 | 310 / 149 / 1,127 | 1,588 / 523 / 2,427 | 2,004 / 1,241 / 2,413 | 2,898 / 986 / 216 |
+| 50,000 | 1,647 / 726 / 1,199 | 9,310 / 8,511 / 2,899 | 10,527 / 5,776 / 2,932 | 3,183 / 1,239 / 217 |
+
+Against the better variant, that is 0.28, 0.20 and 0.18 of the CPU, and 0.42, 0.28 and 0.13 of the latency. A whole restart took
+2.1 times the plain loop's CPU, and its rounds alone about 0.9 times.
