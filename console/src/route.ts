@@ -15,3 +15,9 @@ export const route = new Signal(current());
 addEventListener("hashchange", () => route.set(current()));
 
 export const linkTo = (id: Id) => `#/subscriber/${id}`;
+
+/** Whether nothing has been chosen. It asks the URL, since `route` hears of a search only a moment later. */
+export function isUndecided(): boolean {
+  const at = current();
+  return at.page === "investigate" && at.subscriber === null;
+}

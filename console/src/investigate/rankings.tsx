@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { read } from "../api";
 import { useLive } from "../live";
 import { Card, Empty, Profiles, Score, Tabs, Trouble } from "../parts";
-import { linkTo } from "../route";
+import { isUndecided, linkTo } from "../route";
 import type { Community, Id, Profile, Ring } from "../shapes";
 
 const LISTED = 50;
@@ -43,10 +43,9 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
 
   // With nothing chosen, show the top ring. If that fails, the next list brings another try.
   useEffect(() => {
-    const from = location.hash;
     if (isIdle && rings?.[0])
       wayInto(rings[0].label).then(
-        (link) => location.hash === from && location.replace(link),
+        (link) => isUndecided() && location.replace(link),
         () => {},
       );
   }, [isIdle, rings]);
