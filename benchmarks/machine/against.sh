@@ -5,8 +5,8 @@
 for round in 1 2 3; do
     for binary in "$@"; do
         echo "$binary"
-        "$binary" bench --log kafka --workers 24 --subscribers 2000000 --seed $((SEED + round)) --bulk --settle 15 \
-            --rate 200000 --reads 20000 --writers 8 --duration 15 --verify sampled --samples 2 \
+        "$binary" bench --log kafka --workers 24 --subscribers 2000000 --seed $((SEED + round)) --bulk --settle 10 \
+            --rate 200000 --reads 20000 --writers 8 --duration 10 --verify sampled \
             --out "$RESULTS/against.json" >/dev/null
         python3 "$here/summarise.py" "$RESULTS/against.json"
     done
