@@ -11,7 +11,8 @@ A subscriber's score needs their community's ring score, which needs all its mem
 | **Send each member's outcome to the label's home, which publishes the rows** | 2 | That home keeps 22 bytes for each member |
 
 Only the third was built. A group's work is linear in its size, and lands on one worker; communities are small by
-construction, but a program with one giant group would have a slow home.
+construction, but a program with one giant group would have a slow home. Choosing that home by the same hash that chooses
+labels was a mistake, which [one-machine.md](one-machine.md) tells.
 
 ## Which superstep may be shown
 

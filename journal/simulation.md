@@ -76,16 +76,16 @@ acknowledgement proves that the check works, and nothing about them.
 
 ## The long campaign
 
-70,000 storms ran, from seed 1,000,000, on 12 threads of a busy machine. **That is short of the 100,000 intended**, for
-lack of time; `storm --seed 1070000 --count 30000` runs the rest. The engine changed meanwhile:
+100,000 storms ran, from seed 1,000,000, in four stretches. The engine changed meanwhile:
 
 | Commit | Seeds | Failed |
 |---|---|---|
 | `a0796f6` | 15,000 | 2 |
 | `9e7508f` | 30,000 | 0 |
 | `3cdd5e6` | 25,000 | 0 |
+| `9802ecc` | 30,000 | 0 |
 
-The two failures (1002867 and 1010146) were the false alarm that `9e7508f` fixed. Between them the runs reached:
+The two failures (1002867 and 1010146) were the false alarm that `9e7508f` fixed. The first 70,000 reached:
 
 ```
       283,071  checkpoint writes retried

@@ -1,0 +1,31 @@
+# Journal
+
+One file for each decision that shaped Tidewater: the problem, the options with their numbers, what failed, and why.
+
+| | |
+|---|---|
+| [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
+| [storage](storage.md) | A partition in memory, and four guesses about its speed |
+| [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
+| [results](results.md) | Ring scores, which superstep may be shown, and pins |
+| [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
+| [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
+| [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
+| [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
+| [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
+| [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
+| [workload](workload.md) | A call graph of any size from a seed |
+| [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
+
+## The baseline
+
+Speed is measured against `1bfe66f`, the first commit that did the whole job. `tidewater bench` with 2M subscribers, 200,000
+updates and 20,000 reads a second, Kafka and 24 workers, on a 32-core machine, while vertices were still moving:
+
+| Seed | Freshness p50 / p99, ms | Acknowledgement p99 | Read p99 | Cut | Bytes an edge |
+|---|---|---|---|---|---|
+| 9921 | 912 / 1,552 | 267 | 58 | 55% | 321 |
+| 9922 | 655 / 1,217 | 191 | 47 | 54% | 268 |
+| 9923 | 498 / 834 | 142 | 31 | 54% | 265 |
+
+[docs/benchmarks.md](../docs/benchmarks.md#against-the-baseline-againstsh) has the runs that alternated with these.
