@@ -10,6 +10,7 @@ use tidewater_model::format::Format;
 use tidewater_model::{Superstep, VertexId};
 
 use crate::Member;
+use crate::exchange::Hop;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 
 const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 1 };
@@ -50,6 +51,8 @@ pub(crate) struct Trouble {
 pub(crate) enum ToWorker {
     /// The last `Hop` that it has sent. It also repeats that to `asker`, behind any frames still on their way there.
     Progress { asker: Address, rank: usize },
+    /// `()`, once it has sent `asker` that frame again.
+    Resend { asker: Address, asker_rank: usize, hop: Hop },
     /// `News` of a superstep after this one, or `None` after a while.
     Watch { after: Superstep, proof: Option<Proof> },
     /// A `Stamped<Option<VertexResult>>`, or `None` if it has nothing from that epoch which is recent enough.

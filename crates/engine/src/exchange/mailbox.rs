@@ -10,6 +10,8 @@ use crate::watched::Watched;
 
 /// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.
 const HOPS_AHEAD_MAX: u64 = 4;
+/// Nor can a peer that still waits for a frame from here be further behind than this.
+const HOPS_BEHIND_MAX: u64 = 2;
 
 /// A worker's incoming frames. It outlives epochs, since peers may start the next one first.
 #[derive(Debug, Default)]
@@ -24,6 +26,8 @@ struct State {
     /// The senders that have said that they are past the current hop.
     past_current: Vec<Rank>,
     sent: Hop,
+    /// The frames that may not have arrived yet, by hop and receiver.
+    kept: BTreeMap<(Hop, Rank), Bytes>,
 }
 
 impl Mailbox {
@@ -46,12 +50,27 @@ impl Mailbox {
         (sent, frame::encode_progress(sent, rank))
     }
 
+    pub(super) fn keep(&self, hop: Hop, to: Rank, frame: Bytes) {
+        self.0.with(|state| state.kept.insert((hop, to), frame));
+    }
+
+    /// A recent frame, to be sent again.
+    pub(crate) fn kept(&self, hop: Hop, to: Rank) -> Option<Bytes> {
+        self.0.with(|state| state.kept.get(&(hop, to)).cloned())
+    }
+
+    /// Forgets that a sender's frame is lost, since it is about to be sent again.
+    pub(super) fn expect_again(&self, sender: Rank) {
+        self.0.with(|state| state.past_current.retain(|&past| past != sender));
+    }
+
     /// Notes that this worker has sent its frames of `hop`, and waits for that many from others.
     pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Frame> {
         self.0.with(|state| {
             (state.sent, state.current, state.awaited_frames) = (hop, hop, count);
             state.frames = state.frames.split_off(&hop);
             state.past_current.clear();
+            state.kept = state.kept.split_off(&(Hop { number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop }, 0));
         });
         let arrived = |state: &State| state.frames.get(&hop).map_or(0, BTreeMap::len);
         self.0.until(|state| (arrived(state) >= count).then(|| state.frames.remove(&hop).unwrap_or_default())).await

@@ -1,7 +1,8 @@
 //! The one way that workers talk: all put in an [`Outbox`], and each gets out an [`Inbox`].
 //!
 //! Nobody's inbox is ready until everybody has put in their outbox, so an exchange is also a barrier, and between two
-//! exchanges no message is in flight. Nothing is ever sent again: a lost frame ends the epoch.
+//! exchanges no message is in flight. A frame that a broken connection loses is sent again; if that keeps happening, the
+//! epoch ends.
 
 mod frame;
 mod grid;
@@ -34,6 +35,8 @@ const PROBE_LIMIT: Duration = Duration::from_secs(1);
 const UNANSWERED_PROBES_MAX: usize = 8;
 /// A large frame on a slow link may take long, but not for ever.
 const PROBES_IN_TRANSIT_MAX: usize = 240;
+/// How often one frame is asked for again.
+const RESENDS_MAX: usize = 3;
 
 /// One worker's end of an epoch's exchanges.
 pub(crate) struct Exchange {
@@ -139,19 +142,26 @@ impl Exchange {
             overhead -= letter.body.len();
         }
         self.bytes_sent[Traffic::Control as usize] += overhead as u64;
+        self.mailbox.keep(self.hop, to, frame.clone());
         self.host.network.send(&self.epoch.members[to].address, frame);
     }
 
     /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and is
     /// waited for however long it takes.
     async fn find_fault(&self, senders: &[Rank]) -> EpochError {
-        let (mut unanswered, mut in_transit) = (0, 0);
+        let (mut unanswered, mut in_transit, mut losses) = (0, 0, Vec::new());
         loop {
             self.host.runtime.sleep(PROBE_PAUSE).await;
             let others = senders.iter().copied().filter(|&sender| sender != self.rank);
             let Some((peer, is_lost)) = self.mailbox.first_missing(others) else { continue };
-            if is_lost || in_transit >= PROBES_IN_TRANSIT_MAX {
+            losses.extend(is_lost.then_some(peer));
+            if losses.iter().filter(|&&lost| lost == peer).count() > RESENDS_MAX || in_transit >= PROBES_IN_TRANSIT_MAX
+            {
                 return EpochError::Lost(peer);
+            }
+            if is_lost {
+                self.ask_again(peer).await;
+                continue;
             }
             match self.probe(peer).await {
                 Some(sent) => (unanswered, in_transit) = (0, in_transit + usize::from(sent >= self.hop)),
@@ -166,6 +176,14 @@ impl Exchange {
     async fn is_cut_off(&self, peer: Rank) -> bool {
         let answers = join_all(self.epoch.witnesses(&[peer, self.rank]).map(|witness| self.probe(witness))).await;
         !answers.is_empty() && answers.iter().all(Option::is_none)
+    }
+
+    /// If this goes unheard, the next probe finds the frame lost once more.
+    async fn ask_again(&self, peer: Rank) {
+        self.mailbox.expect_again(peer);
+        let asker = self.epoch.members[self.rank].address.clone();
+        let request = ToWorker::Resend { asker, asker_rank: self.rank, hop: self.hop };
+        ask::<()>(&self.host, &self.epoch.members[peer].address, &request, PROBE_LIMIT).await;
     }
 
     async fn probe(&self, peer: Rank) -> Option<Hop> {

@@ -34,6 +34,10 @@ impl Node {
                 self.host.network.send(&asker, message);
                 respond(&sent)
             }
+            ToWorker::Resend { asker, asker_rank, hop } => {
+                self.mailbox.kept(hop, asker_rank).into_iter().for_each(|frame| self.host.network.send(&asker, frame));
+                respond(&())
+            }
             ToWorker::ReachesLogs => respond(&self.reaches_logs().await),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
             ToWorker::Vertex { proof, id } => {
