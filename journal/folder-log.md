@@ -34,3 +34,7 @@ At the median a reader has a record 0.06 to 0.15 ms after its writer hears of it
 unavailable until it thaws or dies. That happened in 88 of 1,519 freezes (6%) of a writer that did nothing but append,
 and is rarer in proportion as a writer is idle. A power cut *and* damage to the very last synced group look like a torn tail. Deleting
 the newest segment is noticed only by someone who remembers a later position.
+
+That limit turned out to matter: a test froze a gateway just as a write reached it, and the other could not write for three
+minutes. `up` now ends a node of its own that is stopped while others wait for its lock, within two seconds, and restarts it.
+Nodes that are started by hand on a shared folder still wait.

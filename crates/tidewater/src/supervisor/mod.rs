@@ -1,5 +1,6 @@
 //! Keeps a set of processes running: restarts those that die, and takes them all along when it goes itself.
 
+mod fence;
 mod keeper;
 mod process;
 
@@ -10,6 +11,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
+pub use fence::watch_for_frozen_lock_holders;
 pub use process::{Ourselves, spawn, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;

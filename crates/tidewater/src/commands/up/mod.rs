@@ -78,6 +78,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     folder.remove(REPORT_FILE)?;
 
     let mut supervisor = Supervisor::new(Some(lock));
+    crate::supervisor::watch_for_frozen_lock_holders();
     // It is dropped last, so the nodes have their log for as long as they run.
     let mut kafka = None;
     let outcome = tokio::select! {
