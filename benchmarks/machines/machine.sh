@@ -79,7 +79,7 @@ start)
         keep "coordinator-$name" "$tidewater" coordinator --listen "$address:7402" --advertise "$host" \
             --workers $(((${#hosts[@]} - services) * each))
     elif ((me == 1 || me == 2)); then
-        keep "gateway-$name" "$tidewater" gateway --listen "$address:7400"
+        keep "gateway-$name" "$tidewater" gateway --listen "$address:7400" --audit "$logs/gateway.audit"
     fi
     if ((me >= services)); then
         workers --processes "$each"
@@ -90,7 +90,7 @@ start)
 load)
     ((me >= services)) || exit 0
     # A gateway of its own for the while, so that the graph does not all pass through two.
-    "$tidewater" gateway --listen "$address:7410" >>"$logs/loading.log" 2>&1 &
+    "$tidewater" gateway --listen "$address:7410" --audit "$logs/loading.audit" >>"$logs/loading.log" 2>&1 &
     trap 'kill $!' EXIT
     until "$tidewater" status --url "http://$host:7410" >/dev/null 2>&1; do sleep 1; done
     "$tidewater" bench --url "http://$host:7410" --bulk --load-only $((me - services))/$((${#hosts[@]} - services)) "${@:2}"
