@@ -1,6 +1,7 @@
 //! The project's own chores. `cargo xtask test` is all that CI runs, so passing here predicts passing there.
 
 mod acceptance;
+mod architecture;
 mod console;
 mod install;
 mod licences;
@@ -22,7 +23,7 @@ enum Task {
     Test,
     /// Install the tools that the tests need, if they are missing
     Install,
-    /// Check formatting, lints, documentation, licences and the monitoring files
+    /// Check formatting, lints, documentation, the architecture, licences and the monitoring files
     Lint,
     /// Check the web console, and test it in a browser
     Console,
@@ -60,6 +61,7 @@ fn main() -> Result<()> {
 
 fn lint(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
+    architecture::check(shell)?;
     licences::check(shell)?;
     monitoring::check(shell)?;
     cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()?;

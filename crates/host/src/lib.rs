@@ -3,6 +3,8 @@
 //! The engine is written against these interfaces alone. A real node supplies Kafka, S3, TCP and tokio; the simulator
 //! supplies versions that live in memory and fail on a seeded schedule.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod log;
 mod network;
 mod runtime;

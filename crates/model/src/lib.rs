@@ -1,5 +1,7 @@
 //! The words that every other crate shares: ids, updates, the records of the log, and how they become bytes.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod format;
 pub mod hash;
 mod record;
