@@ -66,6 +66,13 @@ pub struct Stamped<T> {
     pub value: T,
 }
 
+impl<T> Stamped<T> {
+    /// Another form of the answer, from the same superstep.
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Stamped<U> {
+        Stamped { superstep: self.superstep, cutoff: self.cutoff, value: convert(self.value) }
+    }
+}
+
 /// What the fraud program says of one subscriber.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Subscriber {

@@ -25,7 +25,7 @@ impl Client {
     /// The unflagged subscribers with the highest scores.
     pub async fn suspects(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Vec<Profile>>, Error> {
         let answer = self.read::<Suspects>("/v1/suspects", &[("limit", &limit.to_string())], wanted).await?;
-        Ok(Stamped { superstep: answer.superstep, cutoff: answer.cutoff, value: answer.value.suspects })
+        Ok(answer.map(|list| list.suspects))
     }
 
     /// A page of a subscriber's contacts. The first is `from` 0, and each says where the next starts.

@@ -44,7 +44,7 @@ impl Client {
     /// The head of the ring list.
     pub async fn rings(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Vec<Ring>>, Error> {
         let answer = self.read::<Rings>("/v1/rings", &[("limit", &limit.to_string())], wanted).await?;
-        Ok(Stamped { superstep: answer.superstep, cutoff: answer.cutoff, value: answer.value.rings })
+        Ok(answer.map(|list| list.rings))
     }
 
     /// The state of the cluster.
@@ -101,7 +101,7 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Option<T>>, Error> {
         match self.read(path, query, wanted).await {
-            Ok(Stamped { superstep, cutoff, value }) => Ok(Stamped { superstep, cutoff, value: Some(value) }),
+            Ok(answer) => Ok(answer.map(Some)),
             Err(Error::Refused(problem)) => match problem.superstep.zip(problem.cutoff) {
                 Some((superstep, cutoff)) if problem.status == 404 => {
                     self.saw(superstep);

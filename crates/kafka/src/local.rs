@@ -42,10 +42,7 @@ pub struct LocalKafka {
 }
 
 impl LocalKafka {
-    /// How many ports it takes.
-    pub const PORTS: u16 = 8;
-
-    /// Begins to found or resume the cluster in `folder`, which nobody else may be using.
+    /// Begins to found or resume the cluster in `folder`, which nobody else may be using. It takes eight ports.
     pub fn start(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
         let board = Arc::new(Mutex::new(Board::default()));
         let keeper = Keeper::new(folder, first_port, jars, board.clone())?;

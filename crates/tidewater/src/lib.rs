@@ -8,7 +8,6 @@ mod fatal;
 mod logging;
 mod node;
 mod output;
-mod scratch;
 mod settings;
 mod supervisor;
 mod workload;

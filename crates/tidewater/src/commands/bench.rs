@@ -10,10 +10,10 @@ use tidewater_client::{Client, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
+use super::up::scratch::{self, Scratch};
 use super::{up, verify};
 use crate::connection::Connection;
 use crate::output::Output;
-use crate::scratch::{self, Scratch};
 use crate::supervisor::stop_requested;
 use crate::workload;
 

@@ -1,7 +1,5 @@
 //! `tidewater flag` and `tidewater unflag`: marking known fraud, and taking the mark away.
 
-use std::hash::{BuildHasher, RandomState};
-
 use anyhow::{Result, ensure};
 use tidewater_client::{Acknowledgement, Wanted};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Source, VertexId};
@@ -24,7 +22,7 @@ pub async fn run(Arguments { ids, output, connection }: Arguments, change: fn(Ve
     ensure!(ids.len() <= BATCH_UPDATES_MAX, "give at most {BATCH_UPDATES_MAX} subscribers at a time");
     let client = connection.client()?;
     // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
-    let source = Source::new(format!("command:{:016x}", RandomState::new().hash_one(0)))?;
+    let source = Source::new(format!("command:{:016x}", getrandom::u64()?))?;
     let position = client.write(&Batch::numbered(source, 0, ids.into_iter().map(change))).await?;
     // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
     let effect = match client.status(Wanted::including(position)).await {

@@ -14,12 +14,13 @@ mod get;
 mod import;
 mod kafka;
 mod migration;
+mod restore;
 mod retire;
 mod rings;
 mod simulate;
 mod status;
 mod token;
-pub mod up;
+mod up;
 mod verify;
 mod worker;
 
@@ -52,9 +53,9 @@ pub enum Command {
     /// Recompute a superstep from the log on this machine, and compare every value and owner
     Verify(verify::Arguments),
     /// Copy every update of a running cluster to a file
-    Backup(backup::BackupArguments),
+    Backup(backup::Arguments),
     /// Put a backup into a new cluster, straight into its log and store
-    Restore(Box<backup::RestoreArguments>),
+    Restore(Box<restore::Arguments>),
     /// Take a worker out of a cluster
     Retire(retire::Arguments),
     /// Pause, cap or resume the movement of vertices
@@ -95,8 +96,8 @@ impl Command {
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),
-            Self::Backup(arguments) => block_on(backup::back_up(arguments)),
-            Self::Restore(arguments) => block_on_this_thread(backup::restore(*arguments)),
+            Self::Backup(arguments) => block_on(backup::run(arguments)),
+            Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

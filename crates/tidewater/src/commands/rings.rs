@@ -18,10 +18,10 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { limit, output, connection }: Arguments) -> Result<()> {
-    let Stamped { superstep, cutoff, value: rings } = connection.client()?.rings(limit, Wanted::LATEST).await?;
-    output.print(&Stamped { superstep, cutoff, value: Rings { rings } }, |answer| {
+    let answer = connection.client()?.rings(limit, Wanted::LATEST).await?.map(|rings| Rings { rings });
+    output.print(&answer, |Stamped { superstep, value, .. }| {
         let row = |ring: &Ring| [ring.label, ring.score, ring.size, ring.flagged].map(|number| number.to_string());
-        match answer.value.rings.as_slice() {
+        match value.rings.as_slice() {
             [] => format!("No rings in superstep {superstep}. They form around known fraud: see `tidewater flag`."),
             rings => {
                 let rings = table(["label", "score", "size", "flagged"], rings.iter().map(row));

@@ -32,12 +32,12 @@ pub struct Node {
 }
 
 /// The latest process of a [`Node`].
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Running {
-    name: String,
-    role: &'static str,
-    pid: u32,
-    dir: PathBuf,
+    pub name: String,
+    pub role: &'static str,
+    pub pid: u32,
+    pub dir: PathBuf,
 }
 
 /// By the order in which nodes were given to the supervisor. A node appears once it has started.

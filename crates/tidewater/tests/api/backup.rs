@@ -47,7 +47,7 @@ async fn a_backup_of_a_running_cluster_restores_its_graph_and_the_ids_that_it_ha
 }
 
 #[tokio::test]
-async fn a_copy_of_a_stopped_cluster_runs_somewhere_else() {
+async fn a_cold_copy_resumes_somewhere_else() {
     let (mut old, mut new) = (start(&OPTIONS).await, start(&OPTIONS).await);
     apply(&old, "a", &test_vector()).await;
     let expected = edges(&old).await;

@@ -1,3 +1,5 @@
+//! Who is in the next epoch, in scenes played on a made-up clock.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -78,7 +80,7 @@ impl Stage {
 }
 
 #[test]
-fn a_whole_cluster_starts_at_once_and_stragglers_cause_one_epoch() {
+fn the_expected_workers_begin_at_once_and_stragglers_cause_one_epoch() {
     assert_eq!(Stage::new(3).tick("abc").unwrap(), "abc");
     let mut stage = Stage::running(5, "abc");
     assert_eq!(stage.tick("abcd"), None);

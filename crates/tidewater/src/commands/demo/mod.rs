@@ -14,7 +14,7 @@ use tidewater_workload::{Share, World};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use self::screen::Screen;
-use crate::scratch::{self, Scratch};
+use super::up::scratch::{self, Scratch};
 use crate::supervisor::stop_requested;
 use crate::workload;
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use serde_json::{Value, json};
 use tidewater_kafka::{Jars, LocalKafka, Member};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::folder::Folder;
+use crate::supervisor::Running;
 
 /// Its ports start this far above the first gateway's.
 const PORT_OFFSET: u16 = 10;
@@ -27,14 +27,13 @@ pub async fn start(folder: &Folder, port: u16, jars: Jars) -> Result<LocalKafka>
 }
 
 /// Its processes, as `cluster.json` lists them.
-pub fn report(kafka: Option<&LocalKafka>) -> Vec<Value> {
-    let node =
-        |Member { name, role, pid, dir, .. }| json!({ "name": name, "role": role.name(), "pid": pid, "dir": dir });
+pub fn report(kafka: Option<&LocalKafka>) -> Vec<Running> {
+    let node = |Member { name, role, pid, dir, .. }| Running { name, role: role.name(), pid, dir };
     kafka.into_iter().flat_map(LocalKafka::members).map(node).collect()
 }
 
 /// Waits until its processes are no longer those `reported`, or it has stopped for good.
-pub async fn changed(kafka: Option<&LocalKafka>, reported: &[Value]) -> Result<()> {
+pub async fn changed(kafka: Option<&LocalKafka>, reported: &[Running]) -> Result<()> {
     let Some(kafka) = kafka else { return std::future::pending().await };
     while report(Some(kafka)) == reported {
         kafka.check()?;

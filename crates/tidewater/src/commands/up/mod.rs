@@ -4,6 +4,7 @@ mod folder;
 mod kafka;
 mod log;
 mod nodes;
+pub mod scratch;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -28,7 +29,7 @@ use self::nodes::{Addresses, Planner};
 use super::coordinator::FAILURE_TIMEOUT;
 use crate::node;
 use crate::settings::{self, Settings, Written};
-use crate::supervisor::{Roster, Supervisor, stop_requested};
+use crate::supervisor::{Roster, Supervisor, stop_requested, watch_for_frozen_lock_holders};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
 pub const REPORT_FILE: &str = "cluster.json";
@@ -78,7 +79,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     folder.remove(REPORT_FILE)?;
 
     let mut supervisor = Supervisor::new(Some(lock));
-    crate::supervisor::watch_for_frozen_lock_holders();
+    watch_for_frozen_lock_holders();
     // It is dropped last, so the nodes have their log for as long as they run.
     let mut kafka = None;
     let outcome = tokio::select! {
@@ -170,7 +171,7 @@ async fn keep_reporting(
 ) -> Result<Infallible> {
     loop {
         let members = kafka::report(kafka);
-        let nodes = Vec::from_iter(roster.borrow_and_update().values().map(|node| json!(node)).chain(members.clone()));
+        let nodes = Vec::from_iter(roster.borrow_and_update().values().chain(&members).cloned());
         let report = json!({ "gateways": gateways, "nodes": nodes });
         // It is only a report: a full disk is no reason to stop serving reads.
         if let Err(error) = folder.replace(REPORT_FILE, &format!("{report:#}\n")) {

@@ -14,10 +14,9 @@ use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
 use tokio::process::Child;
 
-use crate::commands::up;
+use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
 use crate::supervisor::{self, Ourselves};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const START_PATIENCE: Duration = Duration::from_secs(600);
 /// Enough for the gateways, the coordinators and a local Kafka.
 const BLOCK_PORTS: u16 = 50;
@@ -34,7 +33,7 @@ pub struct Options {
 
 impl Args for Options {
     fn augment_args(command: Command) -> Command {
-        up::Arguments::augment_args(command.next_help_heading("The cluster to start"))
+        Arguments::augment_args(command.next_help_heading("The cluster to start"))
             .mut_arg("dir", |dir| {
                 dir.hide_default_value(true).help("Keep the cluster here, and not in a temporary folder")
             })
@@ -51,7 +50,7 @@ impl Args for Options {
 impl FromArgMatches for Options {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let is_given = |id: &str| matches.value_source(id) == Some(ValueSource::CommandLine);
-        let (up, mut flags) = (up::Arguments::augment_args(Command::new("up")), Vec::new());
+        let (up, mut flags) = (Arguments::augment_args(Command::new("up")), Vec::new());
         for argument in up.get_arguments().filter(|it| it.get_id() != "dir" && is_given(it.get_id().as_str())) {
             let takes_value =
                 argument.get_action().takes_values() && argument.get_num_args().is_none_or(|it| it.takes_values());
@@ -96,7 +95,7 @@ impl Scratch {
 
     /// The path of its `cluster.json`.
     pub fn listing(&self) -> PathBuf {
-        self.dir.join(up::REPORT_FILE)
+        self.dir.join(REPORT_FILE)
     }
 
     /// Waits until it answers, and gives its gateways' URLs and a client of them.
