@@ -3,7 +3,11 @@
 use std::ops::Index;
 use std::sync::Arc;
 
-const PAGE_ITEMS: usize = 512;
+/// The counts that an [`Arc`] keeps before its contents.
+pub(crate) const ARC_BYTES: usize = 2 * size_of::<usize>();
+
+/// With its counts, a page just fits a power of two. Any larger, the allocator would round it up by a quarter.
+const PAGE_ITEMS: usize = (2048 - ARC_BYTES) / size_of::<u32>();
 
 /// A vector whose clones share every page that neither has changed.
 #[derive(Clone, Debug, Default)]

@@ -1,13 +1,12 @@
 //! The data of one partition, and nothing that can be worked out from it.
 
-use std::borrow::Cow;
-
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Rank, VertexId};
 
-use crate::lists::Lists;
-use crate::{End, IdIndex, Link, Place, Slot, Tie, prefetch};
+use crate::lists::Item;
+use crate::ties::Ties;
+use crate::{End, IdIndex, Link, Place, Slot, Tie, TieSlice, prefetch};
 
 /// One worker's vertices, ties and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +17,7 @@ pub struct Graph {
     /// The vertices whose ties are here. It agrees with `places` except while vertices are being handed over.
     pub(crate) owned: FixedBitSet,
     pub(crate) flagged: FixedBitSet,
-    pub(crate) ties: Lists<Tie>,
+    pub(crate) ties: Ties,
 }
 
 /// A vertex on its way to another worker.
@@ -98,13 +97,13 @@ impl Graph {
 
     /// An owned vertex's ties, in no particular order.
     #[inline]
-    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = &Tie> {
+    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = Tie> {
         self.ties.iter(slot)
     }
 
     /// The same as one slice, for the loops that matter most. It is a copy if there are over a hundred or so.
     #[inline]
-    pub fn tie_slice(&self, slot: Slot) -> Cow<'_, [Tie]> {
+    pub fn tie_slice(&self, slot: Slot) -> TieSlice<'_> {
         self.ties.slice(slot)
     }
 
@@ -115,10 +114,10 @@ impl Graph {
         const STRIDE: usize = 6;
         slots.iter().enumerate().map(move |(index, &slot)| {
             if let Some(ahead) = slots.get(index..=index + 3 * STRIDE) {
-                self.ties.prefetch_page(ahead[3 * STRIDE]);
-                self.ties.prefetch_items(ahead[2 * STRIDE]);
+                self.ties.lists().prefetch_page(ahead[3 * STRIDE]);
+                self.ties.lists().prefetch_items(ahead[2 * STRIDE]);
                 also(ahead[STRIDE]);
-                self.ties.short(ahead[STRIDE]).iter().for_each(|tie| also(tie.other));
+                self.ties.lists().short(ahead[STRIDE]).iter().for_each(|tie| also(tie.key()));
             }
             slot
         })
@@ -132,23 +131,23 @@ impl Graph {
     /// The number of an owned vertex's neighbours.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
-        self.ties.length(slot)
+        self.ties.lists().length(slot)
     }
 
     /// The number of edges that start at an owned vertex.
     #[inline]
     pub fn out_degree(&self, slot: Slot) -> u32 {
-        self.ties.counts(slot)[0]
+        self.ties.lists().counts(slot)[0]
     }
 
     /// 1 plus the edges at an owned vertex, in and out.
     pub fn load(&self, slot: Slot) -> u64 {
-        let [made, received] = self.ties.counts(slot);
+        let [made, received] = self.ties.lists().counts(slot);
         1 + u64::from(made) + u64::from(received)
     }
 
     /// The edge from an owned vertex along one of its ties, if there is one in that direction.
-    pub fn edge(&self, slot: Slot, tie: &Tie) -> Option<Edge> {
+    pub fn edge(&self, slot: Slot, tie: Tie) -> Option<Edge> {
         let (weight, time) = (tie.link.calls.made, tie.link.made_at);
         (weight > 0).then(|| Edge { src: self.id(slot), dst: self.id(tie.other), weight, time })
     }
@@ -192,7 +191,7 @@ impl Graph {
     }
 
     pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, link: Link) {
-        self.ties.set(slot, other, (!link.is_empty()).then_some(Tie { other, link }));
+        self.ties.set(slot, Tie { other, link });
     }
 
     pub(crate) fn disown(&mut self, slot: Slot) {
@@ -212,7 +211,7 @@ impl Graph {
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
         let mut sources = self.prefetching(&order, |_| {});
-        let ties = Lists::build(owned_count as Slot, |_, ties| {
+        let ties = Ties::build(owned_count as Slot, |_, ties| {
             sources.next().into_iter().flat_map(|source| self.ties(source)).for_each(|tie| {
                 let other = &mut new_slots[tie.other as usize];
                 if *other == UNSEEN {
@@ -232,7 +231,7 @@ impl Graph {
         vertices: &[End],
         owned: impl Iterator<Item = Slot>,
         flagged: impl Iterator<Item = Slot>,
-        mut ties: Lists<Tie>,
+        mut ties: Ties,
     ) -> Self {
         let bits = |slots: &mut dyn Iterator<Item = Slot>| {
             let mut bits = FixedBitSet::with_capacity(vertices.len());

@@ -10,7 +10,7 @@ use tidewater_model::hash::mix;
 use crate::column::Column;
 use crate::{Slot, prefetch};
 
-const SLOT_BITS: u32 = 27;
+pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
 const EMPTY: u32 = 0;
 const BUCKETS_MIN: usize = 16;

@@ -21,6 +21,7 @@ mod prefetch;
 mod slot_set;
 mod snapshot;
 mod tie;
+mod ties;
 
 pub use column::share_pages;
 pub use counts::{Counts, edge_checksum, owner_checksum};
@@ -31,6 +32,7 @@ pub use partition::{Changes, End, Partition, TieChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 pub use tie::{Link, Place, Tie};
+pub use ties::TieSlice;
 
 /// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
 pub type Slot = u32;

@@ -67,7 +67,7 @@ impl<T: Item> Lists<T> {
         }
     }
 
-    /// Builds all lists at once, with no slack. `fill` appends a slot's items.
+    /// Builds all lists at once. `fill` appends a slot's items.
     pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<T>)) -> Self {
         let (mut lists, mut items) = (Self::default(), Vec::new());
         for first in (0..slot_count).step_by(PAGE_SLOTS) {
@@ -151,27 +151,26 @@ impl<T: Item> Lists<T> {
         long.map_or(short, |long| long.bucket(key)).iter().find(|item| item.key() == key).copied()
     }
 
-    /// Adds, replaces or (given `None`) removes the item with this key.
-    pub(crate) fn set(&mut self, slot: Slot, key: Slot, item: Option<T>) {
+    /// Adds, replaces or (given `None`) removes the item with this key. Returns the one that was there.
+    pub(crate) fn set(&mut self, slot: Slot, key: Slot, item: Option<T>) -> Option<T> {
         let (number, offset) = locate(slot);
-        if self.pages[number].is_long(offset) {
+        let (old, is_misfit) = if self.pages[number].is_long(offset) {
             let long = Arc::make_mut(self.long.get_mut(&slot).expect("a page knows its long lists"));
-            long.set(key, item);
-            if long.length() >= SHORT_ITEMS_MAX / 2 {
-                return;
-            }
+            (long.set(key, item), long.length() < SHORT_ITEMS_MAX / 2)
         } else {
             let page = &mut self.pages[number];
             let list = page.list(offset);
             let found = list.iter().position(|item| item.key() == key);
+            let old = found.map(|index| list[index]);
             page.splice(offset, found.map_or(list.len()..list.len(), |index| index..index + 1), item.as_slice());
             self.earliest[number] = self.earliest[number].min(earliest(item.as_slice()));
-            if page.list(offset).len() <= SHORT_ITEMS_MAX {
-                return;
-            }
+            (old, page.list(offset).len() > SHORT_ITEMS_MAX)
+        };
+        if is_misfit {
+            let items = self.slice(slot).into_owned();
+            self.replace(slot, &items);
         }
-        let items = self.slice(slot).into_owned();
-        self.replace(slot, &items);
+        old
     }
 
     /// Replaces a slot's whole list.
@@ -276,13 +275,14 @@ mod tests {
             let (mut lists, mut model) = (Lists::default(), BTreeMap::new());
             lists.grow(40);
             for (slot, key, time) in steps {
-                prop_assert_eq!(lists.get(slot, key).map(|item: (Slot, Time)| item.1), model.remove(&(slot, key)));
-                lists.set(slot, key, time.map(|time| (key, time)));
+                let old = model.remove(&(slot, key)).map(|time| (key, time));
+                prop_assert_eq!(lists.get(slot, key), old);
+                prop_assert_eq!(lists.set(slot, key, time.map(|time| (key, time))), old);
                 model.extend(time.map(|time| ((slot, key), time)));
             }
             let pinned = (lists.clone(), model.clone());
             for horizon in [10, 50, 95, 99] {
-                lists.take_due(horizon).into_iter().for_each(|(slot, item)| lists.set(slot, item.0, None));
+                lists.take_due(horizon).into_iter().for_each(|(slot, item)| _ = lists.set(slot, item.0, None));
                 model.retain(|_, time| *time > horizon);
                 prop_assert_eq!(&contents(&lists), &model);
                 let times = || model.range((31, 0)..(32, 0)).map(|(_, time)| time);

@@ -3,6 +3,7 @@
 //! A change spreads through a circle of friends, and so reads and writes that circle's ties and values. If they share
 //! pages and cache lines, most of a superstep's misses go away.
 
+use crate::lists::Item;
 use crate::{Graph, Slot};
 
 /// More ties than this to the vertices already taken make no difference.
@@ -25,12 +26,12 @@ impl Graph {
             }
             order.push(slot);
             // A long list is a hub's or a busy subscriber's, whose neighbours have nothing to do with each other.
-            for tie in self.ties.short(slot) {
-                let pull = &mut pulls[tie.other as usize];
+            for other in self.ties.lists().short(slot).iter().map(Item::key) {
+                let pull = &mut pulls[other as usize];
                 if *pull < PULL_MAX {
                     *pull += 1;
-                    waiting[usize::from(*pull)].push(tie.other);
-                    self.ties.prefetch_page(tie.other);
+                    waiting[usize::from(*pull)].push(other);
+                    self.ties.lists().prefetch_page(other);
                 }
             }
         }

@@ -143,14 +143,18 @@ impl Partition {
         self.index.prefetch(ids, |slot| {
             self.prefetch_place(slot);
             if self.owns(slot) {
-                self.ties.prefetch_page(slot)
+                self.ties.lists().prefetch_page(slot)
             } else {
                 self.watchers.prefetch_page(slot)
             }
             slots.push(slot);
         });
         for slot in slots {
-            if self.owns(slot) { self.ties.prefetch_for_change(slot) } else { self.watchers.prefetch_for_change(slot) }
+            if self.owns(slot) {
+                self.ties.lists().prefetch_for_change(slot)
+            } else {
+                self.watchers.prefetch_for_change(slot)
+            }
         }
     }
 
@@ -192,8 +196,8 @@ impl Partition {
 
     /// Removes the edges whose time is at most `horizon`.
     pub fn expire_until(&mut self, horizon: Time) {
-        for (slot, tie) in self.graph.ties.take_due(horizon) {
-            self.edit_link(slot, tie.other, |link| link.after(horizon));
+        for (slot, other) in self.graph.ties.take_due(horizon) {
+            self.edit_link(slot, other, |link| link.after(horizon));
         }
     }
 
@@ -207,7 +211,7 @@ impl Partition {
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
     pub fn depart(&mut self, slot: Slot) {
         assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
-        let ties: Vec<Tie> = self.ties(slot).copied().collect();
+        let ties: Vec<Tie> = self.ties(slot).collect();
         self.count_moving_vertex(Sign::REMOVE, slot, &ties);
         let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
         self.watchers.replace(slot, &local);

@@ -3,7 +3,7 @@
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
-use crate::lists::Lists;
+use crate::ties::Ties;
 use crate::{End, Graph, Slot, Tie};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
@@ -36,7 +36,7 @@ impl Graph {
             }
             Ok(())
         };
-        let ties = Lists::build(slot_count, |_, ties| is_sound = is_sound && read_ties(ties).is_ok());
+        let ties = Ties::build(slot_count, |_, ties| is_sound = is_sound && read_ties(ties).is_ok());
         if !is_sound || !bytes.is_empty() {
             return Err(MALFORMED);
         }
@@ -52,7 +52,7 @@ impl Graph {
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
             last_tied_to[slot as usize] = slot;
-            let is_first = |tie: &Tie| {
+            let is_first = |tie: Tie| {
                 !tie.link.is_empty() && std::mem::replace(&mut last_tied_to[tie.other as usize], slot) != slot
             };
             !is_misplaced && self.exists(slot) == self.owns(slot) && self.ties(slot).all(is_first)

@@ -1,8 +1,6 @@
 //! One round of one program: recompute what is due, and take in what others changed.
 
-use std::borrow::Cow;
-
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieSlice, prefetch};
 use tidewater_model::{Calls, Rank};
 use tidewater_programs::{HUB_DEGREE, Program, Word};
 
@@ -159,7 +157,7 @@ impl<P: Program> Incremental<P> {
             prefetch(&current[slot as usize]);
             // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
             let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
-            let ties = if is_deaf { Cow::default() } else { graph.tie_slice(slot) };
+            let ties = if is_deaf { TieSlice::default() } else { graph.tie_slice(slot) };
             let new = compute(&Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies });
             let old = (!partition.changes().created.contains(slot)).then_some(current[slot as usize]);
             if old != Some(new) {

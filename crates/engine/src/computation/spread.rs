@@ -110,15 +110,15 @@ impl<P: Program> Incremental<P> {
     /// `last_told` has, for each worker, the last vertex for which it was visited.
     #[inline]
     fn for_each_listener(slot: Slot, partition: &Partition, last_told: &mut [Slot], mut visit: impl FnMut(Listener)) {
-        for tie in &*partition.tie_slice(slot) {
-            let place = partition.place(tie.other);
+        for (other, calls) in partition.tie_slice(slot).calls() {
+            let place = partition.place(other);
             let owner: Rank = place.owner();
             if !Self::listens(place) {
                 if P::HUBS == Hubs::Tallied {
-                    visit(Listener::Hub(tie.other, tie.link.calls.reversed()));
+                    visit(Listener::Hub(other, calls.reversed()));
                 }
             } else if owner == partition.rank() {
-                visit(Listener::Neighbour(tie.other));
+                visit(Listener::Neighbour(other));
             } else if std::mem::replace(&mut last_told[owner], slot) != slot {
                 visit(Listener::Worker(owner as u16));
             }

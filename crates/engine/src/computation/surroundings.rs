@@ -1,8 +1,6 @@
 //! What a program sees of one vertex. Everything is looked up only if the program asks for it.
 
-use std::borrow::Cow;
-
-use tidewater_graph::{Graph, Slot, Tie};
+use tidewater_graph::{Graph, Slot, TieSlice};
 use tidewater_model::hash::Map;
 use tidewater_model::{Calls, VertexId};
 use tidewater_programs::{Hubs, Program, Surroundings, Totals, Vertex, Vote, plurality};
@@ -15,7 +13,7 @@ pub(super) struct Around<'a, P: Program> {
     pub slot: Slot,
     /// A hub that does not listen is given no ties.
     pub is_deaf: bool,
-    pub ties: Cow<'a, [Tie]>,
+    pub ties: TieSlice<'a>,
     /// The round that the values come from.
     pub round: usize,
     pub values: &'a [P::Value],
@@ -70,7 +68,7 @@ impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
         assert!(!self.is_deaf, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
-        self.ties.iter().map(|tie| (tie.link.calls, self.values[tie.other as usize]))
+        self.ties.calls().map(|(other, calls)| (calls, self.values[other as usize]))
     }
 
     #[inline]

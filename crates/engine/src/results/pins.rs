@@ -211,7 +211,7 @@ impl Pinned {
 
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
         let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
-        let contact = |tie: &Tie| Contact { id: self.graph.id(tie.other), link: tie.link };
+        let contact = |tie: Tie| Contact { id: self.graph.id(tie.other), link: tie.link };
         let mut contacts = Vec::new();
         if limit > 0 {
             let wanted = self.graph.ties(slot).map(contact).filter(|contact| contact.id >= from);

@@ -63,11 +63,11 @@ impl<T: Item> LongList<T> {
         &self.buckets[number(key, self.buckets.len())]
     }
 
-    pub(super) fn set(&mut self, key: Slot, item: Option<T>) {
+    pub(super) fn set(&mut self, key: Slot, item: Option<T>) -> Option<T> {
         let number = number(key, self.buckets.len());
         let bucket = Arc::make_mut(&mut self.buckets[number]);
-        if let Some(index) = bucket.iter().position(|item| item.key() == key) {
-            let removed = bucket.swap_remove(index).counts();
+        let old = bucket.iter().position(|item| item.key() == key).map(|index| bucket.swap_remove(index));
+        if let Some(removed) = old.as_ref().map(Item::counts) {
             self.counts = [self.counts[0] - removed[0], self.counts[1] - removed[1]];
             self.length -= 1;
         }
@@ -82,6 +82,7 @@ impl<T: Item> LongList<T> {
         if self.length > fitting * 3 || self.length < fitting / 3 {
             *self = Self::new(&self.to_vec());
         }
+        old
     }
 
     pub(super) fn take_due(&mut self, horizon: Time, mut due: impl FnMut(T)) {

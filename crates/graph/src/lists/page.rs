@@ -1,8 +1,10 @@
 //! The short lists of neighbouring slots, end to end.
 
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::column::ARC_BYTES;
 use crate::prefetch::{prefetch, prefetch_all};
 
 pub(super) const PAGE_SLOTS: usize = 32;
@@ -20,7 +22,7 @@ pub(super) struct Page<T> {
 
 impl<T: Copy> Page<T> {
     pub(super) fn new(items: &[T], starts: [u16; PAGE_SLOTS + 1], long: u32) -> Self {
-        Self { items: if items.is_empty() { Arc::default() } else { items.into() }, long, starts }
+        Self { items: join(&[items]), long, starts }
     }
 
     #[inline]
@@ -58,24 +60,16 @@ impl<T: Copy> Page<T> {
         let (start, end) = (self.start(offset) + stretch.start, self.start(offset) + stretch.end);
         let used = self.start(PAGE_SLOTS);
         let length = used + new.len() - stretch.len();
-        let slack = length / 24 + 2;
-        match Arc::get_mut(&mut self.items).filter(|items| (length..=length + 3 * slack).contains(&items.len())) {
+        // A page shrinks only once it is well inside a smaller block, so that one near the line does not go back and forth.
+        let fitting = length..=room::<T>(length + length / 16);
+        match Arc::get_mut(&mut self.items).filter(|items| fitting.contains(&items.len())) {
             Some(items) => {
                 if new.len() != stretch.len() {
                     items.copy_within(end..used, start + new.len());
                 }
                 items[start..start + new.len()].copy_from_slice(new);
             }
-            None => {
-                let mut items = Vec::with_capacity(length + slack);
-                [&self.items[..start], new, &self.items[end..used]]
-                    .iter()
-                    .for_each(|part| items.extend_from_slice(part));
-                self.items = items.first().copied().map_or_else(Arc::default, |filler| {
-                    items.resize(length + slack, filler);
-                    items.into()
-                });
-            }
+            None => self.items = join(&[&self.items[..start], new, &self.items[end..used]]),
         }
         let growth = (new.len() as u16).wrapping_sub(stretch.len() as u16);
         self.starts[offset + 1..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
@@ -85,4 +79,23 @@ impl<T: Copy> Page<T> {
     fn start(&self, offset: usize) -> usize {
         usize::from(self.starts[offset])
     }
+}
+
+/// Puts items end to end in a block of their own, whose remainder is their room to grow.
+fn join<T: Copy>(parts: &[&[T]]) -> Arc<[T]> {
+    let Some(&filler) = parts.iter().find_map(|part| part.first()) else { return Arc::default() };
+    let mut items: Arc<[T]> = repeat_n(filler, room::<T>(parts.iter().map(|part| part.len()).sum())).collect();
+    parts.iter().fold(Arc::make_mut(&mut items), |rest, part| {
+        let (filled, rest) = rest.split_at_mut(part.len());
+        filled.copy_from_slice(part);
+        rest
+    });
+    items
+}
+
+/// How many items fit in the block that `length` of them would get. The allocator's sizes come four to a doubling, and
+/// what it rounds up is paid for whether it is used or not.
+fn room<T>(length: usize) -> usize {
+    let bytes = ARC_BYTES + length * size_of::<T>();
+    (bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16)) - ARC_BYTES) / size_of::<T>()
 }
