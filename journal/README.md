@@ -14,7 +14,7 @@ One file for each decision that shaped Tidewater: the problem, the options with 
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
-| [workload](workload.md) | A call graph of any size from a seed |
+| [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
 
 ## The baseline

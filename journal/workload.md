@@ -37,10 +37,3 @@ of its edge. At full size, 10,000 consecutive changes touch about 19,000 differe
   share of home ties than the graph, in which they are about 39%.
 - Below about 180,000 subscribers there are too few hubs for the largest to touch only 1.5% of everyone. They keep their
   5% of ties, and are larger.
-
-## Checking a graph that cannot be recomputed
-
-`tidewater bench --verify sampled` compares the graph's checksum with the generator's, and runs the reference on all that
-can influence a subscriber's community and risk: five live ties out, with the degrees of their ends. That is exact, but not
-small. For 16 subscribers of 40M it was 44M edges, 15% of the graph, gathered in 67 s on 12 threads and 3 GB before the
-reference ran. Scores depend on whole communities, and are not checked this way. It has not been run at 400M.

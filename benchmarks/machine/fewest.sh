@@ -5,5 +5,5 @@
 for workers in ${WORKERS:-12}; do
     start --workers "$workers" --log kafka
     run "fewest-$workers" 200000 25 --subscribers 10000000 --reads 20000 --writers 8 --bulk --settle 900 \
-        --verify sampled --samples 2
+        --verify sampled
 done

@@ -9,5 +9,5 @@ run target 200000 60 "${load[@]}" --bulk --settle 600
 for rate in ${RATES:-300000 400000 600000 800000 1000000}; do
     run "rate-$rate" "$rate" 15 "${load[@]}" --verify none
 done
-run slow-cases 200000 100 "${load[@]}" --verify sampled --samples 2 \
+run slow-cases 200000 100 "${load[@]}" --verify sampled \
     --surge 5@5+5 --flash-crowd 0.05@20+10 --export-at 35 --faults kill:worker@65

@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 /// The most ids in one lookup.
 pub const LOOKUP_IDS_MAX: usize = 10_000;
 
+/// The most that the ids of one request for [`Neighbourhoods`] may come to, when multiplied by its limit.
+pub const NEIGHBOURS_MAX: usize = 1 << 20;
+
 /// The subscribers to look up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -70,6 +73,26 @@ pub struct Contacts {
     pub contacts: Vec<Contact>,
     /// Pass this as `from` for the next page. It is null on the last.
     pub next: Option<u64>,
+}
+
+/// The contacts of many subscribers, without their results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Neighbourhoods {
+    /// In the order of the ids, less those that are not in the graph.
+    pub subscribers: Vec<Neighbourhood>,
+}
+
+/// One subscriber's contacts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Neighbourhood {
+    /// The subscriber's number.
+    pub id: u64,
+    /// How many contacts it has in all.
+    pub degree: u64,
+    /// The lowest of their numbers, in order.
+    pub contacts: Vec<u64>,
+    /// For each of those, the calls both ways.
+    pub calls: Vec<u64>,
 }
 
 /// A ring's score, and what it is made of.

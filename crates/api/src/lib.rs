@@ -12,8 +12,8 @@ mod writes;
 pub use admin::{MigrationCap, Orders, Recomputation, Retirement};
 pub use alerts::{Alert, AlertEvent};
 pub use inquiries::{
-    Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Profile, RingParts,
-    Suspects,
+    Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
+    Neighbourhood, Neighbourhoods, Profile, RingParts, Suspects,
 };
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};

@@ -1,24 +1,27 @@
-//! The graph that a run should leave, without holding it: the generator's base, and the edges that the stream touched.
-
-use std::collections::BTreeSet;
+//! The graph that a run should leave, without holding it: the base's fingerprint, corrected for what the stream touched.
 
 use rayon::prelude::*;
 use tidewater_client::Status;
-use tidewater_graph::edge_checksum;
 use tidewater_model::hash::Map;
 use tidewater_model::{Change, Edge, Time, VertexId};
 use tidewater_workload::{Share, World};
 
-use crate::{Error, Plan};
-
-const SLICES: u32 = 256;
+use crate::fingerprint::slices;
+use crate::plan::History;
+use crate::{Error, Fingerprint, Plan};
 
 /// What a cluster without a window should hold once it has the base graph and every update of a plan.
-/// Its memory grows with the updates sent, and each question about it takes a pass over the generator.
 pub struct Expected {
     pub(crate) world: World,
-    touched: Map<(VertexId, VertexId), Touched>,
-    pub(crate) flags: BTreeSet<VertexId>,
+    graph: Fingerprint,
+    /// Whether each subscriber who has ever been flagged still is.
+    pub(crate) flags: Map<VertexId, bool>,
+}
+
+/// What one lane does. No other touches the same edges or flags.
+struct Effect {
+    graph: Fingerprint,
+    flags: Map<VertexId, bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,76 +39,56 @@ impl Touched {
 }
 
 impl Expected {
-    /// Replays the plan's stream, on all cores.
-    pub fn after(plan: &Plan) -> Result<Self, Error> {
+    /// Replays the plan's stream, a lane to a core. Time and memory grow with the updates, not with the edges.
+    pub fn after(plan: &Plan, base: Fingerprint) -> Result<Self, Error> {
         let lanes: Vec<_> =
             Share::WHOLE.split(plan.writers).map(|lane| plan.history(lane)).collect::<Result<_, _>>()?;
-        let lanes: Vec<_> = lanes
-            .into_par_iter()
-            .map(|lane| replay(lane.filter(|sent| !sent.is_retry).map(|sent| sent.change)))
-            .collect();
-        let mut flags: BTreeSet<_> = slices().flat_map_iter(|slice| plan.world.flags(slice)).collect();
-        let mut touched = Map::default();
-        for (edges, marks) in lanes {
-            touched.extend(edges);
-            for (id, is_flagged) in marks {
-                if is_flagged {
-                    flags.insert(id)
-                } else {
-                    flags.remove(&id)
-                };
-            }
+        let flagged: Vec<_> = slices().flat_map_iter(|slice| plan.world.flags(slice)).collect();
+        let (mut graph, mut flags) = (base, Map::from_iter(flagged.into_iter().map(|id| (id, true))));
+        for effect in lanes.into_par_iter().map(replay).collect::<Vec<_>>() {
+            graph = graph + effect.graph;
+            flags.extend(effect.flags);
         }
-        let is_added_to = |edge: &Edge| touched.get(&(edge.src, edge.dst)).is_some_and(|it| !it.has_expired);
-        for edge in slices().flat_map_iter(|slice| plan.world.base(slice).filter(is_added_to)).collect::<Vec<_>>() {
-            touched.entry((edge.src, edge.dst)).or_default().add(edge);
-        }
-        Ok(Self { world: plan.world.clone(), touched, flags })
+        Ok(Self { world: plan.world.clone(), graph, flags })
     }
 
-    /// Compares the number of edges, and a checksum of their ends, weights and times.
+    /// Compares the graph's fingerprint with the cluster's.
     pub fn check_graph(&self, status: &Status) -> Result<(), Error> {
-        let add = |a: (u64, u64), b: (u64, u64)| (a.0 + b.0, a.1.wrapping_add(b.1));
-        let (edges, checksum) = self.edges().map(|edge| (1, edge_checksum(edge))).reduce(|| (0, 0), add);
-        if (status.edges, status.checksum) == (edges, checksum) {
+        let found = Fingerprint { edges: status.edges, checksum: status.checksum };
+        if found == self.graph {
             return Ok(());
         }
-        Err(Error::Wrong(format!(
-            "it has {} edges with checksum {:016x}, and was sent {edges} with checksum {checksum:016x}",
-            status.edges, status.checksum
-        )))
-    }
-
-    pub(crate) fn edges(&self) -> impl ParallelIterator<Item = Edge> {
-        let untouched = |slice| self.world.base(slice).filter(|edge| !self.touched.contains_key(&(edge.src, edge.dst)));
-        let touched = self.touched.iter().map(|(&(src, dst), it)| Edge { src, dst, weight: it.weight, time: it.time });
-        slices().flat_map_iter(untouched).chain(touched.filter(|edge| edge.weight > 0).collect::<Vec<_>>())
+        Err(Error::Wrong(format!("its edges and their checksum are {found}, and it was sent {}", self.graph)))
     }
 }
 
-fn slices() -> impl ParallelIterator<Item = Share> {
-    Share::WHOLE.split(SLICES).collect::<Vec<_>>().into_par_iter()
-}
-
-fn replay(changes: impl Iterator<Item = Change>) -> (Map<(VertexId, VertexId), Touched>, Map<VertexId, bool>) {
-    let (mut edges, mut marks) = (Map::<_, Touched>::default(), Map::default());
-    for change in changes {
-        match change {
-            Change::Insert(edge) => edges.entry((edge.src, edge.dst)).or_default().add(edge),
+fn replay(mut lane: History) -> Effect {
+    let (mut touched, mut flags) = (Map::<_, Touched>::default(), Map::default());
+    for sent in lane.by_ref().filter(|sent| !sent.is_retry) {
+        match sent.change {
+            Change::Insert(edge) => touched.entry((edge.src, edge.dst)).or_default().add(edge),
             Change::Expire { src, dst } => {
-                _ = edges.insert((src, dst), Touched { has_expired: true, ..Touched::default() })
+                _ = touched.insert((src, dst), Touched { has_expired: true, ..Touched::default() })
             }
-            Change::Flag(id) => _ = marks.insert(id, true),
-            Change::Unflag(id) => _ = marks.insert(id, false),
+            Change::Flag(id) => _ = flags.insert(id, true),
+            Change::Unflag(id) => _ = flags.insert(id, false),
         }
     }
-    (edges, marks)
+    let before = Fingerprint::of(lane.stream.base_visited().filter_map(|edge| {
+        let it = touched.get_mut(&(edge.src, edge.dst))?;
+        if !it.has_expired {
+            it.add(edge);
+        }
+        Some(edge)
+    }));
+    let after = touched.into_iter().map(|((src, dst), it)| Edge { src, dst, weight: it.weight, time: it.time });
+    Effect { graph: Fingerprint::of(after.filter(|edge| edge.weight > 0)) - before, flags }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
     use tidewater_reference::{Graph, Snapshot};
-    use tidewater_workload::Model;
+    use tidewater_workload::{Model, Traffic};
 
     use super::*;
     use crate::plan::tests::plan;
@@ -122,12 +105,15 @@ pub(crate) mod tests {
 
     #[test]
     fn it_is_the_graph_that_the_updates_make() {
-        let plan = plan(Model { repeats: 0.5, ..Model::new(10_000, 2) }, 20_000.0, 10);
-        let (expected, full) = (Expected::after(&plan).unwrap(), held_in_full(&plan));
-        let mut edges: Vec<_> = expected.edges().collect();
-        edges.sort_unstable();
-        assert!(edges == full.edges());
-        let flagged = full.vertices().iter().zip(full.flagged()).filter(|(_, flagged)| **flagged).map(|(id, _)| id);
-        assert!(flagged.eq(&expected.flags));
+        let short = || plan(Model { repeats: 0.3, ..Model::new(100_000, 2) }, 10_000.0, 2);
+        let (flash_crowd, relocation) = ("0.1@0+1".parse().ok(), "0.1@1+4".parse().ok());
+        let eventful = Plan { traffic: Traffic { flash_crowd, relocation, ..short().traffic }, ..short() };
+        for plan in [short(), eventful, plan(Model { repeats: 0.5, ..Model::new(10_000, 2) }, 20_000.0, 10)] {
+            let (expected, full) =
+                (Expected::after(&plan, Fingerprint::of_base(&plan.world)).unwrap(), held_in_full(&plan));
+            assert_eq!(expected.graph, Fingerprint::of(full.edges().iter().copied()));
+            let mut flags = full.vertices().iter().zip(full.flagged());
+            assert!(flags.all(|(id, is_flagged)| expected.flags.get(id).unwrap_or(&false) == is_flagged));
+        }
     }
 }

@@ -9,6 +9,7 @@
 
 mod disturb;
 mod expected;
+mod fingerprint;
 mod latency;
 mod load;
 mod plan;
@@ -22,11 +23,12 @@ mod table;
 mod writers;
 
 pub use expected::Expected;
+pub use fingerprint::Fingerprint;
 pub use latency::Latency;
 pub use plan::{Fault, Plan, Stage};
 pub use recorder::Second;
 pub use report::{Exported, Recovery, Report, Usage};
-pub use sampled::Sample;
+pub use sampled::Checked;
 pub use session::Session;
 
 /// Why a benchmark could not be carried out, or its answers were wrong.
@@ -43,6 +45,8 @@ pub enum Error {
         "the stream changed nothing, so the cluster had seen it before; name the earlier runs, or use a new cluster"
     )]
     Replayed,
+    #[error("somebody wrote to the cluster while it was being checked")]
+    Disturbed,
     #[error("the cluster is wrong: {0}")]
     Wrong(String),
 }

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use tidewater_workload::{Episode, InvalidWorkload, Sent, Share, Traffic, World};
+use tidewater_workload::{Episode, InvalidWorkload, Sent, Share, Stream, Traffic, World};
 
 /// One run of the stream.
 #[derive(Clone)]
@@ -33,7 +33,7 @@ impl Plan {
     }
 
     /// One lane, from the start of the first run to the end of this one.
-    pub(crate) fn history(&self, lane: Share) -> Result<impl Iterator<Item = Sent> + Send + use<>, InvalidWorkload> {
+    pub(crate) fn history(&self, lane: Share) -> Result<History, InvalidWorkload> {
         let offset_s = self.offset().as_secs_f64();
         let shift = |episode: Option<Episode>| episode.map(|it| Episode { start_s: it.start_s + offset_s, ..it });
         let Traffic { rate, surge, flash_crowd, relocation, .. } = self.traffic;
@@ -43,18 +43,30 @@ impl Plan {
             relocation: shift(relocation),
             ..self.traffic
         };
-        let mut stream = self.world.stream(traffic, lane)?;
-        let mut stages = self.earlier.clone().into_iter().chain([Stage { rate, duration: self.duration }]);
-        let (mut next, mut stage_end) = (None::<Sent>, Duration::ZERO);
-        Ok(std::iter::from_fn(move || {
-            while next.is_none_or(|sent| sent.at >= stage_end) {
-                let stage = stages.next()?;
-                stream.set_rate(stage.rate);
-                stage_end += stage.duration;
-                next = next.or_else(|| stream.next());
-            }
-            std::mem::replace(&mut next, stream.next())
-        }))
+        let stages = [&self.earlier[..], &[Stage { rate, duration: self.duration }]].concat().into_iter();
+        Ok(History { stream: self.world.stream(traffic, lane)?, stages, stage_end: Duration::ZERO, next: None })
+    }
+}
+
+/// One lane's updates, through all the runs.
+pub(crate) struct History {
+    pub stream: Stream,
+    stages: std::vec::IntoIter<Stage>,
+    stage_end: Duration,
+    next: Option<Sent>,
+}
+
+impl Iterator for History {
+    type Item = Sent;
+
+    fn next(&mut self) -> Option<Sent> {
+        while self.next.is_none_or(|sent| sent.at >= self.stage_end) {
+            let stage = self.stages.next()?;
+            self.stream.set_rate(stage.rate);
+            self.stage_end += stage.duration;
+            self.next = self.next.or_else(|| self.stream.next());
+        }
+        std::mem::replace(&mut self.next, self.stream.next())
     }
 }
 

@@ -1,103 +1,178 @@
 //! Checks a few subscribers of a graph that no machine can recompute, by running the reference on their surroundings.
 //!
-//! A subscriber's community comes from five rounds over live ties, and its risk from three. Whether a tie is live
-//! depends on the degrees of its ends. So both are decided by the edges at the vertices within five live ties of it.
-//! A score also depends on every other member of the community, and is not checked.
+//! A community comes from five rounds over live ties, so it is decided by the live ties of everyone within four of them.
+//! A risk comes from three, so the same ties decide the risks of everyone within two. A score also depends on every other
+//! member of the community, and is not checked.
+//!
+//! The generator cannot say who calls a subscriber without making the whole graph, so the ties are read from the cluster,
+//! whose graph's checksum has been compared with the generator's. None of its results goes into the reference.
 
-use rayon::prelude::*;
-use tidewater_client::{Client, Wanted};
-use tidewater_model::hash::{Map, mix};
-use tidewater_model::{Change, Edge, VertexId};
+use std::fmt;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_client::{Client, LOOKUP_IDS_MAX, NEIGHBOURS_MAX, Neighbourhood, Stamped, Wanted};
+use tidewater_model::hash::Map;
+use tidewater_model::{Change, Edge, Position, VertexId};
 use tidewater_reference::{Graph, fraud};
+use tidewater_workload::Share;
+use tokio::task::spawn_blocking;
 
-use crate::{Error, Expected};
+use crate::{Error, Expected, joined};
 
-const ROUNDS: usize = 5;
-/// With more contacts than this, only ties with that many calls are live.
-const BUSY_CONTACTS: usize = 64;
+const COMMUNITY_ROUNDS: usize = 5;
+const RISK_ROUNDS: usize = 3;
+/// If either end has more contacts than this, only a tie with that many calls is live.
+const BUSY_CONTACTS: u64 = 64;
 const BUSY_CALLS_MIN: u64 = 3;
-/// A vertex with this many edges has over 1,024 contacts. None of its ties is live, whatever its other edges are.
-const HUB_EDGES: usize = 2 * 1_025;
+/// And with more than this, none is.
+const HUB_CONTACTS: u64 = 1_024;
+const REQUESTS_AT_ONCE: usize = 16;
 
-/// What the reference says of a subscriber.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sample {
+/// What was found to be exact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checked {
+    communities: usize,
+    risks: usize,
+    risks_above_zero: usize,
+    ties: usize,
+}
+
+/// What the reference says of a subscriber, as far as the surroundings decide it.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
     id: VertexId,
-    community: VertexId,
+    community: Option<VertexId>,
     risk: u64,
 }
 
-impl Sample {
-    /// Compares it with what the cluster says.
-    pub async fn check(self, client: &Client) -> Result<(), Error> {
-        let answer = client.subscriber(self.id, Wanted::LATEST).await?.value;
-        let found = answer.map(|found| Self { id: found.id, community: found.community, risk: found.risk });
-        if found == Some(self) {
-            Ok(())
-        } else {
-            Err(Error::Wrong(format!("it has {found:?} where the reference has {self:?}")))
-        }
-    }
+/// All that can influence the chosen subscribers' communities.
+#[derive(Default)]
+struct Surroundings {
+    /// Each live tie as one edge. Without the dead ones degrees only fall, so the reference finds them all live.
+    ties: Vec<Edge>,
+    /// How many live ties each subscriber is from the nearest of the chosen.
+    distances: Map<VertexId, usize>,
 }
 
 impl Expected {
-    /// Up to `count` subscribers' results. Half are fraudsters, because few others have any risk.
-    pub fn sample(&self, count: usize) -> Vec<Sample> {
-        let chosen = self.choose(count);
-        let mut graph = Graph::new(None);
-        self.surroundings(&chosen).into_iter().for_each(|edge| graph.change(Change::Insert(edge)));
-        self.flags.iter().for_each(|&id| graph.change(Change::Flag(id)));
-        let graph = graph.snapshot();
-        let results = fraud(&graph).subscribers;
-        let sample = |id| {
-            let result = results[graph.vertices().binary_search(&id).expect("the chosen have edges")];
-            Sample { id, community: result.community, risk: result.risk }
+    /// Checks up to `count` subscribers and those near them, in a cluster that stays at `cutoff` meanwhile.
+    pub async fn check_sample(self, client: &Client, cutoff: Position, count: u32) -> Result<Checked, Error> {
+        let fetch = async |ids: &[VertexId], limit: u64| {
+            let ids_max = LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1) as usize);
+            let asking = stream::iter(ids.chunks(ids_max)).map(async |ids| {
+                Ok::<_, Error>(
+                    as_of(cutoff, client.neighbourhoods(ids, limit as usize, Wanted::LATEST).await?)?.subscribers,
+                )
+            });
+            asking.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
         };
-        chosen.into_iter().map(sample).collect()
+        let surroundings = Surroundings::walk(self.choose(count), fetch).await?;
+        let mut checked = Checked { ties: surroundings.ties.len(), ..Checked::default() };
+        for samples in joined(spawn_blocking(move || self.results(&surroundings))).await.chunks(LOOKUP_IDS_MAX) {
+            let ids = Vec::from_iter(samples.iter().map(|sample| sample.id));
+            let mut answers = as_of(cutoff, client.lookup(&ids, Wanted::LATEST).await?)?.subscribers.into_iter();
+            for sample in samples {
+                let found = answers.next().filter(|found| found.id == sample.id);
+                if !found.is_some_and(|it| {
+                    it.risk == sample.risk && sample.community.is_none_or(|label| label == it.community)
+                }) {
+                    return Err(Error::Wrong(format!("it has {found:?} where the reference has {sample:?}")));
+                }
+                checked.communities += usize::from(sample.community.is_some());
+                checked.risks += 1;
+                checked.risks_above_zero += usize::from(sample.risk > 0);
+            }
+        }
+        Ok(checked)
     }
 
-    fn choose(&self, count: usize) -> Vec<VertexId> {
-        // About a thousand callers in each place of the sample, which is a few fraudsters.
-        let hash_max = (u64::MAX as f64 * 1_000.0 * count as f64 / f64::from(self.world.model().subscribers)) as u64;
-        let mut callers: Vec<_> = self.edges().map(|edge| edge.src).filter(|&id| mix(id) <= hash_max).collect();
-        callers.sort_unstable_by_key(|&id| mix(id));
-        callers.dedup();
-        let (fraudsters, honest): (Vec<_>, Vec<_>) =
-            callers.into_iter().partition(|&id| self.world.ring_of(id).is_some());
-        fraudsters.into_iter().take(count / 2).chain(honest).take(count).collect()
+    /// Callers from the cells that the stream changes first. Half are fraudsters, because few others have any risk.
+    fn choose(&self, count: u32) -> Vec<VertexId> {
+        let chosen = Share::WHOLE.split(count).filter_map(|slice| {
+            let mut callers = self.world.base(slice).map(|edge| edge.src).peekable();
+            let first = *callers.peek()?;
+            let fraudster = (slice.index() % 2 == 0).then(|| callers.find(|&id| self.world.ring_of(id).is_some()));
+            Some(fraudster.flatten().unwrap_or(first))
+        });
+        chosen.collect()
     }
 
-    /// The edges at every vertex within [`ROUNDS`] of the chosen, by ties that may be live.
-    fn surroundings(&self, chosen: &[VertexId]) -> Vec<Edge> {
-        let mut distances: Map<VertexId, usize> = chosen.iter().map(|&id| (id, 0)).collect();
-        let mut found = Vec::new();
-        for distance in 0..=ROUNDS {
-            let ends = self.edges().flat_map_iter(|edge| [(edge.src, edge), (edge.dst, edge)]);
-            let mut ends: Vec<_> = ends.filter(|(end, _)| distances.get(end) == Some(&distance)).collect();
-            ends.par_sort_unstable_by_key(|&(end, _)| end);
-            for at_vertex in ends.chunk_by(|a, b| a.0 == b.0) {
-                found.extend(at_vertex.iter().take(HUB_EDGES).map(|&(_, edge)| edge));
-                if at_vertex.len() < HUB_EDGES && distance < ROUNDS {
-                    for id in perhaps_tied(at_vertex) {
-                        distances.entry(id).or_insert(distance + 1);
+    fn results(&self, Surroundings { ties, distances }: &Surroundings) -> Vec<Sample> {
+        let mut graph = Graph::new(None);
+        ties.iter().for_each(|&tie| graph.change(Change::Insert(tie)));
+        self.flags.iter().filter(|(_, is_flagged)| **is_flagged).for_each(|(&id, _)| graph.change(Change::Flag(id)));
+        let graph = graph.snapshot();
+        let samples = graph.vertices().iter().zip(fraud(&graph).subscribers).filter_map(|(&id, result)| {
+            let distance = *distances.get(&id).filter(|&&distance| distance + RISK_ROUNDS <= COMMUNITY_ROUNDS)?;
+            Some(Sample { id, community: (distance == 0).then_some(result.community), risk: result.risk })
+        });
+        samples.collect()
+    }
+}
+
+impl Surroundings {
+    /// `fetch` gives some subscribers' degrees, and up to so many contacts of each.
+    async fn walk(
+        chosen: Vec<VertexId>,
+        fetch: impl AsyncFn(&[VertexId], u64) -> Result<Vec<Neighbourhood>, Error>,
+    ) -> Result<Self, Error> {
+        let degrees_of =
+            async |ids: &[VertexId]| Ok::<_, Error>(fetch(ids, 0).await?.into_iter().map(|it| (it.id, it.degree)));
+        let mut degrees = Map::from_iter(degrees_of(&chosen).await?);
+        let mut frontier = Vec::from_iter(degrees.keys().copied().filter(|id| degrees[id] <= HUB_CONTACTS));
+        let mut found = Self { distances: frontier.iter().map(|&id| (id, 0)).collect(), ..Self::default() };
+        for distance in 0..COMMUNITY_ROUNDS {
+            let (busy, ordinary): (Vec<_>, Vec<_>) = frontier.drain(..).partition(|id| degrees[id] > BUSY_CONTACTS);
+            let lists = [fetch(&busy, HUB_CONTACTS).await?, fetch(&ordinary, BUSY_CONTACTS).await?];
+            let contacts = lists.iter().flatten().flat_map(|list| &list.contacts);
+            let mut strangers = Vec::from_iter(contacts.copied().filter(|id| !degrees.contains_key(id)));
+            strangers.sort_unstable();
+            strangers.dedup();
+            degrees.extend(degrees_of(&strangers).await?);
+
+            for Neighbourhood { id, degree, contacts, calls } in lists.into_iter().flatten() {
+                for (other, calls) in contacts.into_iter().zip(calls) {
+                    let unknown = || Error::Wrong(format!("{id} has the contact {other}, who is not in its graph"));
+                    if !is_live(degree.max(*degrees.get(&other).ok_or_else(unknown)?), calls) {
+                        continue;
+                    }
+                    let other_distance = *found.distances.entry(other).or_insert_with(|| {
+                        frontier.push(other);
+                        distance + 1
+                    });
+                    // A tie is listed at both its ends, and taken from the nearer.
+                    if (distance, id) < (other_distance, other) {
+                        found.ties.push(Edge {
+                            src: id,
+                            dst: other,
+                            weight: calls.try_into().unwrap_or(u32::MAX),
+                            time: 0,
+                        });
                     }
                 }
             }
         }
-        found.par_sort_unstable();
-        found.dedup();
-        found
+        Ok(found)
     }
 }
 
-/// A vertex's contacts, less those whose tie is dead on account of this vertex's degree alone.
-fn perhaps_tied(at_vertex: &[(VertexId, Edge)]) -> impl Iterator<Item = VertexId> {
-    let mut calls = Map::<VertexId, u64>::default();
-    for &(end, edge) in at_vertex {
-        *calls.entry(if end == edge.src { edge.dst } else { edge.src }).or_default() += u64::from(edge.weight);
+fn is_live(greater_degree: u64, calls: u64) -> bool {
+    greater_degree <= BUSY_CONTACTS || (greater_degree <= HUB_CONTACTS && calls >= BUSY_CALLS_MIN)
+}
+
+fn as_of<T>(cutoff: Position, answer: Stamped<T>) -> Result<T, Error> {
+    if answer.cutoff == cutoff { Ok(answer.value) } else { Err(Error::Disturbed) }
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { communities, risks, risks_above_zero, ties } = self;
+        write!(
+            formatter,
+            "The communities of {communities} subscribers and the risks of {risks} ({risks_above_zero} above 0) are the \
+             reference's, on the {ties} live ties around them."
+        )
     }
-    let calls_min = if calls.len() > BUSY_CONTACTS { BUSY_CALLS_MIN } else { 1 };
-    calls.into_iter().filter(move |&(_, calls)| calls >= calls_min).map(|(contact, _)| contact)
 }
 
 #[cfg(test)]
@@ -105,24 +180,41 @@ mod tests {
     use tidewater_workload::Model;
 
     use super::*;
+    use crate::Fingerprint;
     use crate::expected::tests::held_in_full;
     use crate::plan::tests::plan;
 
-    #[test]
-    fn a_part_of_the_graph_gives_the_results_of_the_whole() {
-        check(Model { sparse: true, ..Model::new(300_000, 3) }, 40);
-        check(Model::new(200_000, 4), 4);
+    #[tokio::test]
+    async fn a_part_of_the_graph_gives_the_results_of_the_whole() {
+        check(Model { sparse: true, ..Model::new(300_000, 3) }, 200).await;
+        check(Model::new(200_000, 4), 4).await;
     }
 
-    fn check(model: Model, count: usize) {
-        let plan = plan(model, 20_000.0, 5);
-        let (expected, full) = (Expected::after(&plan).unwrap(), held_in_full(&plan));
-        let (samples, results) = (expected.sample(count), fraud(&full).subscribers);
+    async fn check(model: Model, count: u32) {
+        let plan = plan(model, 20_000.0, 2);
+        let (expected, full) = (Expected::after(&plan, Fingerprint::default()).unwrap(), held_in_full(&plan));
+        let mut lists = Map::<VertexId, Map<VertexId, u64>>::default();
+        for edge in full.edges() {
+            for (end, other) in [(edge.src, edge.dst), (edge.dst, edge.src)] {
+                *lists.entry(end).or_default().entry(other).or_default() += u64::from(edge.weight);
+            }
+        }
+        let neighbourhood = |id, limit| {
+            let (contacts, calls) = lists.get(&id)?.iter().take(limit).unzip();
+            Some(Neighbourhood { id, degree: lists[&id].len() as u64, contacts, calls })
+        };
+        let fetch = async |ids: &[VertexId], limit| {
+            Ok(ids.iter().filter_map(|&id| neighbourhood(id, limit as usize)).collect())
+        };
+        let surroundings = Surroundings::walk(expected.choose(count), fetch).await.unwrap();
+
+        let (samples, results) = (expected.results(&surroundings), fraud(&full).subscribers);
         for sample in &samples {
             let result = results[full.vertices().binary_search(&sample.id).unwrap()];
-            assert_eq!((sample.community, sample.risk), (result.community, result.risk));
+            assert_eq!((sample.community.unwrap_or(result.community), sample.risk), (result.community, result.risk));
         }
-        assert!(samples.len() == count && samples.iter().any(|sample| (1..1000).contains(&sample.risk)));
-        assert!(expected.surroundings(&expected.choose(count)).len() < full.edges().len());
+        assert!(samples.iter().filter(|sample| sample.community.is_some()).count() > count as usize / 2);
+        assert!(samples.iter().any(|sample| (1..1000).contains(&sample.risk)));
+        assert!(surroundings.ties.len() < full.edges().len() / 2);
     }
 }

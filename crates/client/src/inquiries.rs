@@ -2,7 +2,10 @@
 
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
-use tidewater_api::{Community, Contacts, Explanation, Found, Lookup, Profile, Stamped, Suspects, Wanted};
+use serde::de::DeserializeOwned;
+use tidewater_api::{
+    Community, Contacts, Explanation, Found, Lookup, Neighbourhoods, Profile, Stamped, Suspects, Wanted,
+};
 use tidewater_model::VertexId;
 
 use crate::reads::answer_limit;
@@ -11,15 +14,18 @@ use crate::{Client, Error};
 impl Client {
     /// Up to 10,000 subscribers, all from one superstep.
     pub async fn lookup(&self, ids: &[VertexId], wanted: Wanted) -> Result<Stamped<Found>, Error> {
-        let body = serde_json::to_vec(&Lookup { ids: ids.into() }).map_err(|error| Error::Setup(error.to_string()))?;
-        let body = &bytes::Bytes::from(body);
-        let answer = self.persist(answer_limit(wanted), |gateway| async move {
-            let request = gateway.request(Method::POST, "/v1/lookup").query(&self.not_behind(wanted));
-            gateway.fetch(request.header(CONTENT_TYPE, "application/json").body(body.clone())).await
-        });
-        let answer: Stamped<Found> = answer.await?;
-        self.saw(answer.superstep);
-        Ok(answer)
+        self.ask_about(ids, "/v1/lookup", wanted).await
+    }
+
+    /// The degrees of up to 10,000 subscribers, and the first `limit` contacts of each, which may be 0.
+    /// The ids times the limit must not be over [`NEIGHBOURS_MAX`](tidewater_api::NEIGHBOURS_MAX).
+    pub async fn neighbourhoods(
+        &self,
+        ids: &[VertexId],
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Neighbourhoods>, Error> {
+        self.ask_about(ids, &format!("/v1/neighbourhoods?limit={limit}"), wanted).await
     }
 
     /// The unflagged subscribers with the highest scores.
@@ -68,5 +74,22 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Option<Community>>, Error> {
         self.find(&format!("/v1/subscribers/{id}/ring"), &[("limit", &limit.to_string())], wanted).await
+    }
+
+    async fn ask_about<T: DeserializeOwned>(
+        &self,
+        ids: &[VertexId],
+        path: &str,
+        wanted: Wanted,
+    ) -> Result<Stamped<T>, Error> {
+        let body = serde_json::to_vec(&Lookup { ids: ids.into() }).map_err(|error| Error::Setup(error.to_string()))?;
+        let body = &bytes::Bytes::from(body);
+        let answer = self.persist(answer_limit(wanted), |gateway| async move {
+            let request = gateway.request(Method::POST, path).query(&self.not_behind(wanted));
+            gateway.fetch(request.header(CONTENT_TYPE, "application/json").body(body.clone())).await
+        });
+        let answer: Stamped<T> = answer.await?;
+        self.saw(answer.superstep);
+        Ok(answer)
     }
 }

@@ -16,7 +16,7 @@ use crate::{Client, Error};
 /// A chunk is tens of megabytes, which go to the store and back.
 const CHUNK_LIMIT: Duration = Duration::from_secs(120);
 
-const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(300);
+const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(1_200);
 
 impl Client {
     /// Returns once the whole batch is durable.

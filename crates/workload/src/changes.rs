@@ -82,6 +82,14 @@ impl Changes {
         self.relocation.is_some()
     }
 
+    /// A part of the base graph that has every edge which the changes so far can have touched.
+    pub(crate) fn base_visited(&self) -> impl Iterator<Item = Edge> + use<> {
+        let all = self.lane.of(self.world.model().subscribers);
+        let is_first_round = self.yesterday == Moment::BASE && self.relocation.is_none();
+        let visited = all.len() - if is_first_round { self.waiting.len() } else { 0 };
+        self.world.base_of(all.take(visited))
+    }
+
     fn visit_next(&mut self) -> Option<()> {
         if let Some(relocation) = &mut self.relocation {
             if let Some(person) = relocation.cells.next() {

@@ -150,6 +150,12 @@ impl Stream {
         self.traffic.rate = rate;
     }
 
+    /// A part of the base graph that has every edge which this lane can have changed so far.
+    /// It grows with the stream, and not with the graph.
+    pub fn base_visited(&self) -> impl Iterator<Item = Edge> + use<> {
+        self.changes.base_visited()
+    }
+
     /// Updates a second in all lanes, just now.
     fn rate(&self) -> f64 {
         let Traffic { rate, bursts, surge, relocation, .. } = self.traffic;

@@ -6,7 +6,7 @@ use tidewater_model::{Edge, VertexId};
 
 use crate::cell::Contents;
 use crate::dice::{Dice, Purpose};
-use crate::people::{FIRST_DAY, Moment};
+use crate::people::{FIRST_DAY, Moment, Person};
 use crate::rings::Rings;
 use crate::ties::Ties;
 use crate::{Changes, InvalidWorkload, Model, Share, Stream, Traffic};
@@ -38,7 +38,14 @@ impl World {
 
     /// One slice of the graph before the stream. No edge appears twice, in this slice or in another.
     pub fn base(&self, slice: Share) -> impl Iterator<Item = Edge> + Send + use<> {
-        let (world, mut cells) = (self.clone(), slice.of(self.model.subscribers));
+        self.base_of(slice.of(self.model.subscribers))
+    }
+
+    pub(crate) fn base_of<Cells: Iterator<Item = Person>>(
+        &self,
+        mut cells: Cells,
+    ) -> impl Iterator<Item = Edge> + use<Cells> {
+        let world = self.clone();
         let (mut ties, mut contents) = (Vec::new(), Contents::default());
         std::iter::from_fn(move || {
             while contents.edges.is_empty() {

@@ -21,6 +21,8 @@ use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 
 /// The lead answers when the next superstep completes, and that may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(120);
+/// On billions of edges, a superstep from scratch takes minutes.
+const AFRESH_LIMIT: Duration = Duration::from_secs(900);
 const QUERY_LIMIT: Duration = Duration::from_secs(10);
 /// An export asks a few workers at once, and in a large cluster one in so many, lest round trips be all that it does.
 const WORKERS_AT_ONCE_MIN: usize = 4;
@@ -67,9 +69,10 @@ impl Reader {
             let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
             let (epoch, lead) = (layout.epoch.number, &layout.epoch.members[Epoch::LEAD].address);
             let request = ToWorker::Pin { epoch, is_afresh };
+            let limit = if is_afresh { AFRESH_LIMIT } else { PINNING_LIMIT };
             let superseded = shared.control.epoch_after(epoch).map(|_| None);
             let granted: Option<Option<(PinId, Arc<Summary>)>> =
-                race(superseded, ask(&shared.host, lead, &request, PINNING_LIMIT)).await;
+                race(superseded, ask(&shared.host, lead, &request, limit)).await;
             if let Some((id, summary)) = granted.flatten() {
                 shared.raise_floor(&layout, summary.stamp);
                 return Ok(Pin::new(Handle { host: shared.host.clone(), layout, id }, summary));

@@ -9,7 +9,7 @@ mod sharing;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Profile, Suspects};
+use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Neighbourhood, Neighbourhoods, Profile, Suspects};
 use tidewater_engine::{self as engine, Layout, Pin, ReadError, Selection, Stamp, VertexResult};
 use tidewater_model::VertexId;
 use tidewater_programs::Row;
@@ -72,6 +72,21 @@ impl Inquiry {
         let results = self.results_of(page.contacts.iter().map(|contact| contact.id).collect()).await?;
         let contacts = page.contacts.iter().zip(&results).map(|(contact, result)| self.contact(contact, result));
         Ok(Contacts { degree: page.degree as u64, contacts: contacts.collect(), next })
+    }
+
+    pub async fn neighbourhoods(&self, ids: &[VertexId], limit: usize) -> Result<Neighbourhoods, Refusal> {
+        let results = self.pin().lookup(ids).await?;
+        let found = Vec::from_iter(results.iter().flatten());
+        let calls =
+            |contact: &engine::Contact| u64::from(contact.link.calls.made) + u64::from(contact.link.calls.received);
+        let subscribers =
+            found.iter().zip(self.pin().contacts(&found, 0, limit).await?).map(|(result, page)| Neighbourhood {
+                id: result.id,
+                degree: page.degree as u64,
+                contacts: page.contacts.iter().map(|contact| contact.id).collect(),
+                calls: page.contacts.iter().map(calls).collect(),
+            });
+        Ok(Neighbourhoods { subscribers: subscribers.collect() })
     }
 
     fn pin(&self) -> &Pin {

@@ -7,10 +7,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Stamped, Suspects, Wanted};
+use tidewater_api::{
+    Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects,
+    Wanted,
+};
 use utoipa::IntoParams;
 
-use crate::http::{Id, Query, stamped};
+use crate::http::{Id, Query, offload, stamped};
+use crate::inquiry::Inquiry;
 use crate::limits::INQUIRY_ITEMS_MAX;
 use crate::refusal::Refusal;
 use crate::state::Shared;
@@ -44,12 +48,47 @@ pub async fn lookup(
     body: Body,
 ) -> Result<Response, Refusal> {
     let received = shared.lookups.receive(body).await?;
-    let Lookup { ids } = received.json(&headers)?;
-    if ids.len() > LOOKUP_IDS_MAX {
-        let detail = format!("a lookup takes at most {LOOKUP_IDS_MAX} ids; split it");
+    let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
+    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.lookup(&ids).await?))).await
+}
+
+/// How many contacts of each subscriber.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Breadth {
+    /// How many to list for each, at most. With 0, only the degrees are given.
+    #[param(default = 100)]
+    limit: Option<usize>,
+}
+
+/// The contacts of many subscribers at once
+///
+/// For walking the graph. The number of ids times `limit` may be up to 1,048,576.
+#[utoipa::path(post, path = "/v1/neighbourhoods", tag = "Reads", params(Breadth, Wanted), request_body = Lookup,
+    responses((status = OK, description = "Their contacts", body = Stamped<Neighbourhoods>)),
+)]
+pub async fn neighbourhoods(
+    State(shared): State<Arc<Shared>>,
+    Query(Breadth { limit }): Query<Breadth>,
+    Query(wanted): Query<Wanted>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let (received, limit) = (shared.lookups.receive(body).await?, limit.unwrap_or(100).min(NEIGHBOURS_MAX));
+    let ids = at_most(LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1)), received.json(&headers)?)?;
+    let answer = async |inquiry: Inquiry| {
+        let (stamp, found) = (inquiry.stamp(), inquiry.neighbourhoods(&ids, limit).await?);
+        offload(move || stamped(stamp, found)).await
+    };
+    shared.inquire(wanted, answer).await
+}
+
+fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> {
+    if ids.len() > ids_max {
+        let detail = format!("this request takes at most {ids_max} ids; split it");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
     }
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.lookup(&ids).await?))).await
+    Ok(ids)
 }
 
 /// The unflagged subscribers with the highest scores

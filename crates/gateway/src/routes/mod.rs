@@ -42,6 +42,7 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
         .routes(routes!(inquiries::lookup))
+        .routes(routes!(inquiries::neighbourhoods))
         .routes(routes!(inquiries::suspects))
         .routes(routes!(inquiries::contacts))
         .routes(routes!(inquiries::explanation))

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tidewater_bench::{Expected, Fault, Plan, Report, Session, Stage};
-use tidewater_client::{Client, Wanted};
+use tidewater_bench::{Expected, Fault, Fingerprint, Plan, Report, Session, Stage};
+use tidewater_client::{Client, MAIN_PROGRAM, Stamped, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
@@ -57,9 +57,15 @@ pub struct Arguments {
     /// How to check the answers at the end
     #[arg(long, value_name = "HOW", default_value = "full")]
     verify: Verification,
-    /// How many subscribers --verify sampled checks. Each can take a gigabyte on a very large graph
-    #[arg(long, value_name = "COUNT", default_value_t = 8)]
-    samples: usize,
+    /// How many subscribers --verify sampled checks. Each has up to half a million others around it
+    #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    samples: u32,
+    /// Print the graph's fingerprint, for --fingerprint, and stop. This needs no cluster
+    #[arg(long, conflicts_with_all = ["loaded", "load_only", "fingerprint"])]
+    fingerprint_only: bool,
+    /// The graph's fingerprint before any stream. It saves verification a pass over the whole graph
+    #[arg(long, value_name = "EDGES:CHECKSUM")]
+    fingerprint: Option<Fingerprint>,
     /// Also write the report here as JSON, with a line of figures for every second
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -98,6 +104,10 @@ struct Outcome {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let plan = arguments.plan()?;
+    if arguments.fingerprint_only {
+        println!("{}", Fingerprint::of_base(&plan.world));
+        return Ok(());
+    }
     let stop = stop_requested()?;
     let mut scratch = None;
     let work = async {
@@ -185,24 +195,26 @@ async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Op
 }
 
 async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mut Outcome) -> Result<()> {
-    let Arguments { verify: how, samples, .. } = *arguments;
+    let Arguments { verify: how, samples, fingerprint, .. } = *arguments;
     ensure!(outcome.report.is_complete(), "the cluster never caught up with the stream");
     if how == Verification::None {
         return Ok(());
     }
     eprintln!("Verifying.");
-    let status = client.status(Wanted::LATEST).await?.value;
+    let began = Instant::now();
+    let mut passed = |what: String| {
+        eprintln!("After {:.0} s: {what}", began.elapsed().as_secs_f64());
+        outcome.verified.push(what);
+    };
+    let Stamped { cutoff, value: status, .. } = client.status(Wanted::LATEST).await?;
     if status.window_s.is_none() {
-        let (plan, runs_fraud) = (plan.clone(), status.programs.iter().any(|program| program.name == "fraud"));
-        let graph = move || Expected::after(&plan).and_then(|it| it.check_graph(&status).map(|()| it));
-        let expected = spawn_blocking(graph).await??;
-        outcome.verified.push("The graph's checksum is the generator's.".into());
-        if how == Verification::Sampled && runs_fraud {
-            let samples = spawn_blocking(move || expected.sample(samples)).await?;
-            for sample in &samples {
-                sample.check(client).await?;
-            }
-            outcome.verified.push(format!("The communities and risks of {} subscribers are exact.", samples.len()));
+        let plan = plan.clone();
+        let expect = move || Expected::after(&plan, fingerprint.unwrap_or_else(|| Fingerprint::of_base(&plan.world)));
+        let expected = spawn_blocking(expect).await??;
+        expected.check_graph(&status)?;
+        passed(format!("The graph's checksum is the generator's, over {} edges.", status.edges));
+        if how == Verification::Sampled && status.programs.iter().any(|program| program.name == MAIN_PROGRAM) {
+            passed(expected.check_sample(client, cutoff, samples).await?.to_string());
         }
     }
     if how == Verification::Full {
@@ -210,7 +222,7 @@ async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mu
         if !verdict.is_exact() {
             bail!("{verdict}");
         }
-        outcome.verified.push(verdict.to_string());
+        passed(verdict.to_string());
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use serde_json::json;
-use tidewater_client::Profile;
+use tidewater_client::{Neighbourhood, Profile};
 use tidewater_model::Record;
 use tidewater_model::hash::{below, mix};
 use tidewater_reference::{Fraud, Graph, fraud};
@@ -123,6 +123,13 @@ async fn rings_suspects_and_lookups_match_the_reference() {
 async fn paging_through_a_hub_that_changes_meanwhile_skips_and_repeats_nobody() {
     let cluster = start(&["--workers", "3"]).await;
     apply(&cluster, "a", &town()).await;
+    let heads = cluster.client().neighbourhoods(&[PEOPLE, HUB], 2, Wanted::LATEST).await.unwrap().value.subscribers;
+    assert_eq!(heads, [Neighbourhood { id: HUB, degree: PEOPLE, contacts: vec![0, 1], calls: vec![5, 5] }]);
+    let too_many = json!({"ids": vec![HUB; 1025]}).to_string();
+    post(&cluster, "/v1/neighbourhoods?limit=1024", "application/json", too_many)
+        .await
+        .assert_refused(413, "at most 1024");
+
     let (client, mut listed, mut next) = (cluster.client(), Vec::new(), Some(0));
     while let Some(from) = next {
         let page = client.contacts(HUB, from, 400, Wanted::LATEST).await.unwrap().value.unwrap();
