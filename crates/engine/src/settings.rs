@@ -51,6 +51,8 @@ pub struct Limits {
     pub waves_max: usize,
     /// A backlog below this is always applied incrementally.
     pub afresh_updates_min: u64,
+    /// About the most that a worker puts into an exchange at once.
+    pub instalment_bytes_max: usize,
     /// A journal may always grow to this size.
     pub journal_bytes_min: usize,
     /// The most deltas that follow one base.
@@ -69,6 +71,7 @@ impl Default for Limits {
             wave_updates_max: 2_000_000,
             waves_max: 64,
             afresh_updates_min: 50_000,
+            instalment_bytes_max: 8 << 20,
             journal_bytes_min: 32 << 20,
             deltas_max: 200,
             snapshot_records: 2_000,

@@ -234,7 +234,7 @@ fn resize(cluster: &Arc<Cluster>, count: usize) {
     workers.iter().skip(count).for_each(|&node| cluster.remove(node));
     (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
     let mut plan = cluster.plan.lock();
-    (plan.workers, plan.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid]));
+    (plan.workers, plan.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Porters]));
     dice.shuffle(&mut plan.settings.programs);
     drop(plan);
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));

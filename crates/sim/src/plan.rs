@@ -37,7 +37,7 @@ impl Plan {
             window: pick(dice, [None, None, Some(1), Some(30), Some(200)]),
             programs,
             placement: if is_shuffled { Strategy::default() } else { pick(dice, Strategy::ALL) },
-            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid]),
+            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid, Route::Porters]),
             checkpoint_interval: Duration::from_millis(pick(dice, [10, 300, 3000])),
             trim_after: pick(dice, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
             limits: limits(dice, shape),
@@ -57,6 +57,7 @@ fn limits(dice: &mut Rng, shape: Shape) -> Limits {
     limits.deltas_max = pick(dice, [1, 4, limits.deltas_max]);
     limits.snapshot_records = pick(dice, [5, limits.snapshot_records]);
     limits.page_items_max = pick(dice, [if shape == Shape::Hubs { 500 } else { 40 }, limits.page_items_max]);
+    limits.instalment_bytes_max = pick(dice, [500, limits.instalment_bytes_max, limits.instalment_bytes_max]);
     limits
 }
 

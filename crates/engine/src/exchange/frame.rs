@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
-use super::mail::{Lane, Letter, Sums};
+use super::mail::{Lane, Letter, Sums, add};
 
 const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 1 };
 
@@ -21,6 +21,13 @@ pub(crate) struct Hop {
 pub(super) struct Frame {
     pub letters: Vec<Letter>,
     pub sums: Sums,
+}
+
+impl Frame {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.letters.extend(other.letters);
+        other.sums.into_iter().for_each(|(sum, amount)| add(&mut self.sums, sum, amount));
+    }
 }
 
 #[derive(Debug)]

@@ -97,6 +97,8 @@ pub(crate) enum Sum {
     UnsavedBases,
     Gaps,
     WornBases,
+    /// The bytes that are left for later instalments of an exchange.
+    Unsent,
 }
 
 pub(super) type Sums = BTreeMap<Sum, u64>;

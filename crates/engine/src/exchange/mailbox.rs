@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidewater_model::Rank;
 
+use super::Route;
 use super::frame::{self, Frame, Hop, Message};
 use crate::watched::Watched;
 
 /// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.
-const HOPS_AHEAD_MAX: u64 = 4;
+const HOPS_AHEAD_MAX: u64 = 2 * Route::LEGS_MAX;
 /// Nor can a peer that still waits for a frame from here be further behind than this.
-const HOPS_BEHIND_MAX: u64 = 2;
+const HOPS_BEHIND_MAX: u64 = Route::LEGS_MAX;
 
 /// A worker's incoming frames. It outlives epochs, since peers may start the next one first.
 #[derive(Debug, Default)]

@@ -4,10 +4,12 @@
 //! exchanges no message is in flight. A frame that a broken connection loses is sent again; if that keeps happening, the
 //! epoch ends.
 
+mod crews;
 mod frame;
-mod grid;
 mod mail;
 mod mailbox;
+mod route;
+mod unsent;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +20,13 @@ use tidewater_model::Rank;
 
 use self::frame::Frame;
 pub(crate) use self::frame::Hop;
-use self::grid::Grid;
-pub use self::grid::Route;
 pub use self::mail::Traffic;
 pub(crate) use self::mail::{Drafts, Inbox, Lane, Outbox, Sum};
 use self::mail::{Letter, Sums};
 pub(crate) use self::mailbox::Mailbox;
+use self::route::Leg;
+pub use self::route::Route;
+use self::unsent::Unsent;
 use crate::Epoch;
 use crate::error::EpochError;
 use crate::protocol::{ToWorker, ask};
@@ -43,7 +46,7 @@ pub(crate) struct Exchange {
     host: Host,
     epoch: Arc<Epoch>,
     rank: Rank,
-    grid: Grid,
+    legs: Arc<[Leg]>,
     mailbox: Arc<Mailbox>,
     hop: Hop,
     bytes_sent: [u64; Traffic::ALL.len()],
@@ -56,7 +59,7 @@ impl Exchange {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             rank,
-            grid: Grid::new(epoch.members.len(), epoch.settings.route),
+            legs: epoch.settings.route.legs(&epoch.members, rank).into(),
             mailbox: Arc::clone(mailbox),
             hop: Hop { epoch: epoch.number, number: 0 },
             bytes_sent: Default::default(),
@@ -73,65 +76,60 @@ impl Exchange {
         self.waited
     }
 
+    /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
     pub(crate) async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let (grid, from) = (self.grid, self.rank);
-        let letters = outbox.letters.into_iter().map(|(lane, to, body)| Letter { lane, from, to, body }).collect();
-        let own = Frame { letters, sums: outbox.sums };
-        let mut gathered = self.hop(own, &grid.relays(from), |to| grid.column_of(to), &grid.clients(from)).await?;
-        if grid.has_second_hop() {
-            let column = grid.column(from);
-            gathered = self.hop(gathered, &column, |to| grid.row_of(to), &column).await?;
+        let (mut unsent, legs) = (Unsent::new(outbox, self.rank), Arc::clone(&self.legs));
+        let mut received = Frame::default();
+        loop {
+            let mut frame = unsent.take(self.epoch.settings.limits.instalment_bytes_max);
+            for leg in &*legs {
+                frame = self.travel(leg, frame).await?;
+            }
+            let is_last = frame.sums.remove(&Sum::Unsent).is_none();
+            received.merge(frame);
+            if is_last {
+                return Ok(Inbox::new(received.letters, received.sums));
+            }
         }
-        Ok(Inbox::new(gathered.letters, gathered.sums))
     }
 
-    /// Shares out `outgoing` among `receivers`, as `choose` says, and merges what `senders` send here.
-    async fn hop(
-        &mut self,
-        outgoing: Frame,
-        receivers: &[Rank],
-        choose: impl Fn(Rank) -> usize,
-        senders: &[Rank],
-    ) -> Result<Frame, EpochError> {
+    /// Shares out `outgoing` among a leg's receivers, and merges what its senders send here.
+    async fn travel(&mut self, leg: &Leg, outgoing: Frame) -> Result<Frame, EpochError> {
         self.hop.number += 1;
-        let (mut shares, mut common) = (vec![Vec::new(); receivers.len()], Vec::new());
+        let (mut shares, mut common) = (vec![Vec::new(); leg.receivers.len()], Vec::new());
         for letter in outgoing.letters {
             match letter.to {
                 None => common.push(letter),
-                Some(to) => {
-                    shares.get_mut(choose(to)).ok_or(EpochError::Inconsistent("a letter to nobody"))?.push(letter)
-                }
+                Some(to) => shares[leg.choose(to).ok_or(EpochError::Inconsistent("a letter to nobody"))?].push(letter),
             }
         }
-        let mut letters = Vec::new();
+        let (mut gathered, mut awaited) = (Frame::default(), leg.senders.len());
         // Starting after our own rank keeps everyone from sending to the same peer first.
-        let first = receivers.partition_point(|&receiver| receiver <= self.rank);
-        for index in (first..receivers.len()).chain(0..first) {
-            let share = std::mem::take(&mut shares[index]);
-            if receivers[index] == self.rank {
-                letters = share;
+        let first = leg.receivers.partition_point(|&receiver| receiver <= self.rank);
+        for index in (first..shares.len()).chain(0..first) {
+            let mut share = std::mem::take(&mut shares[index]);
+            if leg.receivers[index] == self.rank {
+                share.extend_from_slice(&common);
+                (gathered, awaited) = (Frame { letters: share, sums: outgoing.sums.clone() }, awaited - 1);
             } else {
-                self.send(receivers[index], &outgoing.sums, share.iter().chain(&common));
+                self.send(leg.receivers[index], &outgoing.sums, share.iter().chain(&common));
             }
         }
-        letters.extend(common);
 
         let began = self.host.runtime.now();
-        let arrivals = async { Ok(self.mailbox.collect(self.hop, senders.len() - 1).await) };
-        let frames = race(arrivals, async { Err(self.find_fault(senders).await) }).await?;
+        let arrivals = async { Ok(self.mailbox.collect(self.hop, awaited).await) };
+        let frames = race(arrivals, async { Err(self.find_fault(&leg.senders).await) }).await?;
         self.waited += self.host.runtime.now() - began;
-        let mut sums = outgoing.sums;
         for (sender, frame) in frames {
-            if senders.binary_search(&sender).is_err() {
+            if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
             if frame.letters.iter().any(|letter| letter.from >= self.epoch.members.len()) {
                 return Err(EpochError::Inconsistent("a letter from nobody"));
             }
-            letters.extend(frame.letters);
-            frame.sums.into_iter().for_each(|(sum, amount)| mail::add(&mut sums, sum, amount));
+            gathered.merge(frame);
         }
-        Ok(Frame { letters, sums })
+        Ok(gathered)
     }
 
     fn send<'a>(&mut self, to: Rank, sums: &Sums, letters: impl Iterator<Item = &'a Letter> + Clone) {

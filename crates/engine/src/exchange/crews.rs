@@ -1,0 +1,90 @@
+//! Workers that share their dealings with the rest: a *crew*, which is usually a machine, and its few *porters*.
+
+use std::ops::Range;
+
+use tidewater_model::Rank;
+
+use crate::Member;
+
+/// Machines with fewer workers than this, on average, would make too many crews. Their workers are lumped together.
+const MACHINE_WORKERS_MIN: usize = 3;
+
+/// A division of the workers into runs of ranks.
+#[derive(Debug)]
+pub(super) struct Crews(Vec<Range<Rank>>);
+
+impl Crews {
+    pub(super) fn new(members: &[Member]) -> Self {
+        let count = members.len();
+        let mut machines: Vec<usize> =
+            members.chunk_by(|first, second| first.machine == second.machine).map(<[_]>::len).collect();
+        let mut size_max = 2 * count.isqrt();
+        if machines.len() * MACHINE_WORKERS_MIN > count {
+            (machines, size_max) = (vec![count], count.isqrt());
+        }
+        let (mut crews, mut first) = (Vec::new(), 0);
+        for size in machines {
+            let parts = size.div_ceil(size_max);
+            crews.extend((0..parts).map(|part| first + size * part / parts..first + size * (part + 1) / parts));
+            first += size;
+        }
+        Self(crews)
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn worker_count(&self) -> usize {
+        self.0.last().map_or(0, |last| last.end)
+    }
+
+    /// The crew that a worker is in.
+    pub(super) fn of(&self, rank: Rank) -> usize {
+        self.0.partition_point(|crew| crew.end <= rank)
+    }
+
+    pub(super) fn workers(&self, crew: usize) -> Range<Rank> {
+        self.0[crew].clone()
+    }
+
+    /// Each porter more costs two frames for every worker of the crew, and takes a share of the letters off the others.
+    /// They are the crew's last workers, since the lead is the first.
+    pub(super) fn porters(&self, crew: usize) -> Range<Rank> {
+        let workers = self.workers(crew);
+        workers.end - workers.len().isqrt().min(self.count())..workers.end
+    }
+
+    /// The worker of `crew` that sends to the `other` crew, and hears from it.
+    pub(super) fn porter(&self, crew: usize, other: usize) -> Rank {
+        let porters = self.porters(crew);
+        porters.start + other % porters.len()
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// So many workers on each machine.
+    pub(in crate::exchange) fn members(machines: &[usize]) -> Vec<Member> {
+        let member = |machine: usize| Member {
+            name: String::new(),
+            machine: machine.to_string(),
+            address: "".into(),
+            incarnation: 0,
+        };
+        machines.iter().enumerate().flat_map(|(machine, &size)| vec![member(machine); size]).collect()
+    }
+
+    fn sizes(machines: &[usize]) -> Vec<usize> {
+        Crews::new(&members(machines)).0.iter().map(Range::len).collect()
+    }
+
+    #[test]
+    fn a_crew_is_a_machine_unless_machines_are_very_small_or_very_large() {
+        assert_eq!(sizes(&[8, 8, 1, 7]), [8, 8, 1, 7]);
+        assert_eq!(sizes(&[1; 25]), [5; 5]);
+        assert_eq!(sizes(&[60, 4]), [15, 15, 15, 15, 4]);
+    }
+}
