@@ -3,7 +3,7 @@
 ## The problem
 
 The largest hub has six million neighbours. Treated like any vertex, it is rescanned whenever one of them changes, and its
-owner is sent every one of their values in every round. In the prototype three quarters of CDLP's scanning was at hubs.
+owner is sent every one of their values in every round. In an early prototype three quarters of CDLP's scanning was at hubs.
 
 ## Options
 

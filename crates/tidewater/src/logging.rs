@@ -22,6 +22,8 @@ impl Options {
     pub fn install(&self) {
         JSON.store(self.json_logs, Ordering::Relaxed);
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+        // It would complain of a gateway's certificate at every retry, in the words that the last error has anyway.
+        let filter = filter.add_directive("rustls_platform_verifier=off".parse().expect("a valid directive"));
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
         if self.json_logs {
             logger.json().flatten_event(true).init();
