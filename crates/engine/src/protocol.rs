@@ -19,7 +19,7 @@ const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 1 };
 /// What can be asked of a coordinator. Each variant names its response.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToCoordinator {
-    /// The `ControlState`, as soon as it has a newer epoch than the worker knows; `None` after a short wait.
+    /// A `Summons`, as soon as there is a newer epoch than the worker knows; `None` after a short wait.
     Heartbeat(Heartbeat),
     /// How many workers it hears from, as a `usize`.
     Audience,

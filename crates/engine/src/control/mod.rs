@@ -1,6 +1,7 @@
 //! Following the control log, and writing to it.
 
 mod state;
+mod summons;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Steering};
+pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
 
@@ -84,9 +86,8 @@ impl Control {
     }
 
     /// Waits until an epoch after this one has been claimed.
-    pub(crate) async fn epoch_after(&self, number: u64) -> ControlState {
+    pub(crate) async fn epoch_after(&self, number: u64) {
         self.epoch_number.until(|newest| (*newest > number).then_some(())).await;
-        self.read(ControlState::clone)
     }
 
     /// Whether an epoch after this one has been claimed, as of the log's true end.

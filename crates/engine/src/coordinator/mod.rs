@@ -22,6 +22,7 @@ use tidewater_model::hash::mix_all;
 use self::janitor::{Janitor, check_control_log};
 use self::membership::{Decision, Membership};
 use self::roll::Roll;
+use crate::control::Summons;
 use crate::protocol::{Heartbeat, ToCoordinator, ask, respond, serve};
 use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
@@ -76,13 +77,16 @@ struct Node {
     membership: Mutex<Membership>,
     /// Set once it has caught up with the control log.
     control: OnceLock<Control>,
+    /// The newest epoch that a worker has been told of, and how.
+    summons: Mutex<Option<(u64, Summons)>>,
 }
 
 impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
-        Self(Arc::new(Node { host, config, membership: Mutex::new(membership), control: OnceLock::new() }))
+        let (control, summons) = Default::default();
+        Self(Arc::new(Node { host, config, membership: Mutex::new(membership), control, summons }))
     }
 
     /// What to serve at the coordinator's address.
@@ -200,14 +204,22 @@ impl Node {
         }
     }
 
-    async fn hear(&self, heartbeat: Heartbeat) -> Option<ControlState> {
+    async fn hear(&self, heartbeat: Heartbeat) -> Option<Summons> {
         let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
         self.roll().hear(heartbeat, runtime.now());
         let newer = async {
             let Some(control) = self.control.get() else { return std::future::pending().await };
-            control.epoch_after(known).await
+            control.epoch_after(known).await;
+            control.read(|state| self.summons(state))
         };
         runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await
+    }
+
+    /// Made once for each epoch, since any state from its claim onwards will do.
+    fn summons(&self, state: &ControlState) -> Summons {
+        let mut kept = self.summons.lock();
+        kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
+        kept.get_or_insert_with(|| (state.epoch_number(), Summons::new(state))).1.clone()
     }
 }
 

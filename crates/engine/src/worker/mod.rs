@@ -23,6 +23,7 @@ use tidewater_placement::Policy;
 
 use self::laps::Pace;
 use self::superstep::Run;
+use crate::control::Summons;
 use crate::error::EpochError;
 use crate::exchange::Mailbox;
 use crate::lead::Desk;
@@ -163,21 +164,16 @@ impl Node {
                 trouble: status.trouble.clone(),
                 pace: status.pace.at(self.host.runtime.now()),
             });
-            match ask::<Option<ControlState>>(
-                &self.host,
-                &coordinator,
-                &ToCoordinator::Heartbeat(heartbeat),
-                HEARTBEAT_LIMIT,
-            )
-            .await
-            {
-                Some(Some(control)) => self.status.update(|status| {
+            let request = ToCoordinator::Heartbeat(heartbeat);
+            let answer = ask::<Option<Summons>>(&self.host, &coordinator, &request, HEARTBEAT_LIMIT).await;
+            match answer.map(|summons| summons.as_ref().map(Summons::open)) {
+                Some(Some(Ok(control))) => self.status.update(|status| {
                     if control.epoch_number() > status.control.epoch_number() {
                         *status = Status { control, is_away: status.is_away, ..Status::default() };
                     }
                 }),
                 Some(None) => {}
-                None => self.host.runtime.sleep(RETRY_PAUSE).await,
+                None | Some(Some(Err(_))) => self.host.runtime.sleep(RETRY_PAUSE).await,
             }
         }
     }
