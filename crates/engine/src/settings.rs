@@ -47,14 +47,16 @@ impl Default for Settings {
 pub struct Limits {
     /// The most updates that the lead reads ahead, and so about the most that one wave routes.
     pub wave_updates_max: u64,
-    /// A superstep that has reached the last declared cutoff takes no more records after this many waves.
-    pub waves_max: usize,
+    /// A superstep that computes afresh goes back to the log for more at most this often, imports aside.
+    pub helpings_max: usize,
     /// A backlog below this is always applied incrementally.
     pub afresh_updates_min: u64,
     /// About the most that a worker puts into an exchange at once.
     pub instalment_bytes_max: usize,
     /// A journal may always grow to this size.
     pub journal_bytes_min: usize,
+    /// A base is stored in parts of this size.
+    pub base_part_bytes: usize,
     /// The most deltas that follow one base.
     pub deltas_max: u64,
     /// The control log gets a snapshot after this many records.
@@ -69,10 +71,11 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             wave_updates_max: 2_000_000,
-            waves_max: 64,
+            helpings_max: 64,
             afresh_updates_min: 50_000,
             instalment_bytes_max: 8 << 20,
             journal_bytes_min: 32 << 20,
+            base_part_bytes: 2 << 20,
             deltas_max: 200,
             snapshot_records: 2_000,
             page_items_max: 32_768,

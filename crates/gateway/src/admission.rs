@@ -2,13 +2,14 @@
 //!
 //! The log takes updates faster than supersteps apply them, so something must push back. Each gateway remembers what it
 //! has acknowledged and no superstep yet includes, and refuses more once that is too old or too much.
+//! Batches and imports are counted apart, so that neither is refused on account of the other.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tidewater_model::{Position, Time};
 
-use crate::limits::{LAG_MAX, LAG_UPDATES_MAX};
+use crate::limits::{LAG_MAX, LAG_ROWS_PER_WORKER_MAX, LAG_UPDATES_MAX};
 use crate::refusal::Refusal;
 
 const ADVANCE_EVERY: Duration = Duration::from_secs(1);
@@ -16,10 +17,24 @@ const ADVANCE_EVERY: Duration = Duration::from_secs(1);
 /// What a gateway knows of the cluster's ability to take more.
 #[derive(Default)]
 pub struct Admission {
-    waiting: VecDeque<Waiting>,
-    waiting_updates: u64,
+    /// By [`Kind`].
+    backlogs: [Backlog; 2],
+    workers: u64,
     memory_full: bool,
     advanced_at: Option<Instant>,
+}
+
+/// How a write carries its updates.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Batch,
+    Chunk,
+}
+
+#[derive(Default)]
+struct Backlog {
+    waiting: VecDeque<Waiting>,
+    updates: u64,
 }
 
 struct Waiting {
@@ -43,9 +58,13 @@ pub enum Denial {
 
 impl Admission {
     /// Judges a write. `latest_insert` is the greatest time among its inserts, self-calls aside.
-    pub fn admit(&mut self, latest_insert: Option<Time>, now: Instant) -> Result<(), Denial> {
-        let (age, updates) = self.lag(now);
-        if age > LAG_MAX || updates > LAG_UPDATES_MAX {
+    pub fn admit(&mut self, kind: Kind, latest_insert: Option<Time>, now: Instant) -> Result<(), Denial> {
+        let (age, updates) = self.backlogs[kind as usize].lag(now);
+        let is_lagging = match kind {
+            Kind::Batch => age > LAG_MAX || updates > LAG_UPDATES_MAX,
+            Kind::Chunk => updates > LAG_UPDATES_MAX.max(self.workers * LAG_ROWS_PER_WORKER_MAX),
+        };
+        if is_lagging {
             return Err(Denial::Lagging { age, updates });
         }
         if self.memory_full && latest_insert.is_some() {
@@ -58,22 +77,32 @@ impl Admission {
         Ok(())
     }
 
-    pub fn acknowledged(&mut self, position: Position, updates: u64, now: Instant) {
-        self.waiting.push_back(Waiting { position, updates, since: now });
-        self.waiting_updates += updates;
+    pub fn acknowledged(&mut self, kind: Kind, position: Position, updates: u64, now: Instant) {
+        let backlog = &mut self.backlogs[kind as usize];
+        backlog.waiting.push_back(Waiting { position, updates, since: now });
+        backlog.updates += updates;
     }
 
-    /// Takes note of a completed superstep.
-    pub fn completed(&mut self, cutoff: Position, memory_full: bool) {
-        while let Some(done) = self.waiting.pop_front_if(|waiting| waiting.position <= cutoff) {
-            self.waiting_updates -= done.updates;
+    /// Takes note of a superstep that so many workers have completed.
+    pub fn completed(&mut self, cutoff: Position, workers: usize, memory_full: bool) {
+        for backlog in &mut self.backlogs {
+            while let Some(done) = backlog.waiting.pop_front_if(|waiting| waiting.position <= cutoff) {
+                backlog.updates -= done.updates;
+            }
         }
-        self.memory_full = memory_full;
+        (self.workers, self.memory_full) = (workers as u64, memory_full);
     }
 
     /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.
     pub fn lag(&self, now: Instant) -> (Duration, u64) {
-        (self.waiting.front().map_or(Duration::ZERO, |oldest| now - oldest.since), self.waiting_updates)
+        let [(batch_age, updates), (chunk_age, rows)] = self.backlogs.each_ref().map(|backlog| backlog.lag(now));
+        (batch_age.max(chunk_age), updates + rows)
+    }
+}
+
+impl Backlog {
+    fn lag(&self, now: Instant) -> (Duration, u64) {
+        (self.waiting.front().map_or(Duration::ZERO, |oldest| now - oldest.since), self.updates)
     }
 }
 
@@ -99,25 +128,43 @@ mod tests {
     fn writes_are_refused_while_supersteps_lag_in_time_or_in_number() {
         let (mut admission, start) = (Admission::default(), Instant::now());
         let late = start + 2 * LAG_MAX;
-        admission.acknowledged(1, 1, start);
-        assert_eq!(admission.admit(None, start + LAG_MAX), Ok(()));
-        assert!(admission.admit(None, late).is_err());
-        admission.acknowledged(2, LAG_UPDATES_MAX + 1, late);
-        admission.completed(1, false);
-        assert!(admission.admit(None, late).is_err());
-        admission.completed(2, false);
-        assert_eq!(admission.admit(None, late + 2 * LAG_MAX), Ok(()));
+        admission.acknowledged(Kind::Batch, 1, 1, start);
+        assert_eq!(admission.admit(Kind::Batch, None, start + LAG_MAX), Ok(()));
+        assert!(admission.admit(Kind::Batch, None, late).is_err());
+        admission.acknowledged(Kind::Batch, 2, LAG_UPDATES_MAX + 1, late);
+        admission.completed(1, 1, false);
+        assert!(admission.admit(Kind::Batch, None, late).is_err());
+        admission.completed(2, 1, false);
+        assert_eq!(admission.admit(Kind::Batch, None, late + 2 * LAG_MAX), Ok(()));
+    }
+
+    #[test]
+    fn an_import_may_run_ahead_by_so_much_for_each_worker_and_holds_up_no_batch() {
+        let (mut admission, start) = (Admission::default(), Instant::now());
+        let late = start + 2 * LAG_MAX;
+        admission.completed(0, 100, false);
+        admission.acknowledged(Kind::Chunk, 1, 100 * LAG_ROWS_PER_WORKER_MAX, start);
+        assert_eq!(admission.admit(Kind::Chunk, None, late), Ok(()));
+        admission.acknowledged(Kind::Chunk, 2, 1, late);
+        assert!(admission.admit(Kind::Chunk, None, late).is_err());
+        assert_eq!(admission.admit(Kind::Batch, None, late), Ok(()));
     }
 
     #[test]
     fn a_full_cluster_refuses_only_inserts_and_advances_time_once_a_second() {
         let (mut admission, start) = (Admission::default(), Instant::now());
-        admission.completed(0, true);
-        assert_eq!(admission.admit(None, start), Ok(()));
-        assert_eq!(admission.admit(Some(7), start), Err(Denial::MemoryFull { advance: Some(7) }));
-        assert_eq!(admission.admit(Some(8), start + ADVANCE_EVERY / 2), Err(Denial::MemoryFull { advance: None }));
-        assert_eq!(admission.admit(Some(9), start + ADVANCE_EVERY), Err(Denial::MemoryFull { advance: Some(9) }));
-        admission.completed(0, false);
-        assert_eq!(admission.admit(Some(9), start + ADVANCE_EVERY), Ok(()));
+        admission.completed(0, 1, true);
+        assert_eq!(admission.admit(Kind::Batch, None, start), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, Some(7), start), Err(Denial::MemoryFull { advance: Some(7) }));
+        assert_eq!(
+            admission.admit(Kind::Batch, Some(8), start + ADVANCE_EVERY / 2),
+            Err(Denial::MemoryFull { advance: None })
+        );
+        assert_eq!(
+            admission.admit(Kind::Batch, Some(9), start + ADVANCE_EVERY),
+            Err(Denial::MemoryFull { advance: Some(9) })
+        );
+        admission.completed(0, 1, false);
+        assert_eq!(admission.admit(Kind::Batch, Some(9), start + ADVANCE_EVERY), Ok(()));
     }
 }

@@ -51,6 +51,9 @@ pub const CHUNK_CHECKS_MAX: usize = 4;
 pub const LAG_MAX: Duration = Duration::from_secs(30);
 /// or once this many updates are waiting.
 pub const LAG_UPDATES_MAX: u64 = 16_000_000;
+/// Chunks wait in the store, and are best applied all at once. They are refused only once this many rows for each worker
+/// are waiting, because a worker must have the memory for whatever was acknowledged.
+pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);

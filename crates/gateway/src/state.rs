@@ -137,7 +137,7 @@ impl Shared {
         let latest = self.latest();
         let mut admission = self.admission.lock();
         if let Some(latest) = latest {
-            admission.completed(latest.stamp.cutoff, latest.value.is_memory_full);
+            admission.completed(latest.stamp.cutoff, latest.value.workers.len(), latest.value.is_memory_full);
         }
         admission
     }

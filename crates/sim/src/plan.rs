@@ -51,13 +51,14 @@ impl Plan {
 fn limits(dice: &mut Rng, shape: Shape) -> Limits {
     let mut limits = Limits::default();
     limits.wave_updates_max = pick(dice, [1, 50, limits.wave_updates_max]);
-    limits.waves_max = pick(dice, [1, 3, limits.waves_max]);
+    limits.helpings_max = pick(dice, [1, 3, limits.helpings_max]);
     limits.afresh_updates_min = pick(dice, [10, limits.afresh_updates_min, limits.afresh_updates_min]);
     limits.journal_bytes_min = pick(dice, [0, 1000, limits.journal_bytes_min]);
     limits.deltas_max = pick(dice, [1, 4, limits.deltas_max]);
     limits.snapshot_records = pick(dice, [5, limits.snapshot_records]);
     limits.page_items_max = pick(dice, [if shape == Shape::Hubs { 500 } else { 40 }, limits.page_items_max]);
     limits.instalment_bytes_max = pick(dice, [500, limits.instalment_bytes_max, limits.instalment_bytes_max]);
+    limits.base_part_bytes = pick(dice, [if shape == Shape::Hubs { 20_000 } else { 500 }, limits.base_part_bytes]);
     limits
 }
 

@@ -36,12 +36,19 @@ impl<'a> Loader<'a> {
 
     /// The graph that the worker `rank` held.
     pub(crate) async fn graph(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Graph, EpochError> {
-        let deltas = (checkpoint.base..=checkpoint.head).skip(1).map(|cut| (cut, Kind::Delta(rank)));
-        let parts = [(checkpoint.base, Kind::Base(rank))].into_iter().chain(deltas);
-        let mut objects = stream::iter(parts)
-            .map(|(cut, kind)| self.fetch(key(&checkpoint.epoch, cut, kind)))
-            .buffered(FETCHES_AT_ONCE);
-        let mut graph = Graph::read(&objects.next().await.expect("there is a base")?)?;
+        let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
+        let first = self.fetch(key(epoch, base, Kind::Base(rank, 0))).await?;
+        let (part_count, bytes): (usize, &[u8]) = take(&mut &*first)?;
+        let parts = (1..part_count).map(|part| key(epoch, base, Kind::Base(rank, part)));
+        let deltas = (base..=checkpoint.head).skip(1).map(|cut| key(epoch, cut, Kind::Delta(rank)));
+        let mut objects = stream::iter(parts.chain(deltas)).map(|key| self.fetch(key)).buffered(FETCHES_AT_ONCE);
+        let mut bytes = bytes.to_vec();
+        for _ in 1..part_count {
+            let part = objects.next().await.expect("every part was asked for")?;
+            bytes.extend(take::<(usize, &[u8])>(&mut &*part)?.1);
+        }
+        let mut graph = Graph::read(&bytes)?;
+        drop(bytes);
         while let Some(delta) = objects.next().await {
             graph.replay(&delta?)?;
         }

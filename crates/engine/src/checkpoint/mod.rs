@@ -24,7 +24,8 @@ pub(crate) const FOLDER: &str = "checkpoints";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
-    Base(Rank),
+    /// A worker's base, and which part of it. Each part begins with how many there are.
+    Base(Rank, usize),
     Delta(Rank),
     Sequencer,
 }
@@ -32,7 +33,8 @@ enum Kind {
 /// An object's name. No name is ever written with two different contents.
 fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
     let name = match kind {
-        Kind::Base(rank) => format!("base-{rank}"),
+        Kind::Base(rank, 0) => format!("base-{rank}"),
+        Kind::Base(rank, part) => format!("base-{rank}.{part}"),
         Kind::Delta(rank) => format!("delta-{rank}"),
         Kind::Sequencer => "sequencer".into(),
     };

@@ -8,11 +8,6 @@ use tidewater_model::Position;
 use crate::exchange::{Inbox, Sum};
 use crate::{ControlRecord, Epoch};
 
-/// Building a placement wears out a base every few seconds. Resting this many times as long as the last one took to save
-/// keeps the store and the network from doing nothing else, at the price of more deltas to replay.
-const REST_PER_SAVING: u32 = 4;
-const REST_MAX: Duration = Duration::from_secs(300);
-
 /// The order to make a cut at the end of a superstep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Cut {
@@ -35,9 +30,6 @@ pub(crate) struct Planner {
     /// The last cut with a base, and the last whose base is saved.
     base: u64,
     saved_base: u64,
-    /// When the last base was cut, and when a merely worn one may next be replaced.
-    base_time: Duration,
-    rested_time: Duration,
     /// The last cut for which some worker had no delta. Only a base from then or later is any use.
     last_gap: u64,
     are_bases_worn: bool,
@@ -57,8 +49,6 @@ impl Planner {
             is_head_saved: true,
             base: 0,
             saved_base: 0,
-            base_time: Duration::ZERO,
-            rested_time: Duration::ZERO,
             // No journal is kept until the first cut.
             last_gap: 1,
             are_bases_worn: false,
@@ -84,11 +74,10 @@ impl Planner {
         }
         self.head += 1;
         (self.head_cutoff, self.head_time, self.has_moves) = (cutoff, Some(now), false);
-        let is_worn = self.are_bases_worn && now >= self.rested_time;
-        let wants_base = self.last_gap > self.base || is_worn || self.head - self.base > self.deltas_max;
+        let wants_base = self.last_gap > self.base || self.are_bases_worn || self.head - self.base > self.deltas_max;
         let with_base = wants_base && self.saved_base == self.base;
         if with_base {
-            (self.base, self.base_time) = (self.head, now);
+            self.base = self.head;
         }
         Some(Cut { number: self.head, with_base })
     }
@@ -98,12 +87,11 @@ impl Planner {
     }
 
     /// Takes in the workers' progress. Returns the record that commits a checkpoint, if a new one is whole.
-    pub(crate) fn observe(&mut self, inbox: &Inbox, now: Duration) -> Option<ControlRecord> {
+    pub(crate) fn observe(&mut self, inbox: &Inbox) -> Option<ControlRecord> {
         self.is_head_saved = inbox.sum(Sum::UnsavedDeltas) == 0;
         self.are_bases_worn = inbox.sum(Sum::WornBases) > 0;
-        if inbox.sum(Sum::UnsavedBases) == 0 && self.saved_base < self.base {
+        if inbox.sum(Sum::UnsavedBases) == 0 {
             self.saved_base = self.base;
-            self.rested_time = now + REST_MAX.min((now - self.base_time) * REST_PER_SAVING);
         }
         if inbox.sum(Sum::Gaps) > 0 {
             self.last_gap = self.head;

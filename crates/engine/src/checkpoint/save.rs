@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidewater_graph::{Graph, Partition};
 use tidewater_host::{Host, StoreError};
+use tidewater_model::format::append;
 
 use super::{Cut, FOLDER, Kind, Origin, key, seal};
 use crate::Epoch;
@@ -16,14 +17,11 @@ use crate::tasks::{RETRY_PAUSE, Task};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
-/// Workers take turns to write their bases, as if the store took this many bytes a second. All at once, they would hold
-/// up whatever shares a disk or a network with it, and that may be the log.
-const TURN_BYTES_PER_SECOND: f64 = 200e6;
-/// The longest that the last worker waits for its turn.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
-
-/// Writes an object's contents.
-type Writer = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
+/// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough that
+/// its machine spends only one part in this many of the time on bases, however slow they are to store.
+const TIME_PER_STORING: u32 = 4;
+/// A store that is slow to answer is no reason to take minutes.
+const REST_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Saver {
     host: Host,
@@ -69,14 +67,14 @@ impl Saver {
         let journal = partition.journal().restart(journal_bytes_max);
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.as_ref().map_or(0, Vec::len);
-        let small =
-            [(Kind::Delta(rank), journal), (Kind::Sequencer, sequencer)].into_iter().filter_map(|(kind, contents)| {
-                contents.map(|contents| (kind, Box::new(move |bytes: &mut Vec<u8>| bytes.extend(contents)) as Writer))
-            });
-        self.delta = Some(self.upload(cut, small.collect()));
+        let (depot, small) = (self.depot(cut), [(Kind::Delta(rank), journal), (Kind::Sequencer, sequencer)]);
+        self.delta = Some(self.upload(async move |_| {
+            let objects = small.into_iter().filter_map(|(kind, contents)| Some((kind, contents?)));
+            join_all(objects.map(|(kind, contents)| depot.save(kind, move |bytes| bytes.extend(contents)))).await;
+        }));
         if cut.with_base {
-            let graph = Graph::clone(partition);
-            self.base = Some(self.upload(cut, vec![(Kind::Base(rank), Box::new(move |bytes| graph.write(bytes)))]));
+            let (depot, graph) = (self.depot(cut), Graph::clone(partition));
+            self.base = Some(self.upload(async move |progress| depot.save_base(graph, &progress).await));
             self.delta_bytes_since_base = 0;
         }
     }
@@ -114,43 +112,75 @@ impl Saver {
         self.base.as_ref().map_or(0, |base| base.progress.bytes.load(Ordering::Relaxed))
     }
 
-    fn upload(&self, cut: Cut, objects: Vec<(Kind, Writer)>) -> Upload {
-        let (host, epoch, progress) = (self.host.clone(), Arc::clone(&self.epoch), Arc::<Progress>::default());
-        let shared = Arc::clone(&progress);
+    fn depot(&self, cut: Cut) -> Depot {
+        Depot { host: self.host.clone(), epoch: Arc::clone(&self.epoch), cut: cut.number }
+    }
+
+    fn upload<Work: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Progress>) -> Work) -> Upload {
+        let progress = Arc::<Progress>::default();
+        let (work, shared) = (work(Arc::clone(&progress)), Arc::clone(&progress));
         let task = Task::spawn(&*self.host.runtime, async move {
-            join_all(objects.into_iter().map(async |(kind, write)| {
-                let (key, name) = (key(&epoch, cut.number, kind), key(&epoch, cut.number, kind));
-                let object = host.runtime.offload(move || seal(&name, write)).await;
-                shared.bytes.fetch_add(object.len(), Ordering::Relaxed);
-                if let Kind::Base(rank) = kind {
-                    let turn = Duration::from_secs_f64(object.len() as f64 / TURN_BYTES_PER_SECOND);
-                    host.runtime.sleep(turn.min(TURN_WAIT_MAX / epoch.members.len() as u32) * rank as u32).await;
-                }
-                save(&host, &key, object, epoch.settings.trim_after.is_some()).await;
-            }))
-            .await;
+            work.await;
             shared.is_done.store(true, Ordering::Release);
         });
         Upload { progress, _task: task }
     }
 }
 
-/// Tries until it succeeds. Supersteps do not wait for it, and the cache is only a convenience.
-async fn save(host: &Host, key: &str, object: Bytes, must_read_back: bool) {
-    if let Err(error) = host.cache.put(key, object.clone()).await {
-        tracing::warn!("could not cache a checkpoint: {error}");
-    }
-    let attempt = async || {
-        host.store.put(key, object.clone()).await?;
-        if must_read_back && host.store.get(key).await? != object {
-            return Err(StoreError::Unavailable(format!("{key} did not read back as it was written")));
+/// Where the objects of one cut go.
+struct Depot {
+    host: Host,
+    epoch: Arc<Epoch>,
+    cut: u64,
+}
+
+impl Depot {
+    async fn save_base(&self, graph: Graph, progress: &Progress) {
+        let (rank, members, runtime) = (graph.rank(), &self.epoch.members, &self.host.runtime);
+        let neighbours = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
+        let mut bytes = Vec::new();
+        let bytes = runtime
+            .offload(move || {
+                graph.write(&mut bytes);
+                Bytes::from(bytes)
+            })
+            .await;
+        progress.bytes.store(bytes.len(), Ordering::Relaxed);
+        let (parts, mut rest) = (bytes.chunks(self.epoch.settings.limits.base_part_bytes), Duration::ZERO);
+        let count = parts.len();
+        // The first part goes last, so that no base looks whole before it is.
+        for (number, part) in parts.enumerate().rev() {
+            runtime.sleep(rest).await;
+            let part = bytes.slice_ref(part);
+            let write = move |bytes: &mut Vec<u8>| {
+                append(bytes, &(count, part.len()));
+                bytes.extend_from_slice(&part);
+            };
+            let took = self.save(Kind::Base(rank, number), write).await;
+            rest = REST_MAX.min(took * (TIME_PER_STORING * neighbours - 1));
         }
-        Ok(())
-    };
-    let mut pause = RETRY_PAUSE;
-    while let Err(error) = attempt().await {
-        tracing::warn!("could not save a checkpoint, and will try again: {error}");
-        host.runtime.sleep(pause).await;
-        pause = RETRY_PAUSE_MAX.min(pause * 2);
+    }
+
+    /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.
+    async fn save(&self, kind: Kind, write: impl FnOnce(&mut Vec<u8>) + Send + 'static) -> Duration {
+        let (Self { host, epoch, cut }, name) = (self, key(&self.epoch, self.cut, kind));
+        let (key, object) = (&key(epoch, *cut, kind), host.runtime.offload(move || seal(&name, write)).await);
+        if let Err(error) = host.cache.put(key, object.clone()).await {
+            tracing::warn!("could not cache a checkpoint: {error}");
+        }
+        let attempt = async || {
+            host.store.put(key, object.clone()).await?;
+            if epoch.settings.trim_after.is_some() && host.store.get(key).await? != object {
+                return Err(StoreError::Unavailable(format!("{key} did not read back as it was written")));
+            }
+            Ok(())
+        };
+        let (began, mut pause) = (host.runtime.now(), RETRY_PAUSE);
+        while let Err(error) = attempt().await {
+            tracing::warn!("could not save a checkpoint, and will try again: {error}");
+            host.runtime.sleep(pause).await;
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+        host.runtime.now() - began
     }
 }

@@ -64,11 +64,6 @@ impl Intake {
         self.queue.until(|queue| queue.failure.clone().map(Err).or(ready(queue).then_some(Ok(())))).await
     }
 
-    /// How many updates are waiting.
-    pub(super) fn updates(&self) -> u64 {
-        self.queue.with(|queue| queue.records.iter().map(Logged::updates).sum())
-    }
-
     /// Moves everything that has been read to the end of `backlog`.
     pub(super) fn take(&self, backlog: &mut VecDeque<Logged>) {
         self.queue.update(|queue| {

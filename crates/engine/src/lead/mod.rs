@@ -1,6 +1,7 @@
 //! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
 
 mod desk;
+mod flood;
 mod intake;
 mod order;
 mod seen;
@@ -12,10 +13,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidewater_host::Host;
-use tidewater_model::{Change, Position, Record};
+use tidewater_model::{Change, Position, Record, Update};
 
 pub(crate) use self::desk::Desk;
 use self::desk::PinRequest;
+use self::flood::{Flood, is_flood};
 use self::intake::{Intake, Logged};
 pub(crate) use self::order::{Order, Wave};
 pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
@@ -29,8 +31,6 @@ use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, Summary};
 
 /// How often an idle lead looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
-/// A backlog of one update for every so many edges is quicker to compute from scratch.
-const AFRESH_EDGES_PER_UPDATE: u64 = 8;
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
 /// A full round of placement takes about a tenth of this.
@@ -54,9 +54,10 @@ pub(crate) struct Lead {
     declared: Declaration,
     declaring: Option<Task>,
     committing: Option<Task>,
-    /// The present superstep.
-    is_afresh: bool,
-    waves: usize,
+    /// The present superstep. It has a flood if it computes afresh.
+    stage: Stage,
+    flood: Option<Flood>,
+    helping_updates: u64,
     pin_requests: Vec<PinRequest>,
     pins_granted: u64,
     /// The superstep before; `None` until this epoch has completed one.
@@ -64,6 +65,16 @@ pub(crate) struct Lead {
     is_placing: bool,
     last_round_time: Duration,
     waited: Duration,
+}
+
+/// Where a superstep's next wave is to come from.
+enum Stage {
+    /// It is the first, and waits for something to do.
+    Idle,
+    /// From the backlog.
+    Applying,
+    /// From whatever has been logged by this time.
+    Gathering(Duration),
 }
 
 impl Lead {
@@ -87,8 +98,9 @@ impl Lead {
             planner: Planner::new(epoch),
             declaring: None,
             committing: None,
-            is_afresh: true,
-            waves: 0,
+            stage: Stage::Idle,
+            flood: None,
+            helping_updates: 0,
             pin_requests: Vec::new(),
             pins_granted: 0,
             previous: None,
@@ -110,31 +122,43 @@ impl Lead {
     }
 
     async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
-        if self.waves == 0 {
-            let began = self.host.runtime.now();
-            self.await_work().await?;
-            self.waited += self.host.runtime.now() - began;
-            self.intake.take(&mut self.backlog);
-            self.pin_requests = self.desk.take();
-            self.is_afresh = self.should_start_afresh();
+        let began = self.host.runtime.now();
+        match std::mem::replace(&mut self.stage, Stage::Applying) {
+            Stage::Idle => {
+                self.await_work().await?;
+                self.take_helping();
+                self.pin_requests = self.desk.take();
+                self.flood = self.should_start_afresh().then(|| Flood::new(self.edges(), self.host.runtime.now()));
+            }
+            Stage::Gathering(until) => {
+                let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
+                more.await.transpose()?;
+                self.take_helping();
+            }
+            Stage::Applying => {}
         }
+        self.waited += self.host.runtime.now() - began;
+
         let mut updates = Drafts::default();
         let mut wave = self.sequence(&mut updates)?;
-        self.waves += 1;
         if self.backlog.is_empty() && self.sequencer.position < self.declared.cutoff {
             self.await_declared_records().await?;
-        }
-        // Computing from scratch costs the same however much is applied first, so an import is let in first.
-        let is_flooded = self.waves < self.epoch.settings.limits.waves_max && self.is_large(self.intake.updates());
-        if self.is_afresh && self.backlog.is_empty() && is_flooded {
-            self.intake.take(&mut self.backlog);
-        }
-        if self.backlog.is_empty() && self.sequencer.position >= self.declared.cutoff {
-            wave.order = Some(self.declare());
+        } else if self.backlog.is_empty() {
+            let now = self.host.runtime.now();
+            match self.flood.as_mut().and_then(|flood| flood.ask_for_more(self.helping_updates, &self.epoch, now)) {
+                Some(until) => self.stage = Stage::Gathering(until),
+                None => wave.order = Some(self.declare()),
+            }
         }
         let mut outbox = Outbox::of(Lane::Updates, updates);
         outbox.broadcast(Lane::Order, &wave);
         Ok(outbox)
+    }
+
+    /// Adds all that has been read of the log to the backlog.
+    fn take_helping(&mut self) {
+        self.intake.take(&mut self.backlog);
+        self.helping_updates = self.backlog.iter().map(Logged::updates).sum();
     }
 
     /// How long the lead has waited for work and for the control log.
@@ -170,7 +194,7 @@ impl Lead {
                     .send((PinId { epoch: self.epoch.number, number: self.pins_granted }, Arc::clone(summary))),
             );
         }
-        if let Some(record) = self.planner.observe(reports, self.host.runtime.now()) {
+        if let Some(record) = self.planner.observe(reports) {
             self.committing = Some(self.propose_in_background(record));
         }
         self.previous = Some(Arc::clone(summary));
@@ -212,7 +236,7 @@ impl Lead {
         let (cutoff, mut short_checks) = (self.declared.cutoff, 0);
         loop {
             if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.intake.wait(cutoff)).await {
-                self.intake.take(&mut self.backlog);
+                self.take_helping();
                 return outcome;
             }
             short_checks =
@@ -225,45 +249,49 @@ impl Lead {
 
     fn should_start_afresh(&self) -> bool {
         let is_asked_for = self.pin_requests.iter().any(|request| request.is_afresh);
-        self.previous.is_none() || is_asked_for || self.is_large(self.backlog.iter().map(Logged::updates).sum())
+        self.previous.is_none() || is_asked_for || is_flood(self.helping_updates, self.edges(), &self.epoch)
     }
 
-    /// Whether so many updates are quicker to compute from scratch than incrementally.
-    fn is_large(&self, updates: u64) -> bool {
-        let edges = self.previous.as_ref().map_or(0, |summary| summary.edges());
-        updates > self.epoch.settings.limits.afresh_updates_min.max(edges / AFRESH_EDGES_PER_UPDATE)
+    /// How many edges the last superstep had.
+    fn edges(&self) -> u64 {
+        self.previous.as_ref().map_or(0, |summary| summary.edges())
     }
 
-    /// Takes one wave from the backlog: a run of batches, or up to one bulk chunk for each worker.
+    /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
+    /// applied before chunks, so only one that touches no edge may follow a chunk.
     fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
         let worker_count = self.epoch.members.len();
-        let (mut chunks, mut has_batches) = (Vec::new(), false);
-        let fits = |logged: &Logged, chunks: usize, has_batches: bool| match logged.record {
-            Record::Bulk(_) => !has_batches && chunks < worker_count,
-            _ => chunks == 0,
+        let mut chunks = Vec::new();
+        let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
+        let fits = |logged: &Logged, chunks: usize| match &logged.record {
+            Record::Bulk(_) => chunks < worker_count,
+            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
+            Record::Advance(_) => true,
         };
-        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), has_batches)) {
+        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
             self.sequencer.reach(logged.position, logged.checksum);
             if logged.position == self.declared.cutoff && self.sequencer.log_checksum != self.declared.log_checksum {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
             }
             match logged.record {
                 Record::Batch(batch) => {
-                    has_batches = true;
                     self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));
                 }
-                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(chunk)),
+                Record::Bulk(chunk) => {
+                    self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
+                    chunks.extend(self.sequencer.admit_chunk(chunk));
+                }
                 Record::Advance(time) => self.sequencer.clock.advance(time),
             }
         }
-        Ok(Wave { is_afresh: self.is_afresh, chunks, horizon: self.sequencer.clock.horizon(), order: None })
+        Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), order: None })
     }
 
     /// Fixes the cutoff. The declaration is logged while the workers compute.
     fn declare(&mut self) -> Order {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
-        self.waves = 0;
+        self.stage = Stage::Idle;
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =

@@ -36,11 +36,13 @@ impl Run {
                 }
             }
 
+            let mut updates = Drafts::default();
+            self.place_callees(inbox, &mut updates)?;
             if !wave.chunks.is_empty() {
-                let updates = self.read_chunk(wave.chunks.get(self.partition.rank())).await?;
-                inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
+                let rows = self.read_chunk(wave.chunks.get(self.partition.rank())).await?;
+                inbox = self.exchange.exchange(Outbox::of(Lane::Updates, rows)).await?;
+                self.place_callees(inbox, &mut updates)?;
             }
-            let updates = self.place_callees(inbox)?;
             inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
             let updates = self.place_callers(inbox)?;
             inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
@@ -67,8 +69,7 @@ impl Run {
         Ok(updates)
     }
 
-    fn place_callees(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
-        let mut updates = Drafts::default();
+    fn place_callees(&mut self, inbox: Inbox, updates: &mut Drafts) -> Result<(), FormatError> {
         inbox.for_each_batch(Lane::Updates, |_, batch: &[Sequenced]| {
             self.directory.prefetch(batch.iter().map(|update| ends(update.change).1));
             for update in batch {
@@ -77,8 +78,7 @@ impl Run {
                     updates.write(home(src, self.epoch.members.len()), &(update, callee));
                 }
             }
-        })?;
-        Ok(updates)
+        })
     }
 
     fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {

@@ -15,7 +15,7 @@ use tidewater_model::hash::checksum;
 use tidewater_model::{Batch, BulkChunk, Change, Record, Source, Time};
 use utoipa::IntoParams;
 
-use crate::admission::Denial;
+use crate::admission::{Denial, Kind};
 use crate::http::{Query, media_type, offload};
 use crate::limits::INLINE_PARSE_BYTES_MAX;
 use crate::parse::{Clock, Updates, parser_for};
@@ -49,9 +49,9 @@ pub async fn updates(
         let _turn = shared.parsers.acquire().await;
         offload(prepare).await??
     };
-    admit(&shared, clock, latest_insert(&batch)).await?;
+    admit(&shared, Kind::Batch, clock, latest_insert(&batch)).await?;
     shared.audit.record(&caller, flags(&batch)).await?;
-    append(&shared, record, batch.updates.len() as u64).await
+    append(&shared, Kind::Batch, record, batch.updates.len() as u64).await
 }
 
 fn latest_insert(batch: &Batch) -> Option<Time> {
@@ -74,9 +74,9 @@ fn flags(batch: &Batch) -> Vec<Deed<'_>> {
     deeds.collect()
 }
 
-async fn admit(shared: &Shared, clock: Clock, latest_insert: Option<Time>) -> Result<(), Refusal> {
+async fn admit(shared: &Shared, kind: Kind, clock: Clock, latest_insert: Option<Time>) -> Result<(), Refusal> {
     shared.ensure_running()?;
-    let verdict = shared.admission().admit(latest_insert, Instant::now());
+    let verdict = shared.admission().admit(kind, latest_insert, Instant::now());
     if let Err(Denial::MemoryFull { advance: Some(time) }) = verdict
         && clock.windowed
     {
@@ -85,11 +85,11 @@ async fn admit(shared: &Shared, clock: Clock, latest_insert: Option<Time>) -> Re
     Ok(verdict?)
 }
 
-async fn append(shared: &Shared, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
+async fn append(shared: &Shared, kind: Kind, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
     let began = Instant::now();
     let position = shared.host.updates.append(record).await?;
     shared.timeline.acknowledged(position, updates, began);
-    shared.admission().acknowledged(position, updates, Instant::now());
+    shared.admission().acknowledged(kind, position, updates, Instant::now());
     shared.metrics.updates.inc_by(updates);
     Ok(Json(Acknowledgement { position }))
 }
@@ -153,9 +153,9 @@ pub async fn log_chunk(
     };
     let clock = shared.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
-    admit(&shared, clock, chunk.latest).await?;
+    admit(&shared, Kind::Chunk, clock, chunk.latest).await?;
     let rows = chunk.rows;
-    append(&shared, Record::Bulk(chunk).encode(), rows).await
+    append(&shared, Kind::Chunk, Record::Bulk(chunk).encode(), rows).await
 }
 
 /// Enough of a chunk's record to find its object and unpack it.

@@ -38,6 +38,9 @@ pub(super) fn saved(control_log: &[Logged], puts: &[(Duration, String, Bytes)]) 
                 for part in (0..claims[&epoch].members.len()).flat_map(of_rank).chain([format!("{head}.sequencer")]) {
                     let key = folder(&claims[&epoch]) + &part;
                     require!("saved", stored_at.get(&*key).is_some_and(|stored| stored <= at), "{key} was not there");
+                    let prefix = format!("{key}.");
+                    let mut further = stored_at.range(&*prefix..).take_while(|(key, _)| key.starts_with(&prefix));
+                    require!("saved", further.all(|(_, stored)| stored <= at), "a part of {key} was not there");
                 }
             }
             _ => {}

@@ -1,0 +1,94 @@
+//! When to compute afresh, and how much to let in first.
+//!
+//! Computing afresh costs the same however much was applied before it. So such a superstep takes in whatever arrives
+//! while it is applying, and waits a little for the rest of an import, rather than pay that cost again and again.
+
+use std::time::Duration;
+
+use crate::Epoch;
+
+/// A backlog of one update for every so many edges is quicker to compute from scratch.
+const AFRESH_EDGES_PER_UPDATE: u64 = 16;
+/// An import is taken to be over once it has paused for this long for each edge of a worker. That is about what
+/// computing would take, which is the price of being wrong.
+const PAUSE_PER_EDGE: Duration = Duration::from_micros(1);
+/// The longest that results are held back for an import: less than the lag at which gateways refuse other writes.
+const HOLD_MAX: Duration = Duration::from_secs(15);
+/// The same for an import that outweighs the graph, whose results so far say little.
+const FIRST_HOLD_MAX: Duration = Duration::from_secs(300);
+
+/// Whether so many updates to a graph of so many edges are quicker to compute from scratch than incrementally.
+pub(super) fn is_flood(updates: u64, edges: u64, epoch: &Epoch) -> bool {
+    updates > epoch.settings.limits.afresh_updates_min.max(edges / AFRESH_EDGES_PER_UPDATE)
+}
+
+/// What a superstep that computes afresh has let in so far.
+#[derive(Debug)]
+pub(super) struct Flood {
+    began: Duration,
+    edges_before: u64,
+    imported_rows: u64,
+    last_import_time: Duration,
+    /// How often it has gone back for more with no import to wait for.
+    helpings: usize,
+}
+
+impl Flood {
+    pub(super) fn new(edges_before: u64, now: Duration) -> Self {
+        Self { began: now, edges_before, imported_rows: 0, last_import_time: now, helpings: 0 }
+    }
+
+    pub(super) fn note_import(&mut self, rows: u64, now: Duration) {
+        (self.imported_rows, self.last_import_time) = (self.imported_rows + rows, now);
+    }
+
+    /// Having sequenced a helping of so many updates: `None` to compute, or else until when to wait for another.
+    pub(super) fn ask_for_more(&mut self, updates: u64, epoch: &Epoch, now: Duration) -> Option<Duration> {
+        let limits = epoch.settings.limits;
+        let held_until = self.began + if self.imported_rows > self.edges_before { FIRST_HOLD_MAX } else { HOLD_MAX };
+        let edges_each = (self.edges_before + self.imported_rows) / epoch.members.len() as u64;
+        let over_at = held_until.min(self.last_import_time + PAUSE_PER_EDGE.mul_f64(edges_each as f64));
+        if self.imported_rows > 0 && now < over_at {
+            return Some(over_at);
+        }
+        // Each helping is what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
+        self.helpings += 1;
+        (updates > limits.afresh_updates_min && self.helpings < limits.helpings_max && now < held_until).then_some(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, Settings};
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const ROWS: u64 = 1_000_000;
+
+    fn epoch() -> Epoch {
+        let member = Member { name: String::new(), machine: String::new(), address: "".into(), incarnation: 0 };
+        Epoch { number: 1, nonce: 0, members: vec![member], settings: Settings::default(), reason: String::new() }
+    }
+
+    #[test]
+    fn an_import_is_waited_for_until_it_pauses() {
+        let mut flood = Flood::new(2 * ROWS, Duration::ZERO);
+        flood.note_import(ROWS, SECOND);
+        assert_eq!(flood.ask_for_more(ROWS, &epoch(), SECOND), Some(4 * SECOND));
+        assert_eq!(flood.ask_for_more(0, &epoch(), 4 * SECOND), None);
+    }
+
+    #[test]
+    fn an_endless_import_or_stream_does_not_starve_the_results() {
+        let seconds_held = |edges_before, rows| {
+            let mut flood = Flood::new(edges_before, Duration::ZERO);
+            (0..1_000).map(|second| second * SECOND).find(|&now| {
+                flood.note_import(rows, now);
+                flood.ask_for_more(ROWS, &epoch(), now).is_none()
+            })
+        };
+        assert_eq!(seconds_held(0, ROWS), Some(FIRST_HOLD_MAX));
+        assert_eq!(seconds_held(100 * ROWS, ROWS), Some(HOLD_MAX));
+        assert_eq!(seconds_held(0, 0), Some(HOLD_MAX));
+    }
+}
