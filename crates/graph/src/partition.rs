@@ -128,12 +128,14 @@ impl Partition {
         self.watchers.iter(mirror).copied()
     }
 
-    /// Calls `visit` with the watchers of each of a batch of mirrors.
-    pub fn for_each_watcher(&self, mirrors: &[Slot], mut visit: impl FnMut(Slot)) {
-        for batch in mirrors.chunks(PREFETCH_BATCH) {
+    /// Calls `visit` with the position of each of some mirrors, and each of its watchers.
+    pub fn for_each_watcher(&self, mirrors: &[Slot], mut visit: impl FnMut(usize, Slot)) {
+        for (batch, first) in mirrors.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)) {
             batch.iter().for_each(|&mirror| self.watchers.prefetch_page(mirror));
             batch.iter().for_each(|&mirror| self.watchers.prefetch_items(mirror));
-            batch.iter().for_each(|&mirror| self.watchers.slice(mirror).iter().copied().for_each(&mut visit));
+            for (&mirror, position) in batch.iter().zip(first..) {
+                self.watchers(mirror).for_each(|watcher| visit(position, watcher));
+            }
         }
     }
 

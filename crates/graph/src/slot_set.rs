@@ -34,6 +34,11 @@ impl SlotSet {
         &self.members
     }
 
+    /// Empties the set.
+    pub fn clear(&mut self) {
+        std::mem::take(&mut self.members).into_iter().for_each(|slot| self.bits.remove(slot as usize));
+    }
+
     /// Empties the set. The slots come out in order, which is the order of their data in memory.
     pub fn take_sorted(&mut self) -> Vec<Slot> {
         let mut members = std::mem::take(&mut self.members);

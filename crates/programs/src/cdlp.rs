@@ -2,7 +2,7 @@
 
 use tidewater_model::{Calls, VertexId};
 
-use crate::{Column, Hubs, Meaning, Program, Row, Schema, Surroundings, Vertex, Vote, row};
+use crate::{Column, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, Winner, row};
 
 /// In each round a vertex takes the label that most of its edges lead to, the smallest on a draw.
 #[derive(Clone, Copy, Debug)]
@@ -32,11 +32,18 @@ impl Program for Cdlp {
     }
 
     fn step(&self, _round: usize, vertex: &impl Surroundings<VertexId>) -> VertexId {
-        vertex.winner().unwrap_or_else(|| vertex.value())
+        let Some(winner) = vertex.winner() else { return vertex.value() };
+        vertex.set_margin(winner.margin);
+        winner.key
     }
 
     fn finish(&self, vertex: &impl Surroundings<VertexId>) -> VertexId {
-        self.step(self.rounds, vertex)
+        let label = self.step(self.rounds, vertex);
+        if label != vertex.value() {
+            // `wear` will be given the value, and would take it for the winner.
+            vertex.set_margin(0);
+        }
+        label
     }
 
     fn row(&self, label: VertexId, _summary: &Row) -> Row {
@@ -45,5 +52,10 @@ impl Program for Cdlp {
 
     fn distinguishes(&self, before: Calls, after: Calls) -> bool {
         before.edges() != after.edges()
+    }
+
+    #[inline]
+    fn wear(&self, _round: usize, label: VertexId, margin: Margin, nudge: Nudge<VertexId>) -> Margin {
+        Winner { key: label, margin }.margin_after(nudge.map(|calls, label| self.vote(calls, label)))
     }
 }

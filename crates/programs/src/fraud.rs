@@ -11,8 +11,12 @@ use tidewater_model::hash::{mix, unmix};
 use crate::scoring::{
     self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
 };
-use crate::{Column, HUB_DEGREE, Hubs, Meaning, Program, Row, Schema, Surroundings, Vertex, Vote, plurality, row};
+use crate::{
+    Column, HUB_DEGREE, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, Winner,
+    plurality, row,
+};
 
+const ROUNDS: usize = 6;
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
 const ONE_WAY_ROUND: usize = 4;
 
@@ -45,16 +49,19 @@ pub struct Outcome {
     flagged: u8,
 }
 
-/// Each neighbour's value, with the calls that count: none over a tie that is not live. A busy subscriber keeps only
-/// repeated contacts.
+/// The calls that count: none over a tie that is not live. A busy subscriber keeps only repeated contacts.
+#[inline]
+fn live(own: Value, calls: Calls, neighbour: Value) -> u64 {
+    let class = own.class.max(neighbour.class);
+    let is_live = (class == ORDINARY) | (class == BUSY) & (calls.total() >= BUSY_CALLS_MIN);
+    calls.total() * u64::from(is_live)
+}
+
+/// Each neighbour's value, with the calls that count.
 #[inline]
 fn live_calls(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = (u64, Value)> {
-    let class = vertex.value().class;
-    vertex.neighbours().map(move |(calls, neighbour)| {
-        let class = class.max(neighbour.class);
-        let is_live = (class == ORDINARY) | (class == BUSY) & (calls.total() >= BUSY_CALLS_MIN);
-        (calls.total() * u64::from(is_live), neighbour)
-    })
+    let own = vertex.value();
+    vertex.neighbours().map(move |(calls, neighbour)| (live(own, calls, neighbour), neighbour))
 }
 
 #[inline]
@@ -62,26 +69,37 @@ fn strength(calls: u64) -> u64 {
     calls.min(2)
 }
 
-/// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two.
-fn first_label(vertex: &impl Surroundings<Value>) -> u64 {
+#[inline]
+fn vote((calls, neighbour): (u64, Value)) -> Vote {
+    Vote { key: neighbour.label, amount: strength(calls) }
+}
+
+#[inline]
+fn exposure((calls, neighbour): (u64, Value)) -> u64 {
+    strength(calls) * u64::from(neighbour.risk)
+}
+
+/// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. Its margin is
+/// the number of binary digits in those calls: a tie with fewer has no say.
+fn first_label(vertex: &impl Surroundings<Value>) -> Winner {
     let own = vertex.value().label;
     // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
     let rank = |(calls, neighbour): (u64, Value)| u128::from(calls.leading_zeros()) << 64 | u128::from(neighbour.label);
     let closest = live_calls(vertex).map(rank).fold(u128::from(u64::BITS) << 64, u128::min);
-    if closest >> 64 == u128::from(u64::BITS) { own } else { own.min(closest as u64) }
+    let digits = (u64::BITS - (closest >> 64) as u32) as Margin;
+    Winner { key: if digits == 0 { own } else { own.min(closest as u64) }, margin: digits }
 }
 
-fn elected_label(vertex: &impl Surroundings<Value>) -> u64 {
+fn elected_label(vertex: &impl Surroundings<Value>) -> Winner {
     let own = Vote { key: vertex.value().label, amount: 1 };
-    let votes = live_calls(vertex).map(|(calls, neighbour)| Vote { key: neighbour.label, amount: strength(calls) });
-    plurality(votes.chain([own])).unwrap_or(own.key)
+    plurality(live_calls(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
 }
 
-fn spread_risk(vertex: &impl Surroundings<Value>) -> u8 {
-    let (exposure, total) = live_calls(vertex).fold((0, 0), |(exposure, total), (calls, neighbour)| {
-        (exposure + strength(calls) * u64::from(neighbour.risk), total + strength(calls))
-    });
-    (exposure / total.max(TOTAL_FLOOR)) as u8
+/// `None` for so little exposure that the risk is 0, whatever the total.
+fn spread_risk(vertex: &impl Surroundings<Value>) -> Option<u8> {
+    let (exposed, total) = live_calls(vertex)
+        .fold((0, 0), |(exposed, total), contact| (exposed + exposure(contact), total + strength(contact.0)));
+    (exposed >= TOTAL_FLOOR).then(|| (exposed / total.max(TOTAL_FLOOR)) as u8)
 }
 
 /// The strength of a vertex's ties within its community, and of all of them.
@@ -105,7 +123,7 @@ impl Program for Fraud {
         let counts = ["score", "size", "flagged", "inside", "total"].map(|name| number(name, 8));
         Schema {
             name: "fraud".into(),
-            rounds: 6,
+            rounds: ROUNDS,
             columns: vec![
                 community,
                 number("risk", 2),
@@ -130,18 +148,22 @@ impl Program for Fraud {
         if own.class == HUB {
             return own;
         }
-        let label = match round {
-            1 => first_label(vertex),
-            ONE_WAY_ROUND => elected_label(vertex).min(own.label),
-            _ => elected_label(vertex),
-        };
-        let risk = if round > RISK_ROUNDS || vertex.is_flagged() { own.risk } else { spread_risk(vertex) };
-        Value { label, risk, class: own.class }
+        let mut label = if round == 1 { first_label(vertex) } else { elected_label(vertex) };
+        if round == ONE_WAY_ROUND && label.key > own.label {
+            label = Winner { key: own.label, margin: 0 };
+        }
+        let risk = if round > RISK_ROUNDS || vertex.is_flagged() { own.risk } else { 0 };
+        let spread = if round > RISK_ROUNDS || vertex.is_flagged() { None } else { spread_risk(vertex) };
+        // Risk that has spread here depends on every tie's strength.
+        vertex.set_margin(if spread.is_some() { 0 } else { label.margin });
+        Value { label: label.key, risk: spread.unwrap_or(risk), class: own.class }
     }
 
     fn finish(&self, vertex: &impl Surroundings<Value>) -> Outcome {
         let Value { label, risk, class } = vertex.value();
         let (inside, total) = if class == HUB { (0, 0) } else { strengths(vertex) };
+        // Only a change that leaves both sums alone is spared.
+        vertex.set_margin(1);
         Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
     }
 
@@ -174,5 +196,24 @@ impl Program for Fraud {
     fn distinguishes(&self, before: Calls, after: Calls) -> bool {
         let seen = |calls: Calls| (calls.total().leading_zeros(), calls.total().min(BUSY_CALLS_MIN));
         seen(before) != seen(after)
+    }
+
+    #[inline]
+    fn wear(&self, round: usize, own: Value, margin: Margin, nudge: Nudge<Value>) -> Margin {
+        let [before, after] = nudge.map(|calls, neighbour| (live(own, calls, neighbour), neighbour));
+        let share =
+            |(calls, neighbour): (u64, Value)| (strength(calls), calls > 0 && { neighbour.label } == { own.label });
+        match round {
+            ..=RISK_ROUNDS if exposure(after) > exposure(before) => 0,
+            1 => {
+                if before.0.max(after.0) >> (margin - 1) == 0 {
+                    margin
+                } else {
+                    0
+                }
+            }
+            ROUNDS => Margin::from(share(before) == share(after)),
+            _ => Winner { key: own.label, margin }.margin_after([before, after].map(vote)),
+        }
     }
 }

@@ -7,6 +7,7 @@
 
 mod cdlp;
 mod fraud;
+mod margin;
 mod pagerank;
 mod program;
 mod schema;
@@ -15,7 +16,8 @@ mod votes;
 
 pub use cdlp::Cdlp;
 pub use fraud::Fraud;
+pub use margin::{Margin, Nudge};
 pub use pagerank::PageRank;
 pub use program::{HUB_DEGREE, Hubs, Program, Surroundings, Totals, Vertex, Word};
 pub use schema::{Column, Meaning, ROW_COLUMNS_MAX, Row, Schema, row};
-pub use votes::{Vote, plurality};
+pub use votes::{Vote, Winner, plurality};

@@ -3,7 +3,7 @@
 use bytemuck::Pod;
 use tidewater_model::{Calls, VertexId};
 
-use crate::{Row, Schema, Vote};
+use crate::{Margin, Nudge, Row, Schema, Vote, Winner};
 
 /// Only a vertex with more neighbours than this is ever treated as a hub.
 pub const HUB_DEGREE: usize = 1024;
@@ -47,11 +47,13 @@ pub trait Surroundings<Value>: Vertex {
     /// Its neighbours' values, with its calls to and from each. Their order must not matter.
     fn neighbours(&self) -> impl Iterator<Item = (Calls, Value)>;
     /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
-    fn winner(&self) -> Option<u64>;
+    fn winner(&self) -> Option<Winner>;
     /// The sum of all their votes.
     fn vote_total(&self) -> u64;
     /// The sum of [`Program::totals`] over all vertices.
     fn totals(&self) -> Totals;
+    /// Says how safe the result that is being computed is, for [`Program::wear`]. It is 0 unless set.
+    fn set_margin(&self, margin: Margin);
 }
 
 /// A computation in synchronous rounds, whose results are a pure function of the graph.
@@ -112,5 +114,14 @@ pub trait Program: Send + Sync + 'static {
     /// Whether the program can tell apart two ties that both exist. Saying no saves work on repeated calls.
     fn distinguishes(&self, before: Calls, after: Calls) -> bool {
         before != after
+    }
+
+    /// What is left of a vertex's margin for a round after one neighbour has changed, come or gone. Anything but 0
+    /// promises that the result still stands, even though the vertex's degrees may have changed too.
+    ///
+    /// `own` is the value that the round gave the vertex or, in the last round, the one that it finished from. A change
+    /// to its own earlier value, its flag or the totals always has it recomputed.
+    fn wear(&self, _round: usize, _own: Self::Value, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
+        0
     }
 }

@@ -1,8 +1,8 @@
 //! Counting votes.
 
-use std::cmp::Reverse;
-
 use smallvec::SmallVec;
+
+use crate::Margin;
 
 /// The size of the table in which a few votes find the earlier ones for the same key. More votes than this are sorted.
 const BUCKETS: usize = 256;
@@ -16,28 +16,51 @@ pub struct Vote {
     pub amount: u64,
 }
 
-/// The key with the most votes, and the smallest such key on a draw. `None` if no vote has any weight.
+/// The key with the most votes, and the smallest such key on a draw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Winner {
+    /// The key.
+    pub key: u64,
+    /// It takes at least this many votes, lost by the winner or gained by another key, to unseat it.
+    pub margin: Margin,
+}
+
+impl Winner {
+    /// The margin that is left once one vote has been replaced by another.
+    #[inline]
+    pub fn margin_after(self, [old, new]: [Vote; 2]) -> Margin {
+        let amount_for = |key, vote: Vote| if vote.key == key { vote.amount } else { 0 };
+        let rival_gain = if new.key == self.key { 0 } else { new.amount.saturating_sub(amount_for(new.key, old)) };
+        let (gain, loss) = (amount_for(self.key, new), amount_for(self.key, old).saturating_add(rival_gain));
+        as_margin(gain.saturating_add(self.margin.into()).saturating_sub(loss))
+    }
+}
+
+/// Finds the winner. `None` if no vote has any weight.
 ///
 /// ```
-/// use tidewater_programs::{Vote, plurality};
+/// use tidewater_programs::{Vote, Winner, plurality};
 ///
 /// let votes = [(7, 1), (9, 2), (3, 1), (7, 1)].map(|(key, amount)| Vote { key, amount });
-/// assert_eq!(plurality(votes.into_iter()), Some(7));
+/// assert_eq!(plurality(votes.into_iter()), Some(Winner { key: 7, margin: 1 }));
 /// ```
 #[inline]
-pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<u64> {
+pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
     // Gathering first lets the reads of neighbours' values overlap.
     let mut cast = SmallVec::<[Vote; HASHED_VOTES_MAX]>::new();
     cast.extend(votes);
-    let (amount, Reverse(key)) =
-        if cast.len() <= HASHED_VOTES_MAX { by_hashing(&mut cast) } else { by_sorting(&mut cast) };
-    (amount > 0).then_some(key)
+    if cast.len() <= HASHED_VOTES_MAX {
+        add_up_by_hashing(&mut cast)
+    } else {
+        add_up_by_sorting(&mut cast)
+    }
+    elect(&cast)
 }
 
-/// Adds each vote to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
-fn by_hashing(votes: &mut [Vote]) -> (u64, Reverse<u64>) {
+/// Moves each vote's amount to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
+fn add_up_by_hashing(votes: &mut [Vote]) {
     const NONE: u8 = u8::MAX;
-    let (mut firsts, mut best) = ([NONE; BUCKETS], 0_u128);
+    let mut firsts = [NONE; BUCKETS];
     for index in 0..votes.len() {
         let Vote { key, amount } = votes[index];
         let mut bucket = (key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8;
@@ -51,13 +74,27 @@ fn by_hashing(votes: &mut [Vote]) -> (u64, Reverse<u64>) {
         firsts[usize::from(bucket)] = first;
         votes[index].amount = 0;
         votes[usize::from(first)].amount += amount;
-        best = best.max(u128::from(votes[usize::from(first)].amount) << 64 | u128::from(!key));
     }
-    ((best >> 64) as u64, Reverse(!(best as u64)))
 }
 
-fn by_sorting(votes: &mut [Vote]) -> (u64, Reverse<u64>) {
+fn add_up_by_sorting(votes: &mut [Vote]) {
     votes.sort_unstable_by_key(|vote| vote.key);
-    let sum = |votes: &[Vote]| (votes.iter().map(|vote| vote.amount).sum(), Reverse(votes[0].key));
-    votes.chunk_by(|first, second| first.key == second.key).map(sum).max().unwrap_or_default()
+    for same in votes.chunk_by_mut(|first, second| first.key == second.key) {
+        same[0].amount = same.iter_mut().map(|vote| std::mem::take(&mut vote.amount)).sum();
+    }
+}
+
+/// Each key's standing is one number, its amount and then its inverted key, so that a difference allows for draws.
+fn elect(totals: &[Vote]) -> Option<Winner> {
+    // The strongest that a key with no votes can be.
+    let unseen = u128::from(u64::MAX);
+    let standings = totals.iter().map(|vote| u128::from(vote.amount) << 64 | u128::from(!vote.key));
+    let (best, second) = standings
+        .fold((unseen, unseen), |(best, second), standing| (best.max(standing), second.max(best.min(standing))));
+    (best > unseen).then(|| Winner { key: !(best as u64), margin: as_margin(((best - second - 1) >> 64) as u64 + 1) })
+}
+
+#[inline]
+fn as_margin(votes: u64) -> Margin {
+    votes.min(Margin::MAX.into()) as Margin
 }

@@ -12,20 +12,22 @@
 mod catalog;
 mod groups;
 mod luggage;
+mod margins;
 mod rounds;
 mod spread;
 mod surroundings;
 mod tally;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Place, Slot, SlotSet};
+use tidewater_graph::{Partition, Place, Slot, SlotSet, TieChange};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::{Hubs, Program, Schema, Totals};
+use tidewater_programs::{Hubs, Nudge, Program, Schema, Totals};
 
 pub use self::catalog::{Catalog, CatalogError};
 use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
+use self::margins::Margins;
 use self::spread::Audiences;
 use self::tally::Tally;
 use crate::error::EpochError;
@@ -81,28 +83,40 @@ struct Incremental<P: Program> {
     values: Vec<Vec<P::Value>>,
     /// By slot; meaningful only for owned vertices.
     outcomes: Vec<P::Outcome>,
+    margins: Margins,
     /// By round, over the whole graph.
     totals: Vec<Totals>,
     /// For each owned hub, by round.
     tallies: Map<Slot, Vec<Tally>>,
     groups: Groups<P>,
     publication: Publication,
-    work: Work,
+    work: Work<P::Value>,
 }
 
 /// What is left to do in this superstep.
-#[derive(Default)]
-struct Work {
-    /// Vertices whose own ties or flag changed in a way that the program can see. They are due in every round.
+struct Work<Value> {
+    /// Vertices that are new, or whose flag changed. They are due in every round.
     agitated: Vec<Slot>,
+    /// The changes that the program can see to the other vertices' ties.
+    ties: Vec<TieChange>,
     /// Vertices that have ceased to exist, and still count in totals and groups.
     vanished: Vec<Slot>,
-    /// Vertices with an input that changed in the last round.
+    /// The vertices and mirrors whose values changed in the last round, and what their neighbours here saw of that.
+    changed: SlotSet,
+    nudges: Vec<(Slot, Nudge<Value>)>,
+    /// Vertices to be recomputed in the next round.
     due: SlotSet,
     /// So much changed that every vertex is due. That is cheaper than marking them.
     is_sweep: bool,
     /// Worked out by the first round that is a sweep.
     audiences: Option<Audiences>,
+}
+
+impl<Value> Default for Work<Value> {
+    fn default() -> Self {
+        let (agitated, ties, vanished, changed, nudges, due) = Default::default();
+        Self { agitated, ties, vanished, changed, nudges, due, is_sweep: false, audiences: None }
+    }
 }
 
 impl<P: Program> Incremental<P> {
@@ -112,6 +126,7 @@ impl<P: Program> Incremental<P> {
             values: vec![Vec::new(); schema.rounds],
             totals: vec![Totals::default(); schema.rounds],
             outcomes: Vec::new(),
+            margins: Margins::new(schema.rounds),
             tallies: Map::default(),
             groups: Groups::default(),
             publication: Publication::default(),
@@ -132,6 +147,7 @@ impl<P: Program> Incremental<P> {
     fn make_room(&mut self, partition: &Partition) {
         let slot_count = partition.index().slot_count() as usize;
         self.values.iter_mut().for_each(|values| lengthen(values, slot_count));
+        self.margins.make_room(slot_count);
     }
 
     /// Outcomes reach only as far as the last owned slot, which after a renumbering leaves out the mirrors.
@@ -175,6 +191,8 @@ impl<P: Program> Computation for Incremental<P> {
     fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
         if P::HUBS != Hubs::Scanned {
             self.work.audiences = None;
+            // An introduction replaces a mirror's starting value unnoticed, and a tie that is gone led to the old one.
+            self.work.due.extend(self.work.ties.iter().map(|change| change.slot));
             let watchers = |&hub: &Slot| partition.watchers(hub).map(move |slot| (slot, partition.place(hub).owner()));
             let wanted: Vec<(Slot, Rank)> = former_hubs.iter().flat_map(watchers).collect();
             outbox.post(Lane::Introductions(self.number), self.write_all_rounds(wanted, partition));
@@ -187,6 +205,7 @@ impl<P: Program> Computation for Incremental<P> {
 
     fn reclassify(&mut self, slot: Slot, partition: &Partition) {
         self.tallies.remove(&slot);
+        self.margins.forget(slot);
         if P::HUBS == Hubs::Tallied && partition.place(slot).is_hub() {
             let tally = |values: &Vec<P::Value>| {
                 partition.ties(slot).map(|tie| self.program.vote(tie.link.calls, values[tie.other as usize])).collect()
@@ -206,6 +225,7 @@ impl<P: Program> Computation for Incremental<P> {
     fn renumber(&mut self, old_slots: &[Slot], owned_count: usize) {
         self.values.iter_mut().for_each(|values| permute(values, old_slots));
         permute(&mut self.outcomes, &old_slots[..owned_count]);
+        self.margins.renumber(&old_slots[..owned_count]);
         let mut tallies = std::mem::take(&mut self.tallies);
         if !tallies.is_empty() {
             self.tallies.extend((0..).zip(old_slots).filter_map(|(new, old)| Some((new, tallies.remove(old)?))));

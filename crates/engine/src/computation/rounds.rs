@@ -1,8 +1,10 @@
 //! One round of one program: recompute what is due, and take in what others changed.
 
+use std::cell::Cell;
+
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieSlice, prefetch};
 use tidewater_model::{Calls, Rank};
-use tidewater_programs::{HUB_DEGREE, Program, Word};
+use tidewater_programs::{HUB_DEGREE, Margin, Program, Word};
 
 use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::surroundings::Around;
@@ -21,8 +23,11 @@ impl<P: Program> Incremental<P> {
         work.due.extend(changes.created.as_slice().iter().chain(&changes.reflagged).copied());
         for change in &changes.ties {
             let (is_new, is_gone) = (change.before == Calls::default(), change.after == Calls::default());
-            if is_new || is_gone || self.program.distinguishes(change.before, change.after) {
+            let is_visible = is_new || is_gone || self.program.distinguishes(change.before, change.after);
+            if !partition.exists(change.slot) {
                 work.due.insert(change.slot);
+            } else if is_visible {
+                work.ties.push(*change);
             }
             // A created vertex needs no introduction, since all of its values are about to be sent.
             let place = partition.place(change.other);
@@ -43,11 +48,15 @@ impl<P: Program> Incremental<P> {
         {
             current.copy_from_slice(previous);
         }
-        let (due, current) = (self.take_due(partition), &self.values[round]);
-        let changed = match round {
+        let due = self.take_due(round, partition);
+        let current = &self.values[round];
+        let (changed, margins) = match round {
             0 => self.recompute(&due, 0, current, partition, |vertex| self.program.start(vertex)),
-            _ => self.recompute(&due, round - 1, current, partition, |vertex| self.program.step(round, vertex)),
+            _ => self.recompute(&due, round, current, partition, |vertex| self.program.step(round, vertex)),
         };
+        if round > 0 {
+            due.iter().zip(margins).for_each(|(&slot, margin)| *self.margins.at(slot, round) = margin);
+        }
         self.spread(round, &changed, partition, outbox);
     }
 
@@ -63,20 +72,21 @@ impl<P: Program> Incremental<P> {
             self.work.is_sweep |= change != 0;
         }
 
-        let (values, mut mirrors) = (&mut self.values[round], Vec::new());
+        let (values, mut mirrors, mut olds) = (&mut self.values[round], Vec::new(), Vec::new());
         for letter in inbox.plain_items::<Keyed<P::Value>>(Lane::Values(self.number)) {
             for batch in letter?.chunks(PREFETCH_BATCH) {
                 partition.index().prefetch(batch.iter().map(|item| item.id), |slot| prefetch(&values[slot as usize]));
                 for &Keyed { id, data } in batch {
                     let slot = known_slot(partition, id)?;
-                    values[slot as usize] = data;
+                    olds.push(std::mem::replace(&mut values[slot as usize], data));
                     mirrors.push(slot);
                 }
             }
         }
         self.work.is_sweep |= mirrors.len() * SWEEP_SLOTS_PER_CHANGE > partition.index().used_count();
         if !self.work.is_sweep {
-            partition.for_each_watcher(&mirrors, |watcher| self.work.due.insert(watcher));
+            self.nudge_watchers(round, &mirrors, &olds, partition);
+            self.work.changed.extend(mirrors);
         }
 
         let mut hubs = Vec::new();
@@ -106,14 +116,15 @@ impl<P: Program> Incremental<P> {
         for slot in std::mem::take(&mut self.work.vanished) {
             self.program.group(self.outcomes[slot as usize]).into_iter().for_each(|key| leave(key, slot));
         }
-        let due = self.take_due(partition);
+        let round = self.schema.rounds;
+        let due = self.take_due(round, partition);
         if let Some(&last) = due.last() {
             self.outcome_mut(last);
         }
         let finish = |vertex: &Around<'_, P>| self.program.finish(vertex);
-        for Changed { slot, old, new: outcome } in
-            self.recompute(&due, self.schema.rounds - 1, &self.outcomes, partition, finish)
-        {
+        let (changed, margins) = self.recompute(&due, round, &self.outcomes, partition, finish);
+        due.iter().zip(margins).for_each(|(&slot, margin)| *self.margins.at(slot, round) = margin);
+        for Changed { slot, old, new: outcome } in changed {
             self.outcomes[slot as usize] = outcome;
             let (id, group) = (partition.id(slot), self.program.group(outcome));
             if let Some(former) = old.and_then(|old| self.program.group(old)).filter(|&former| Some(former) != group) {
@@ -127,22 +138,30 @@ impl<P: Program> Incremental<P> {
                 }
             }
         }
-        (self.work.agitated, self.work.audiences) = (Vec::new(), None);
+        (self.work.agitated, self.work.ties, self.work.audiences) = Default::default();
         outbox.post(Lane::Members(self.number), members);
         outbox.post(Lane::Leavers(self.number), leavers);
     }
 
-    fn take_due(&mut self, partition: &Partition) -> Vec<Slot> {
-        if std::mem::take(&mut self.work.is_sweep) {
-            self.work.due.take_sorted();
+    fn take_due(&mut self, round: usize, partition: &Partition) -> Vec<Slot> {
+        let is_sweep = std::mem::take(&mut self.work.is_sweep);
+        if round == 0 {
+            self.work.due.extend(self.work.ties.iter().map(|change| change.slot));
+        } else if !is_sweep {
+            self.nudge_along_ties(round);
+            self.wear_margins(round);
+        }
+        self.work.nudges = Vec::new();
+        self.work.changed.clear();
+        if is_sweep {
+            self.work.due.clear();
             return partition.owned().filter(|&slot| partition.exists(slot)).collect();
         }
         self.work.due.extend(self.work.agitated.iter().copied());
         self.work.due.take_sorted()
     }
 
-    /// Computes something for each vertex from the values of `round`, and returns where that differs from `current`.
-    /// Nearly all of a superstep's time is spent here.
+    /// Computes a round for some vertices. Returns where the results differ from `current`, and each one's margin.
     fn recompute<T: Word>(
         &self,
         due: &[Slot],
@@ -150,21 +169,33 @@ impl<P: Program> Incremental<P> {
         current: &[T],
         partition: &Partition,
         compute: impl Fn(&Around<'_, P>) -> T,
-    ) -> Vec<Changed<T>> {
+    ) -> (Vec<Changed<T>>, Vec<Margin>) {
+        let (is_start, round) = (round == 0, round.saturating_sub(1));
         let (program, graph, values) = (&self.program, &**partition, self.values[round].as_slice());
-        let (totals, tallies, mut changed) = (self.totals[round], &self.tallies, Vec::new());
-        for slot in graph.prefetching(due, |slot| prefetch(&values[slot as usize])) {
-            prefetch(&current[slot as usize]);
+        let (totals, tallies) = (self.totals[round], &self.tallies);
+        let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(due.len()));
+        let fetch_value = |slot| {
+            if !is_start {
+                prefetch(&values[slot as usize])
+            }
+        };
+        for (index, slot) in graph.prefetching(due, fetch_value).enumerate() {
+            if let Some(&ahead) = due.get(index + PREFETCH_BATCH / 4) {
+                prefetch(&current[ahead as usize]);
+            }
             // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
             let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
-            let ties = if is_deaf { TieSlice::default() } else { graph.tie_slice(slot) };
-            let new = compute(&Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies });
+            let ties = if is_deaf || is_start { TieSlice::default() } else { graph.tie_slice(slot) };
+            let margin = Cell::new(0);
+            let vertex = Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies, margin };
+            let new = compute(&vertex);
+            margins.push(vertex.margin.get());
             let old = (!partition.changes().created.contains(slot)).then_some(current[slot as usize]);
             if old != Some(new) {
                 graph.index().prefetch_id(slot);
                 changed.push(Changed { slot, old, new });
             }
         }
-        changed
+        (changed, margins)
     }
 }

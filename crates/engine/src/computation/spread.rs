@@ -5,7 +5,7 @@
 
 use tidewater_graph::{Partition, Slot};
 use tidewater_model::{Calls, Rank};
-use tidewater_programs::{Hubs, Program, Totals};
+use tidewater_programs::{Hubs, Nudge, Program, Totals};
 
 use super::tally::VoteChanges;
 use super::{Incremental, Keyed};
@@ -24,8 +24,8 @@ pub(super) struct Changed<T> {
 /// Someone who depends on an owned vertex's values.
 #[derive(Clone, Copy)]
 enum Listener {
-    /// A neighbour on this worker.
-    Neighbour(Slot),
+    /// A neighbour on this worker, with its calls to and from the vertex.
+    Neighbour(Slot, Calls),
     /// Another worker, once, however many neighbours it has.
     Worker(u16),
     /// A tallied hub anywhere, with its calls to and from the vertex.
@@ -69,7 +69,10 @@ impl<P: Program> Incremental<P> {
             std::mem::replace(&mut values[slot as usize], new) != new || !assumes_repeats
         };
         let mut tell = |listener, change: &Changed<P::Value>, is_news: bool, sending: &mut Sending| match listener {
-            Listener::Neighbour(neighbour) => work.due.insert(neighbour),
+            Listener::Neighbour(neighbour, calls) => match change.old {
+                Some(old) => work.nudges.push((neighbour, Nudge { before: (calls, old), after: (calls, change.new) })),
+                None => work.due.insert(neighbour),
+            },
             Listener::Worker(rank) if is_news => {
                 sending.values.write_plain(rank.into(), &Keyed { id: partition.id(change.slot), data: change.new });
             }
@@ -91,9 +94,10 @@ impl<P: Program> Incremental<P> {
             let mut last_told = vec![Slot::MAX; self.worker_count];
             for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
                 let is_news = store(change, &mut sending);
-                tell(Listener::Neighbour(slot), change, is_news, &mut sending);
                 Self::for_each_listener(slot, partition, &mut last_told, |to| tell(to, change, is_news, &mut sending));
             }
+            work.due.extend(slots.iter().copied());
+            work.changed.extend(slots);
         }
 
         outbox.post(Lane::Values(self.number), sending.values);
@@ -118,7 +122,7 @@ impl<P: Program> Incremental<P> {
                     visit(Listener::Hub(other, calls.reversed()));
                 }
             } else if owner == partition.rank() {
-                visit(Listener::Neighbour(other));
+                visit(Listener::Neighbour(other, calls.reversed()));
             } else if std::mem::replace(&mut last_told[owner], slot) != slot {
                 visit(Listener::Worker(owner as u16));
             }
@@ -130,7 +134,7 @@ impl<P: Program> Incremental<P> {
         for slot in partition.owned() {
             starts.resize(slot as usize + 1, listeners.len() as u32);
             Self::for_each_listener(slot, partition, &mut last_told, |listener| {
-                if !matches!(listener, Listener::Neighbour(_)) {
+                if !matches!(listener, Listener::Neighbour(..)) {
                     listeners.push(listener);
                 }
             });

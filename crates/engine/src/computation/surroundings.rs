@@ -1,9 +1,11 @@
 //! What a program sees of one vertex. Everything is looked up only if the program asks for it.
 
+use std::cell::Cell;
+
 use tidewater_graph::{Graph, Slot, TieSlice};
 use tidewater_model::hash::Map;
 use tidewater_model::{Calls, VertexId};
-use tidewater_programs::{Hubs, Program, Surroundings, Totals, Vertex, Vote, plurality};
+use tidewater_programs::{Hubs, Margin, Program, Surroundings, Totals, Vertex, Vote, Winner, plurality};
 
 use super::tally::Tally;
 
@@ -19,6 +21,7 @@ pub(super) struct Around<'a, P: Program> {
     pub values: &'a [P::Value],
     pub totals: Totals,
     pub tallies: &'a Map<Slot, Vec<Tally>>,
+    pub margin: Cell<Margin>,
 }
 
 impl<P: Program> Around<'_, P> {
@@ -72,8 +75,12 @@ impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
     }
 
     #[inline]
-    fn winner(&self) -> Option<u64> {
-        if self.is_tallied() { self.tally().and_then(Tally::winner) } else { plurality(self.votes()) }
+    fn winner(&self) -> Option<Winner> {
+        if self.is_tallied() {
+            self.tally().and_then(Tally::winner).map(|key| Winner { key, margin: 0 })
+        } else {
+            plurality(self.votes())
+        }
     }
 
     #[inline]
@@ -88,5 +95,11 @@ impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
     #[inline]
     fn totals(&self) -> Totals {
         self.totals
+    }
+
+    #[inline]
+    fn set_margin(&self, margin: Margin) {
+        // A hub that is spared its neighbours' values could not be nudged with them.
+        self.margin.set(if self.is_deaf { 0 } else { margin });
     }
 }

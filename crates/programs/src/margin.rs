@@ -1,0 +1,27 @@
+//! Sparing a vertex a recomputation that could not change it.
+//!
+//! Most changes around a vertex leave it as it was, and finding that out by reading all its neighbours is most of a
+//! superstep's work. So a program may [set](crate::Surroundings::set_margin) a margin with each result: one byte that says
+//! how safe the result is. The engine lets the program [wear](crate::Program::wear) it down with each change, and
+//! recomputes when nothing is left.
+
+use tidewater_model::Calls;
+
+/// How safe a result is, in terms of the program's own choosing. At 0, any change calls for a recomputation.
+pub type Margin = u8;
+
+/// A change to what a vertex sees of one neighbour. No calls at all stand for no tie.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Nudge<Value> {
+    pub before: (Calls, Value),
+    pub after: (Calls, Value),
+}
+
+impl<Value> Nudge<Value> {
+    /// Something of the neighbour before the change, and after it.
+    #[inline]
+    pub fn map<T>(self, of: impl Fn(Calls, Value) -> T) -> [T; 2] {
+        [of(self.before.0, self.before.1), of(self.after.0, self.after.1)]
+    }
+}

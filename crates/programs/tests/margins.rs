@@ -1,0 +1,139 @@
+//! Whenever a program says that a result still stands, recomputing must agree.
+
+use std::cell::Cell;
+
+use proptest::prelude::*;
+use proptest::test_runner::TestCaseResult;
+use tidewater_model::{Calls, VertexId};
+use tidewater_programs::{Cdlp, Fraud, Margin, Nudge, Program, Surroundings, Totals, Vertex, Winner, plurality};
+
+const NEIGHBOURS: usize = 9;
+
+/// A vertex and its possible neighbours, of which those with no calls are not tied to it.
+struct Star<'a, P: Program> {
+    program: &'a P,
+    is_flagged: bool,
+    own: P::Value,
+    neighbours: [(Calls, P::Value); NEIGHBOURS],
+    margin: Cell<Margin>,
+}
+
+impl<P: Program> Vertex for Star<'_, P> {
+    fn id(&self) -> VertexId {
+        0
+    }
+
+    fn is_flagged(&self) -> bool {
+        self.is_flagged
+    }
+
+    fn degree(&self) -> usize {
+        self.neighbours().count()
+    }
+
+    fn out_degree(&self) -> u32 {
+        self.neighbours().filter(|(calls, _)| calls.made > 0).count() as u32
+    }
+}
+
+impl<P: Program> Surroundings<P::Value> for Star<'_, P> {
+    fn value(&self) -> P::Value {
+        self.own
+    }
+
+    fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
+        self.neighbours.into_iter().filter(|(calls, _)| calls.total() > 0)
+    }
+
+    fn winner(&self) -> Option<Winner> {
+        plurality(self.neighbours().map(|(calls, value)| self.program.vote(calls, value)))
+    }
+
+    fn vote_total(&self) -> u64 {
+        self.neighbours().map(|(calls, value)| self.program.vote(calls, value).amount).sum()
+    }
+
+    fn totals(&self) -> Totals {
+        [0; 2]
+    }
+
+    fn set_margin(&self, margin: Margin) {
+        self.margin.set(margin);
+    }
+}
+
+impl<P: Program> Star<'_, P> {
+    /// The value that [`Program::wear`] is to be given, the outcome if the round is the last, and the margin.
+    fn compute(&self, round: usize) -> (P::Value, Option<P::Outcome>, Margin) {
+        if round < self.program.schema().rounds {
+            (self.program.step(round, self), None, self.margin.take())
+        } else {
+            (self.own, Some(self.program.finish(self)), self.margin.take())
+        }
+    }
+}
+
+/// A neighbour's number, and its new calls or value, or both.
+type Change<Value> = (usize, Option<Calls>, Option<Value>);
+
+fn changes<Value: Clone + std::fmt::Debug>(
+    value: impl Strategy<Value = Value>,
+) -> impl Strategy<Value = Vec<Change<Value>>> {
+    let weight = || prop_oneof![4 => Just(0), 4 => 1..3_u32, 2 => 3..20_u32, 1 => Just(u32::MAX)];
+    let calls = (weight(), weight()).prop_map(|(made, received)| Calls { made, received });
+    prop::collection::vec((0..NEIGHBOURS, prop::option::of(calls), prop::option::of(value)), 60)
+}
+
+/// Follows one vertex through some changes as the engine does, and checks every recomputation that it is spared.
+fn check<P: Program>(program: &P, is_flagged: bool, own: P::Value, changes: &[Change<P::Value>]) -> TestCaseResult {
+    for round in 1..=program.schema().rounds {
+        let neighbours = [(Calls::default(), own); NEIGHBOURS];
+        let mut star = Star { program, is_flagged, own, neighbours, margin: Cell::new(0) };
+        let (mut value, mut outcome, mut margin) = star.compute(round);
+        for &(number, calls, new_value) in changes {
+            let before = star.neighbours[number];
+            let after = (calls.unwrap_or(before.0), new_value.unwrap_or(before.1));
+            star.neighbours[number] = after;
+            if margin > 0 {
+                margin = program.wear(round, value, margin, Nudge { before, after });
+            }
+            let fresh = star.compute(round);
+            if margin == 0 {
+                (value, outcome, margin) = fresh;
+            }
+            prop_assert!((value, outcome) == (fresh.0, fresh.1), "a result of round {round} is stale");
+        }
+    }
+    Ok(())
+}
+
+/// Few labels, so that they often agree and draw, and among them the least and the greatest.
+fn label() -> impl Strategy<Value = u64> {
+    prop_oneof![4 => 0..4_u64, 1 => Just(u64::MAX)]
+}
+
+fn fraud_value() -> impl Strategy<Value = <Fraud as Program>::Value> {
+    let risk = prop_oneof![12 => Just(0), 4 => 1..20_u8, 1 => Just(250)];
+    let class = prop_oneof![4 => Just(0), 1 => 1..3_u8];
+    (label(), risk, class).prop_map(|(label, risk, class)| {
+        bytemuck::pod_read_unaligned(&[&label.to_ne_bytes()[..], &[risk, class]].concat())
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn fraud_spares_only_what_would_not_change(
+        is_flagged in prop::bool::weighted(0.2),
+        own in fraud_value(),
+        changes in changes(fraud_value()),
+    ) {
+        check(&Fraud, is_flagged, own, &changes)?;
+    }
+
+    #[test]
+    fn cdlp_spares_only_what_would_not_change(own in label(), changes in changes(label())) {
+        check(&Cdlp { rounds: 2 }, false, own, &changes)?;
+    }
+}
