@@ -9,10 +9,14 @@ pub const PREFETCH_BATCH: usize = 32;
 
 const LINE_BYTES: usize = 64;
 
-/// Starts to bring an item into the cache.
+/// Starts to bring a small item into the cache. A packed one may lie across two lines.
 #[inline(always)]
 pub fn prefetch<T>(item: &T) {
-    prefetch_address(std::ptr::from_ref(item).cast());
+    let start = std::ptr::from_ref(item).cast::<i8>();
+    prefetch_address(start);
+    if size_of::<T>() > align_of::<T>() {
+        prefetch_address(start.wrapping_add(size_of::<T>() - 1));
+    }
 }
 
 /// Starts to bring some items into the cache.
