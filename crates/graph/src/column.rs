@@ -31,9 +31,18 @@ impl<T: Copy + Default> Column<T> {
         share_pages(&mut self.pages, &source.pages);
     }
 
-    pub(crate) fn from_slice(items: &[T]) -> Self {
-        let page = |chunk: &[T]| Arc::new(std::array::from_fn(|index| chunk.get(index).copied().unwrap_or_default()));
-        Self { pages: items.chunks(PAGE_ITEMS).map(page).collect() }
+    /// For writing all over a column, without asking each time whether the page is shared.
+    pub(crate) fn edit(&mut self) -> Editor<'_, T> {
+        Editor(self.pages.iter_mut().map(Arc::make_mut).collect())
+    }
+}
+
+pub(crate) struct Editor<'a, T>(Vec<&'a mut [T; PAGE_ITEMS]>);
+
+impl<T> Editor<'_, T> {
+    #[inline]
+    pub(crate) fn item(&mut self, index: usize) -> &mut T {
+        &mut self.0[index / PAGE_ITEMS][index % PAGE_ITEMS]
     }
 }
 

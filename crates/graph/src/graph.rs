@@ -201,8 +201,8 @@ impl Graph {
     }
 
     /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that nothing refers to.
-    /// Also, for each new slot, the old one.
-    pub(crate) fn compacted(&self) -> (Self, Vec<Slot>) {
+    /// Also, for each new slot, the old one. Each old part is freed as soon as it has been copied, for the next to use.
+    pub(crate) fn compacted(self) -> (Self, Vec<Slot>) {
         const UNSEEN: Slot = Slot::MAX;
         let mut old_slots = self.owned_by_closeness();
         let owned_count = old_slots.len();
@@ -221,14 +221,16 @@ impl Graph {
                 ties.push(Tie { other: *other, link: tie.link });
             });
         });
-        let ends: Vec<End> = old_slots.iter().map(|&old| self.end(old)).collect();
+        drop(sources);
+        drop(self.ties);
+        let ends = old_slots.iter().map(|&old| End { id: self.index.id(old), place: self.places[old as usize] });
         let flagged = self.flagged.ones().map(|old| new_slots[old]);
-        (Self::assemble(self.rank, &ends, 0..owned_count as Slot, flagged, ties), old_slots)
+        (Self::assemble(self.rank, ends, 0..owned_count as Slot, flagged, ties), old_slots)
     }
 
     pub(crate) fn assemble(
         rank: Rank,
-        vertices: &[End],
+        vertices: impl ExactSizeIterator<Item = End> + Clone,
         owned: impl Iterator<Item = Slot>,
         flagged: impl Iterator<Item = Slot>,
         mut ties: Ties,
@@ -241,8 +243,8 @@ impl Graph {
         ties.grow(vertices.len() as Slot);
         Self {
             rank,
-            index: IdIndex::from_ids(&vertices.iter().map(|vertex| vertex.id).collect::<Vec<_>>()),
-            places: vertices.iter().map(|vertex| vertex.place).collect(),
+            index: IdIndex::from_ids(vertices.clone().map(|vertex| vertex.id)),
+            places: vertices.clone().map(|vertex| vertex.place).collect(),
             owned: bits(&mut { owned }),
             flagged: bits(&mut { flagged }),
             ties,

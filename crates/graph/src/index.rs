@@ -29,16 +29,19 @@ pub struct IdIndex {
 
 impl Default for IdIndex {
     fn default() -> Self {
-        Self::from_ids(&[])
+        Self::from_ids([].into_iter())
     }
 }
 
 impl IdIndex {
     /// Gives distinct ids the slots 0, 1, 2 and so on.
-    pub fn from_ids(ids: &[VertexId]) -> Self {
-        let mut used = FixedBitSet::with_capacity(ids.len());
+    pub fn from_ids(source: impl ExactSizeIterator<Item = VertexId>) -> Self {
+        let (length, mut ids) = (source.len(), Column::default());
+        ids.grow(length);
+        let mut editor = ids.edit();
+        source.enumerate().for_each(|(slot, id)| *editor.item(slot) = id);
+        let mut used = FixedBitSet::with_capacity(length);
         used.insert_range(..);
-        let (length, ids) = (ids.len(), Column::from_slice(ids));
         let mut index = Self { ids, buckets: Column::default(), bucket_mask: 0, used, length, search_from: length };
         index.rehash();
         index
@@ -174,17 +177,18 @@ impl IdIndex {
     }
 
     fn rehash(&mut self) {
-        let mut buckets = vec![EMPTY; (self.length * 3 / 2).next_power_of_two().max(BUCKETS_MIN)];
-        self.bucket_mask = buckets.len() - 1;
+        self.bucket_mask = (self.length * 3 / 2).next_power_of_two().max(BUCKETS_MIN) - 1;
+        self.buckets = Column::default();
+        self.buckets.grow(self.bucket_mask + 1);
+        let mut buckets = self.buckets.edit();
         for slot in self.used.ones() {
             let id = self.ids[slot];
             let mut bucket = mix(id) as usize & self.bucket_mask;
-            while buckets[bucket] != EMPTY {
+            while *buckets.item(bucket) != EMPTY {
                 bucket = (bucket + 1) & self.bucket_mask;
             }
-            buckets[bucket] = entry(id, slot as Slot);
+            *buckets.item(bucket) = entry(id, slot as Slot);
         }
-        self.buckets = Column::from_slice(&buckets);
     }
 }
 

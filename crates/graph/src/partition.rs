@@ -287,7 +287,7 @@ impl Partition {
     /// each million vertices. Returns, for each new slot, the old one.
     pub fn renumber(&mut self) -> Vec<Slot> {
         self.watchers = Lists::default();
-        let (graph, old_slots) = self.graph.compacted();
+        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
         self.graph = graph;
         self.watchers = find_watchers(&self.graph);
         (self.ordered_load, self.arrived_load) = (self.counts.load(), 0);

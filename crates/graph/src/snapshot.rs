@@ -41,7 +41,7 @@ impl Graph {
             return Err(MALFORMED);
         }
         let owned = (0..slot_count).filter(|&slot| vertices[slot as usize].place.owner() == rank);
-        let graph = Self::assemble(rank, &vertices, owned, flagged.into_iter(), ties);
+        let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), ties);
         let are_distinct = vertices.iter().zip(0..).all(|(vertex, slot)| graph.index.slot(vertex.id) == Some(slot));
         if are_distinct { Ok(graph) } else { Err(MALFORMED) }
     }
