@@ -48,7 +48,7 @@ would be to ask a group's home for its members, which it already keeps, and so t
 
 Only the last was built. In a 10 s profile of one worker, the functions that write and keep the history had under 0.1% of
 the samples, not counting their calls to the allocator and to `memcpy`. Its 16 MiB held 133 s of that stream; more workers
-hold proportionally more. Under the same load, an export plus the alerts after it gave exactly the subscribers that a
+hold proportionally more. ([It has since shrunk.](memory.md)) Under the same load, an export plus the alerts after it gave exactly the subscribers that a
 later export had above the threshold, in each of four runs (168 to 448 alerts).
 
 The history dies with its table, so a recovery or a superstep computed from scratch leaves a gap. Closing it would take

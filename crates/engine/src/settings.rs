@@ -79,7 +79,7 @@ impl Default for Limits {
             deltas_max: 200,
             snapshot_records: 2_000,
             page_items_max: 32_768,
-            history_bytes_max: 16 << 20,
+            history_bytes_max: 4 << 20,
         }
     }
 }

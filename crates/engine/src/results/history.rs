@@ -1,7 +1,9 @@
 //! The rows that recent supersteps changed at one home, each as it was and as it became.
 //!
 //! A superstep only appends them to a buffer, while it has them in hand anyway. Looking for crossings of a threshold is
-//! left to whoever asks. The history is published with its table, so it holds completed supersteps and nothing else.
+//! left to whoever asks. A row in which only ids changed cannot cross one, and most rows are such, so they are left out.
+//!
+//! The history is published with its table, so it holds completed supersteps and nothing else.
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
 
 use std::ops::Bound::{Excluded, Included};
@@ -10,7 +12,7 @@ use std::sync::Arc;
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Rank, Superstep, VertexId};
-use tidewater_programs::Row;
+use tidewater_programs::{Meaning, Row, Schema};
 
 use super::{Layout, Stamp};
 use crate::Limits;
@@ -24,7 +26,7 @@ const ENTRY_BYTES: usize = 200;
 pub struct Threshold {
     /// The program's number.
     pub program: usize,
-    /// The column's position.
+    /// The column's position. It must not hold ids.
     pub column: usize,
     /// The lowest value that counts as above it.
     pub value: u64,
@@ -79,7 +81,8 @@ impl History {
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let has_room = self.complete_after.is_some() && self.present_bytes <= self.bytes_max();
-        if has_room && home(id, self.layout.epoch.members.len()) == self.rank {
+        let is_homed = home(id, self.layout.epoch.members.len()) == self.rank;
+        if has_room && is_homed && changes_level(&self.layout.schemas[program], before, after) {
             for part in [&id.to_le_bytes(), before, after] {
                 self.present[program].extend_from_slice(part);
                 self.present_bytes += part.len();
@@ -107,7 +110,8 @@ impl History {
     /// As much of the wanted run as is known, and as fits in about a page. `None` if there is no such column.
     pub(crate) fn crossings(&self, threshold: Threshold, after: Superstep, through: Superstep) -> Option<Crossings> {
         let Threshold { program, column, value } = threshold;
-        let schema = self.layout.schemas.get(program).filter(|schema| column < schema.columns.len())?;
+        let schema = self.layout.schemas.get(program)?;
+        schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
         let (row_bytes, after) = (schema.row_bytes(), after.max(self.complete_after?));
         let mut found = Crossings { after, through: through.max(after), crossings: Vec::new() };
         for (&superstep, (stamp, changes)) in self.past.range((Excluded(after), Included(found.through))) {
@@ -135,6 +139,17 @@ impl History {
     }
 }
 
+/// Whether two packed rows differ in more than ids.
+#[inline]
+fn changes_level(schema: &Schema, before: &[u8], after: &[u8]) -> bool {
+    let mut end = 0;
+    schema.columns.iter().any(|column| {
+        let start = end;
+        end += column.bytes;
+        column.meaning != Meaning::Id && before[start..end] != after[start..end]
+    })
+}
+
 impl Crossings {
     /// The run that every home's answer covers.
     pub(crate) fn merge(homes: Vec<Self>) -> Option<Self> {
@@ -149,22 +164,23 @@ impl Crossings {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_programs::{Column, Meaning, Schema};
+    use tidewater_programs::Column;
 
     use super::*;
     use crate::{Epoch, Member, Settings};
 
-    /// In superstep 1 the table is made. In each later one, so many vertices rise.
+    /// In superstep 1 the table is made. In each later one, so many vertices rise, and many more change only their label.
     fn history(risers: &[u64], limits: Limits) -> History {
         let member = Member { name: "a".into(), machine: "m".into(), address: "a:1".into(), incarnation: 1 };
         let settings = Settings { limits, ..Settings::default() };
         let epoch = Arc::new(Epoch { number: 1, nonce: 0, members: vec![member], settings, reason: String::new() });
-        let columns = vec![Column::new("level", Meaning::Number, 1)];
+        let columns = vec![Column::new("level", Meaning::Number, 1), Column::new("label", Meaning::Id, 1)];
         let schemas = vec![Schema { name: "levels".into(), rounds: 1, columns, group_columns: Vec::new() }];
         let mut history = History::new(&Arc::new(Layout { epoch, schemas }), 0);
         for (&count, superstep) in [7].iter().chain(risers).zip(1..) {
-            (0..count).for_each(|id| history.note(id, 0, &[4], &[5]));
-            history.note(u64::MAX, 0, &[5], &[6]);
+            (0..count).for_each(|id| history.note(id, 0, &[4, 0], &[5, 0]));
+            (0..1000).for_each(|id| history.note(id, 0, &[5, 0], &[5, 1]));
+            history.note(u64::MAX, 0, &[5, 0], &[6, 0]);
             history.close(Stamp { superstep, ..Stamp::default() });
         }
         history
