@@ -12,6 +12,7 @@ One file for each decision that shaped Tidewater: the problem, the options with 
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
+| [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |

@@ -14,14 +14,16 @@ const MACHINE_WORKERS_MIN: usize = 3;
 pub(super) struct Crews(Vec<Range<Rank>>);
 
 impl Crews {
+    /// Whether there are several machines, with enough workers on them to make crews.
+    pub(super) fn are_machines(members: &[Member]) -> bool {
+        (2..=members.len() / MACHINE_WORKERS_MIN).contains(&machine_sizes(members).len())
+    }
+
+    /// Frames are fewest with about as many crews as each has workers, so a very large machine is split.
     pub(super) fn new(members: &[Member]) -> Self {
-        let count = members.len();
-        let mut machines: Vec<usize> =
-            members.chunk_by(|first, second| first.machine == second.machine).map(<[_]>::len).collect();
-        let mut size_max = 2 * count.isqrt();
-        if machines.len() * MACHINE_WORKERS_MIN > count {
-            (machines, size_max) = (vec![count], count.isqrt());
-        }
+        let (count, root) = (members.len(), members.len().isqrt());
+        let (machines, size_max) =
+            if Self::are_machines(members) { (machine_sizes(members), 2 * root) } else { (vec![count], root) };
         let (mut crews, mut first) = (Vec::new(), 0);
         for size in machines {
             let parts = size.div_ceil(size_max);
@@ -60,6 +62,10 @@ impl Crews {
         let porters = self.porters(crew);
         porters.start + other % porters.len()
     }
+}
+
+fn machine_sizes(members: &[Member]) -> Vec<usize> {
+    members.chunk_by(|first, second| first.machine == second.machine).map(<[_]>::len).collect()
 }
 
 #[cfg(test)]

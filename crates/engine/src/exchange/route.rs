@@ -12,12 +12,14 @@ use crate::Member;
 
 /// Up to this many workers, passing letters on costs more than the frames that it saves. See `journal/routes.md`.
 const DIRECT_WORKERS_MAX: usize = 16;
+/// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
+const GRID_WORKERS_MAX: usize = 32;
 
 /// How workers reach each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Route {
-    /// Whichever suits the number of workers.
+    /// Whichever suits the number of workers, and how they share machines.
     #[default]
     Auto,
     /// One leg.
@@ -46,6 +48,7 @@ impl Route {
         let count = members.len();
         match self {
             Self::Auto if count <= DIRECT_WORKERS_MAX => Self::Direct.legs(members, rank),
+            Self::Auto if count <= GRID_WORKERS_MAX && !Crews::are_machines(members) => grid(count, rank),
             Self::Direct => vec![Leg::new(count, Some, 0..count)],
             Self::Grid => grid(count, rank),
             Self::Auto | Self::Porters => porters(&Crews::new(members), rank),
