@@ -207,6 +207,18 @@ impl<T: Item> Lists<T> {
         due
     }
 
+    /// Hands over every list in order, and lets go of each page as soon as it is done.
+    pub(crate) fn drain(mut self, mut visit: impl FnMut(Slot, &[T])) {
+        for (page, first) in self.pages.into_iter().zip((0..).step_by(PAGE_SLOTS)) {
+            for (offset, slot) in (0..PAGE_SLOTS).zip(first..) {
+                match page.is_long(offset).then(|| self.long.remove(&slot)).flatten() {
+                    Some(long) => visit(slot, &long.to_vec()),
+                    None => visit(slot, page.list(offset)),
+                }
+            }
+        }
+    }
+
     #[inline]
     fn parts(&self, slot: Slot) -> (&[T], Option<&LongList<T>>) {
         let (number, offset) = locate(slot);

@@ -1,5 +1,6 @@
 //! A whole graph as bytes: the base of a checkpoint. Ties refer to slots, so reading one back hashes each id only once.
 
+use serde::Serialize;
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
@@ -7,25 +8,34 @@ use crate::ties::Ties;
 use crate::{End, Graph, Slot, Tie};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
+const FREE: Slot = Slot::MAX;
 
 impl Graph {
-    /// Appends the graph to `bytes`, leaving out the free slots.
-    pub fn write(&self, bytes: &mut Vec<u8>) {
-        let slots: Vec<Slot> = self.index.slots_from(0).collect();
-        let mut dense = vec![0; self.places.len()];
-        slots.iter().zip(0..).for_each(|(&slot, number): (_, Slot)| dense[slot as usize] = number);
-        append(bytes, &self.rank);
-        append(bytes, &slots.iter().map(|&slot| self.end(slot)).collect::<Vec<_>>());
-        append(bytes, &self.flagged.ones().map(|slot| dense[slot]).collect::<Vec<_>>());
-        let mut ties = Vec::new();
-        for slot in slots {
-            ties.clear();
-            ties.extend(self.ties(slot).map(|tie| Tie { other: dense[tie.other as usize], link: tie.link }));
-            append(bytes, &ties);
+    /// The graph without its free slots, as bytes in parts of about `part_bytes`.
+    ///
+    /// While a pinned view is held, each page that the partition changes exists twice. So this lets go of each page once
+    /// it is written, and the two together are never much larger than the parts alone will be.
+    pub fn into_parts(self, part_bytes: usize) -> Vec<Vec<u8>> {
+        let Self { rank, index, places, flagged, ties, .. } = self;
+        let (mut parts, mut dense) = (Parts { part_bytes, parts: Vec::new() }, vec![FREE; places.len()]);
+        parts.append(&(rank, index.used_count()));
+        for (slot, number) in index.slots_from(0).zip(0..) {
+            dense[slot as usize] = number;
+            parts.append(&End { id: index.id(slot), place: places[slot as usize] });
         }
+        drop((index, places));
+        parts.append(&flagged.count_ones(..));
+        flagged.ones().for_each(|slot| parts.append(&dense[slot]));
+        ties.drain(|slot, ties| {
+            if dense.get(slot as usize).is_some_and(|&number| number != FREE) {
+                parts.append(&ties.len());
+                ties.iter().for_each(|tie| parts.append(&Tie { other: dense[tie.other as usize], link: tie.link }));
+            }
+        });
+        parts.parts
     }
 
-    /// The inverse of [`Graph::write`].
+    /// The inverse of [`Graph::into_parts`], given the parts end to end.
     pub fn read(mut bytes: &[u8]) -> Result<Self, FormatError> {
         let (rank, vertices, flagged): (_, Vec<End>, Vec<Slot>) = take(&mut bytes)?;
         let slot_count = vertices.len() as Slot;
@@ -58,5 +68,24 @@ impl Graph {
             !is_misplaced && self.exists(slot) == self.owns(slot) && self.ties(slot).all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
+    }
+}
+
+/// One buffer for a whole base would be copied each time it doubled, and could be freed only once all of it was stored.
+struct Parts {
+    part_bytes: usize,
+    parts: Vec<Vec<u8>>,
+}
+
+impl Parts {
+    /// More than any one item takes.
+    const ITEM_BYTES: usize = 32;
+
+    #[inline]
+    fn append(&mut self, item: &impl Serialize) {
+        if self.parts.last().is_none_or(|part| part.len() + Self::ITEM_BYTES > self.part_bytes) {
+            self.parts.push(Vec::with_capacity(self.part_bytes));
+        }
+        append(self.parts.last_mut().expect("there is a part with room"), item);
     }
 }

@@ -36,7 +36,7 @@ impl TieSlice<'_> {
     #[cold]
     fn look_up(&self, other: Slot) -> Calls {
         let (ties, slot) = self.source.expect("ties come from somewhere");
-        ties.look_up(slot, other).link.calls
+        look_up(slot, other, &ties.whole).link.calls
     }
 }
 
@@ -65,7 +65,7 @@ impl Ties {
 
     #[inline]
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = Tie> {
-        self.packed.iter(slot).map(move |&tie| self.unpack(slot, tie))
+        self.packed.iter(slot).map(move |&tie| unpack(slot, tie, &self.whole))
     }
 
     #[inline]
@@ -74,7 +74,7 @@ impl Ties {
     }
 
     pub(crate) fn get(&self, slot: Slot, other: Slot) -> Option<Tie> {
-        self.packed.get(slot, other).map(|tie| self.unpack(slot, tie))
+        self.packed.get(slot, other).map(|tie| unpack(slot, tie, &self.whole))
     }
 
     /// Adds or replaces a tie, or removes it if its link is empty.
@@ -103,15 +103,25 @@ impl Ties {
         self.packed.take_due(horizon).into_iter().map(|(slot, tie)| (slot, tie.key()))
     }
 
-    #[inline]
-    fn unpack(&self, slot: Slot, tie: Packed) -> Tie {
-        tie.unpack().unwrap_or_else(|| self.look_up(slot, tie.key()))
+    /// Hands over every slot's ties in order, and lets go of them as it goes.
+    pub(crate) fn drain(self, mut visit: impl FnMut(Slot, &[Tie])) {
+        let mut ties = Vec::new();
+        self.packed.drain(|slot, packed| {
+            ties.clear();
+            ties.extend(packed.iter().map(|&tie| unpack(slot, tie, &self.whole)));
+            visit(slot, &ties);
+        });
     }
+}
 
-    #[cold]
-    fn look_up(&self, slot: Slot, other: Slot) -> Tie {
-        self.whole.get(slot, other).expect("a clipped tie is kept whole too")
-    }
+#[inline]
+fn unpack(slot: Slot, tie: Packed, whole: &Lists<Tie>) -> Tie {
+    tie.unpack().unwrap_or_else(|| look_up(slot, tie.key(), whole))
+}
+
+#[cold]
+fn look_up(slot: Slot, other: Slot, whole: &Lists<Tie>) -> Tie {
+    whole.get(slot, other).expect("a clipped tie is kept whole too")
 }
 
 /// Appends a slot's ties to `packed`, and makes those that are clipped its list in `whole`.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use tidewater_graph::{Graph, Partition};
 use tidewater_host::{Host, StoreError};
@@ -138,20 +137,13 @@ impl Depot {
     async fn save_base(&self, graph: Graph, progress: &Progress) {
         let (rank, members, runtime) = (graph.rank(), &self.epoch.members, &self.host.runtime);
         let neighbours = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
-        let mut bytes = Vec::new();
-        let bytes = runtime
-            .offload(move || {
-                graph.write(&mut bytes);
-                Bytes::from(bytes)
-            })
-            .await;
-        progress.bytes.store(bytes.len(), Ordering::Relaxed);
-        let (parts, mut rest) = (bytes.chunks(self.epoch.settings.limits.base_part_bytes), Duration::ZERO);
-        let count = parts.len();
+        let part_bytes = self.epoch.settings.limits.base_part_bytes;
+        let parts = runtime.offload(move || graph.into_parts(part_bytes)).await;
+        progress.bytes.store(parts.iter().map(Vec::len).sum(), Ordering::Relaxed);
+        let (count, mut rest) = (parts.len(), Duration::ZERO);
         // The first part goes last, so that no base looks whole before it is.
-        for (number, part) in parts.enumerate().rev() {
+        for (number, part) in parts.into_iter().enumerate().rev() {
             runtime.sleep(rest).await;
-            let part = bytes.slice_ref(part);
             let write = move |bytes: &mut Vec<u8>| {
                 append(bytes, &(count, part.len()));
                 bytes.extend_from_slice(&part);
