@@ -30,7 +30,8 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
     ("reconnect.backoff.max.ms", "500"),
 ];
 
-const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0"), ("request.timeout.ms", "1000")];
+/// It lingers just long enough for records that are handed over together to share a request.
+const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0.5"), ("request.timeout.ms", "1000")];
 
 const PRODUCER_FIXED: &[(&str, &str)] = &[
     ("acks", "all"),
