@@ -2,6 +2,9 @@
 # against.sh BINARY...: builds of different commits in turn, three times, each with its own `bench` and the same seeds.
 . "$(dirname "$0")/common.sh"
 
+# The baseline's writers have one batch on its way at a time, so all do.
+export BENCH_IN_FLIGHT=1
+
 for round in 1 2 3; do
     for binary in "$@"; do
         echo "$binary"

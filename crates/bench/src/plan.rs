@@ -1,5 +1,6 @@
 //! What a run does, and when.
 
+use std::num::NonZero;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -16,8 +17,10 @@ pub struct Plan {
     pub duration: Duration,
     /// The runs that the cluster has had already, so that a large graph need be loaded only once.
     pub earlier: Vec<Stage>,
-    /// How many lanes the stream has. Each waits for one batch's acknowledgement before it sends the next.
+    /// How many lanes the stream has.
     pub writers: u32,
+    /// How many batches each may have on their way.
+    pub in_flight: NonZero<usize>,
     /// Reads a second.
     pub reads: f64,
     /// When to start downloading every edge.
@@ -139,6 +142,7 @@ pub(crate) mod tests {
             duration: Duration::from_secs(seconds),
             earlier: Vec::new(),
             writers: 3,
+            in_flight: NonZero::<usize>::MIN,
             reads: 0.0,
             export_at: None,
             faults: Vec::new(),

@@ -1,11 +1,17 @@
 //! One lane's way to the cluster: a thread that generates ahead, and a task that sends whatever has fallen due.
+//!
+//! Like a switch, it does not wait for one batch's acknowledgement before it sends the next. Batches on their way together
+//! may be logged in any order, so one that touches an edge or a flag again waits for the batch that touched it before.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasherDefault;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::Client;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Position, Source, Update};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use tidewater_model::hash::Repeatable;
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Source, Update, VertexId};
 use tidewater_workload::{Sent, Share};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -25,6 +31,7 @@ const PARCELS_AHEAD: usize = 128;
 
 pub(crate) struct Writer {
     source: Source,
+    in_flight: usize,
     parcels: mpsc::Receiver<Vec<Sent>>,
     ready: VecDeque<Sent>,
     generator: JoinHandle<()>,
@@ -53,13 +60,22 @@ impl Writer {
         }
         let name = format!("bench-{}-lane-{}-of-{}", plan.world.model().seed, lane.index(), lane.count());
         let source = Source::new(name).expect("the name is short and plain");
-        Ok(Self { source, parcels, ready: VecDeque::new(), generator, taken: 0, starved: Duration::ZERO })
+        Ok(Self {
+            source,
+            in_flight: plan.in_flight.get(),
+            parcels,
+            ready: VecDeque::new(),
+            generator,
+            taken: 0,
+            starved: Duration::ZERO,
+        })
     }
 
     /// Sends the whole lane, with its first moment at `start`.
     pub async fn run(&mut self, shared: &Arc<Shared>, start: Duration) -> Result<(), Error> {
-        let (client, mut earliest) = (shared.client.with_patience(Duration::ZERO), start);
+        let (mut under_way, mut earliest) = (UnderWay::default(), start);
         while let Some(first) = self.peek(shared, start).await {
+            under_way.await_fewer_than(self.in_flight).await?;
             shared.sleep_until(earliest.max(start + first.at)).await;
             let now = shared.now();
             let (mut updates, mut dues) = (Vec::new(), Dues::new());
@@ -79,11 +95,9 @@ impl Writer {
                 }
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
-            let position = insist(&client, &Batch { sources: vec![self.source.clone()], updates }, shared).await?;
-            let at = shared.now();
-            shared.recorder.lock().acknowledged(position, dues, at);
+            under_way.send(shared, Batch { sources: vec![self.source.clone()], updates }, dues).await?;
         }
-        Ok(())
+        under_way.await_fewer_than(1).await
     }
 
     /// How many updates the lane had in all, sent or not.
@@ -109,13 +123,61 @@ impl Writer {
     }
 }
 
-/// Retries here rather than in the client, to count the refusals.
-async fn insist(client: &Client, batch: &Batch, shared: &Shared) -> Result<Position, Error> {
-    loop {
-        match client.write(batch).await {
+/// The batches that may not have been acknowledged yet, oldest first. Dropping it abandons them.
+#[derive(Default)]
+struct UnderWay {
+    batches: VecDeque<RemoteHandle<Result<Batch, Error>>>,
+    touched: HashSet<(VertexId, VertexId), BuildHasherDefault<Repeatable>>,
+}
+
+impl UnderWay {
+    async fn await_fewer_than(&mut self, count: usize) -> Result<(), Error> {
+        while self.batches.len() >= count {
+            self.await_oldest().await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, shared: &Arc<Shared>, batch: Batch, dues: Dues) -> Result<(), Error> {
+        for update in &batch.updates {
+            while self.touched.contains(&subject(update)) {
+                self.await_oldest().await?;
+            }
+        }
+        self.touched.extend(batch.updates.iter().map(subject));
+        let (sending, handle) = insist(shared.clone(), batch, dues).remote_handle();
+        tokio::spawn(sending);
+        self.batches.push_back(handle);
+        Ok(())
+    }
+
+    async fn await_oldest(&mut self) -> Result<(), Error> {
+        let batch = self.batches.pop_front().expect("some batch is under way").await?;
+        batch.updates.iter().for_each(|update| _ = self.touched.remove(&subject(update)));
+        Ok(())
+    }
+}
+
+/// The edge that an update is about. A flag is written as a loop, which no edge is.
+fn subject(update: &Update) -> (VertexId, VertexId) {
+    match update.change {
+        Change::Insert(edge) => (edge.src, edge.dst),
+        Change::Expire { src, dst } => (src, dst),
+        Change::Flag(id) | Change::Unflag(id) => (id, id),
+    }
+}
+
+/// Gives the batch back once it is acknowledged. It retries here rather than in the client, to count the refusals.
+async fn insist(shared: Arc<Shared>, batch: Batch, dues: Dues) -> Result<Batch, Error> {
+    let client = shared.client.with_patience(Duration::ZERO);
+    let position = loop {
+        match client.write(&batch).await {
             Err(error) if error.is_temporary() => shared.recorder.lock().second(shared.now()).refused_writes += 1,
-            outcome => return Ok(outcome?),
+            outcome => break outcome?,
         }
         sleep(RETRY_PAUSE).await;
-    }
+    };
+    let at = shared.now();
+    shared.recorder.lock().acknowledged(position, dues, at);
+    Ok(batch)
 }

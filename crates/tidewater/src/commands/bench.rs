@@ -1,5 +1,6 @@
 //! `tidewater bench`: the synthetic workload against a cluster, measured and then verified.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -30,9 +31,12 @@ pub struct Arguments {
     /// Reads a second, of subscribers chosen by Zipf's law
     #[arg(long, default_value_t = 1_000)]
     reads: u32,
-    /// How many lanes the stream has. Each has a thread, and one batch on its way at a time
+    /// How many lanes the stream has. Each has a thread
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=256))]
     writers: u32,
+    /// How many batches each lane may have on their way. With 1, an update also waits for the batch before its own
+    #[arg(long, value_name = "BATCHES", default_value = "8", env = "BENCH_IN_FLIGHT")]
+    in_flight: NonZero<usize>,
     /// Load the graph as chunks in the object store, not through the log
     #[arg(long)]
     bulk: bool,
@@ -143,6 +147,7 @@ impl Arguments {
             duration: seconds(self.duration),
             earlier: self.after.clone(),
             writers: self.writers,
+            in_flight: self.in_flight,
             reads: self.reads.into(),
             export_at: self.export_at.map(seconds),
             faults: self.faults.clone(),

@@ -4,6 +4,7 @@ mod screen;
 
 use std::cell::Cell;
 use std::io::{IsTerminal, Write, stdout};
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -50,6 +51,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
         duration: LONGEST_RUN,
         earlier: Vec::new(),
         writers: 1,
+        in_flight: NonZero::<usize>::MIN,
         reads: READS_PER_SECOND,
         export_at: None,
         faults: Vec::new(),
