@@ -34,13 +34,30 @@ struct Options {
     placement: Strategy,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Of every round: from 0.1 while updates flow to 8 when none do.
+    #[arg(long, default_value_t = 1.0)]
+    effort: f32,
+    /// Report after every pass of building.
+    #[arg(long)]
+    passes: bool,
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
     let edges: Vec<_> = read(&options.edges)?.lines().skip(1).map(|row| ends(row, 0)).collect::<Result<_>>()?;
     let mut cluster = Cluster::new(options.placement, options.workers, options.seed, &edges);
-    while cluster.step() {}
+    cluster.effort = options.effort;
+    let mut passes = 0;
+    while cluster.step() {
+        if options.passes && std::mem::replace(&mut passes, cluster.standings[0].passes()) < passes {
+            println!(
+                "pass {passes}: cut {:.4} after {} rounds and {} moves",
+                cluster.cut(),
+                cluster.rounds,
+                cluster.moves
+            );
+        }
+    }
     report("built", &mut cluster);
 
     if let Some(stream) = &options.stream {

@@ -55,7 +55,7 @@ pub struct Round<'a> {
     pub standings: &'a [Standing],
     /// The most load that one worker may offer in this round, if an operator has capped migration.
     pub load_allowance: u64,
-    /// How much of a full round's work to do, above 0 and at most 1. Updates wait while a round runs.
+    /// How much work to do, where 1 is about a tenth of a second's. Updates wait while a round runs.
     pub effort: f32,
 }
 

@@ -4,26 +4,28 @@
 #[derive(Debug, Default)]
 pub(crate) struct Tally {
     sums: Vec<u32>,
+    /// The first `count` are the keys that have a sum. There is always room for one more.
     keys: Vec<u32>,
+    count: usize,
 }
 
 impl Tally {
     /// Empties the tally, and makes room for keys below `keys`.
+    #[inline]
     pub(crate) fn reset(&mut self, keys: usize) {
-        for key in self.keys.drain(..) {
+        for &key in &self.keys[..std::mem::take(&mut self.count)] {
             self.sums[key as usize] = 0;
         }
         if self.sums.len() < keys {
-            self.sums.resize(keys, 0);
+            (self.sums, self.keys) = (vec![0; keys], vec![0; keys + 1]);
         }
     }
 
-    /// Adds an amount above zero.
+    /// Adds an amount above zero. Whether the key is new cannot be predicted, so there is no branch on it.
     #[inline]
     pub(crate) fn add(&mut self, key: usize, amount: u32) {
-        if self.sums[key] == 0 {
-            self.keys.push(key as u32);
-        }
+        self.keys[self.count] = key as u32;
+        self.count += usize::from(self.sums[key] == 0);
         self.sums[key] += amount;
     }
 
@@ -34,6 +36,6 @@ impl Tally {
 
     /// The keys with their sums, in the order first seen.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (usize, u32)> + '_ {
-        self.keys.iter().map(|&key| (key as usize, self.sums[key as usize]))
+        self.keys[..self.count].iter().map(|&key| (key as usize, self.sums[key as usize]))
     }
 }

@@ -204,6 +204,7 @@ fn a_cap_on_migration_only_slows_building() {
 fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hands() {
     let edges = towns(&[20_000; 16]);
     let mut cluster = Cluster::new(Strategy::Adaptive, 2, 1, &edges);
+    cluster.effort = 0.4;
     let mut visitors = (1_000_000..).step_by(500);
     while cluster.step() {
         let first = visitors.next().unwrap();
@@ -215,7 +216,7 @@ fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hand
         assert!(cluster.rounds < 2_000 && cluster.imbalance() <= 1.15);
     }
     assert!(cluster.standings.iter().all(|standing| standing.load > 1_400_000));
-    assert!(cluster.ties_read_max <= 2_100_000 && cluster.offered_max <= 128_000);
+    assert!(cluster.ties_read_max <= 2_100_000 && cluster.offered_max <= 51_200);
     assert!(cluster.cut() < 0.05, "{}", cluster.cut());
 }
 

@@ -28,9 +28,9 @@ use self::upkeep::Upkeep;
 use crate::dice::Dice;
 use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, quota};
 
-/// The ties that a worker looks at in a round at full effort: about a tenth of a second.
-const ROUND_TIES: u64 = 2_000_000;
-/// The load that a worker sends in such a round, and the load that it takes in.
+/// The ties that a worker looks at in a round with an effort of 1: about a tenth of a second.
+const ROUND_TIES: u64 = 5_000_000;
+/// The load that a worker sends in such a round, and the load that it takes in. That takes about as long.
 const ROUND_LOAD: u64 = 128_000;
 
 /// Whether a placement is looked after once it has been built.

@@ -46,11 +46,11 @@ struct Awaited {
 }
 
 impl Offering {
-    /// `vertices` are the slots of the nodes from `first_node` on.
-    pub(super) fn new(mut plan: Plan, vertices: &[Slot], first_node: usize) -> Self {
+    /// `vertices` are the slots of the sketch's nodes.
+    pub(super) fn new(mut plan: Plan, vertices: &[Slot]) -> Self {
         let mut slots = vec![0; vertices.len()];
         let mut places = vec![NOWHERE; vertices.last().map_or(0, |&last| last as usize + 1)];
-        for (&slot, &place) in vertices.iter().zip(&std::mem::take(&mut plan.places)[first_node..]) {
+        for (&slot, &place) in vertices.iter().zip(&std::mem::take(&mut plan.places)) {
             (slots[place as usize], places[slot as usize]) = (slot, place);
         }
         Self { plan, slots, places, awaited: Vec::new(), edges_to: Tally::default() }

@@ -85,7 +85,7 @@ impl Pass {
                 },
                 Step::Planning(mut planning, vertices) => match planning.resume() {
                     None => (Step::Planning(planning, vertices), true),
-                    Some(plan) => (self.start_offering(plan, &vertices, market), false),
+                    Some(plan) => (self.start_offering(plan, &vertices), false),
                 },
                 Step::Offering(mut offering) => {
                     offers = offering.offer(graph, market, allowance, &self.meter, dice);
@@ -105,8 +105,8 @@ impl Pass {
         Step::Planning(Resumable::new(planning), drawing.vertices)
     }
 
-    fn start_offering(&mut self, plan: Plan, vertices: &[Slot], market: &Market) -> Step {
+    fn start_offering(&mut self, plan: Plan, vertices: &[Slot]) -> Step {
         self.prospect = plan.prospect;
-        if self.is_dry_run { Step::Done } else { Step::Offering(Offering::new(plan, vertices, market.workers())) }
+        if self.is_dry_run { Step::Done } else { Step::Offering(Offering::new(plan, vertices)) }
     }
 }

@@ -50,6 +50,7 @@ pub(super) struct Candidate {
 struct Tree {
     load: u32,
     vertices: u32,
+    /// A node of the next level, if that has one of this number.
     parent: Node,
     /// Where it would go, with the gain and the profit.
     bid: Option<(u16, f32, f32)>,
@@ -75,12 +76,14 @@ async fn grow(mut sketch: Sketch, market: &Market, dice: &mut Dice, meter: &Mete
     for load_max in load_limits(market.mean_load) {
         appraise(&sketch, &mut level, market, dice, meter).await;
         let groups = group(&sketch, load_max, market.mean_load, dice, meter).await;
-        sketch = contract(&sketch, &groups, meter).await;
+        sketch = contract(&sketch, &groups, market.workers(), meter).await;
         let mut parents = vec![Tree::default(); sketch.len()];
         for (tree, group) in level.iter_mut().zip(groups) {
             tree.parent = group;
-            parents[group as usize].vertices += tree.vertices;
-            parents[group as usize].parts_profit += tree.parts_profit.max(tree.profit());
+            if let Some(parent) = parents.get_mut(group as usize) {
+                parent.vertices += tree.vertices;
+                parent.parts_profit += tree.parts_profit.max(tree.profit());
+            }
         }
         meter.spend(level.len()).await;
         forest.push(std::mem::replace(&mut level, parents));
@@ -99,15 +102,17 @@ fn load_limits(mean_load: f32) -> Vec<u32> {
 
 async fn appraise(sketch: &Sketch, level: &mut [Tree], market: &Market, dice: &mut Dice, meter: &Meter) {
     let mut edges_to = Tally::default();
-    for (node, tree) in level.iter_mut().enumerate().skip(sketch.workers) {
-        edges_to.reset(sketch.workers);
-        for (neighbour, edges) in sketch.links(node) {
-            edges_to.add(if neighbour < sketch.workers { neighbour } else { market.rank }, edges);
+    for (node, tree) in level.iter_mut().enumerate() {
+        edges_to.reset(market.workers());
+        sketch.outer.of(node).for_each(|(rank, edges)| edges_to.add(rank, edges));
+        let inner_edges = sketch.inner.of(node).map(|(_, edges)| edges).sum();
+        if inner_edges > 0 {
+            edges_to.add(market.rank, inner_edges);
         }
         tree.load = sketch.loads[node];
         let bid = market.bid(tree.load.into(), &edges_to, dice.roll());
         tree.bid = bid.map(|Bid { to, gain, profit, .. }| (to as u16, gain, profit));
-        meter.spend(sketch.links(node).len() + 4).await;
+        meter.spend(sketch.outer.of(node).len() + 4).await;
     }
 }
 
@@ -123,11 +128,11 @@ async fn choose(forest: Vec<Vec<Tree>>, market: &Market, meter: &Meter) -> Plan 
     let mut prospect = Prospect::new(market);
     let mut reserves = BinaryHeap::new();
     let reserve_load_max = market.excess() + (RELIEF_OVERSHOOT * market.mean_load) as u64;
-    let mut parents = vec![Parent::default()];
+    let (mut parents, mut root) = (Vec::new(), Parent::default());
     for level in forest.into_iter().rev() {
-        let mut children = vec![Parent::default(); market.workers()];
-        for tree in &level[market.workers()..] {
-            let parent = &mut parents[tree.parent as usize];
+        let mut children = Vec::with_capacity(level.len());
+        for tree in &level {
+            let parent = parents.get_mut(tree.parent as usize).unwrap_or(&mut root);
             let (start, end) = (parent.next_place, parent.next_place + tree.vertices);
             parent.next_place = end;
             let mut is_chosen = parent.is_chosen;

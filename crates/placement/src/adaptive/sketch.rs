@@ -1,7 +1,8 @@
 //! A worker's private, compact picture of its partition, which stays put while the real one changes.
 //!
-//! Its first nodes are the *workers*: each stands for all that worker's vertices that cannot be moved from here. The
-//! other nodes are owned vertices or, once the sketch has been contracted, groups of them.
+//! Its *nodes* are owned vertices or, once the sketch has been contracted, groups of them. A node has *inner* links to
+//! other nodes, by which it is grouped, and *outer* links to workers, by which it is appraised. An outer link to this
+//! worker itself stands for what cannot move with the node, such as a hub.
 
 use tidewater_model::Rank;
 
@@ -11,49 +12,62 @@ use crate::{LocalGraph, Slot};
 /// A node's number.
 pub(super) type Node = u32;
 
-/// A link is one word: the node that it leads to, and under that its edges. More edges take several links.
+/// A link is one word: where it leads, and under that its edges. More edges take several links.
 const EDGE_BITS: u32 = 8;
 const LINK_EDGES_MAX: u32 = (1 << EDGE_BITS) - 1;
 /// Vertices beyond this many are left where they are.
 const NODES_MAX: usize = 1 << (Node::BITS - EDGE_BITS);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Sketch {
-    pub(super) workers: usize,
     pub(super) loads: Vec<u32>,
-    /// Node `n` has the links from `starts[n]` to `starts[n + 1]`.
-    starts: Vec<u32>,
-    links: Vec<u32>,
+    pub(super) inner: Links,
+    pub(super) outer: Links,
 }
 
 impl Sketch {
-    pub(super) fn new(workers: usize) -> Self {
-        Self { workers, loads: vec![0; workers], starts: vec![0; workers + 1], links: Vec::new() }
-    }
-
     pub(super) fn len(&self) -> usize {
         self.loads.len()
     }
 
-    #[inline]
-    pub(super) fn links(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
-        let links = &self.links[self.starts[node] as usize..self.starts[node + 1] as usize];
-        links.iter().map(|link| ((link >> EDGE_BITS) as usize, link & LINK_EDGES_MAX))
-    }
-
-    /// Adds a link of the node that [`Self::end_node`] will add.
-    #[inline]
-    pub(super) fn link(&mut self, to: usize, mut edges: u32) {
-        while edges > 0 {
-            let part = edges.min(LINK_EDGES_MAX);
-            self.links.push((to as u32) << EDGE_BITS | part);
-            edges -= part;
-        }
-    }
-
+    /// Adds a node, which gets the links that have been added since the last.
     pub(super) fn end_node(&mut self, load: u32) {
         self.loads.push(load);
-        self.starts.push(self.links.len() as u32);
+        for links in [&mut self.inner, &mut self.outer] {
+            links.starts.push(links.words.len() as u32);
+        }
+    }
+}
+
+/// Every node's links of one kind.
+#[derive(Debug)]
+pub(super) struct Links {
+    /// Node `n` has the words from `starts[n]` to `starts[n + 1]`.
+    starts: Vec<u32>,
+    words: Vec<u32>,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self { starts: vec![0], words: Vec::new() }
+    }
+}
+
+impl Links {
+    /// Where each of a node's links leads, and its edges.
+    #[inline]
+    pub(super) fn of(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
+        let words = &self.words[self.starts[node] as usize..self.starts[node + 1] as usize];
+        words.iter().map(|word| ((word >> EDGE_BITS) as usize, word & LINK_EDGES_MAX))
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, to: usize, mut edges: u32) {
+        while edges > LINK_EDGES_MAX {
+            self.words.push((to as u32) << EDGE_BITS | LINK_EDGES_MAX);
+            edges -= LINK_EDGES_MAX;
+        }
+        self.words.push((to as u32) << EDGE_BITS | edges);
     }
 }
 
@@ -62,12 +76,13 @@ impl Sketch {
 #[derive(Debug)]
 pub(super) struct Drawing {
     rank: Rank,
-    /// By slot: the vertex's own node, or its worker's.
-    nodes: Vec<Node>,
+    workers: usize,
+    /// By slot: the vertex's worker or, counted on from the last of those, its node.
+    targets: Vec<u32>,
     is_numbered: bool,
-    /// The slots of the nodes after the workers', in rising order.
+    /// The slots of the nodes, in rising order.
     pub(super) vertices: Vec<Slot>,
-    /// The owned hubs, which the sketch counts as part of their worker's node.
+    /// The owned hubs, which the sketch counts as part of their worker.
     pub(super) hubs: Vec<Slot>,
     pub(super) hub_load: u64,
     pub(super) sketch: Sketch,
@@ -77,12 +92,13 @@ impl Drawing {
     pub(super) fn new(rank: Rank, workers: usize) -> Self {
         Self {
             rank,
-            nodes: Vec::new(),
+            workers,
+            targets: Vec::new(),
             is_numbered: false,
             vertices: Vec::new(),
             hubs: Vec::new(),
             hub_load: 0,
-            sketch: Sketch::new(workers),
+            sketch: Sketch::default(),
         }
     }
 
@@ -93,13 +109,16 @@ impl Drawing {
             meter.charge(1);
         }
         while self.is_numbered && !meter.is_spent() {
-            let Some(&slot) = self.vertices.get(self.sketch.len() - self.sketch.workers) else { return true };
+            let Some(&slot) = self.vertices.get(self.sketch.len()) else { return true };
             let mut load = 0;
             if graph.owner(slot) == Some(self.rank) && !graph.is_hub(slot) {
-                load = graph.load(slot) as u32;
+                load = 1;
                 graph.for_each_tie(slot, |neighbour, edges| {
-                    if let Some(&node) = self.nodes.get(neighbour as usize) {
-                        self.sketch.link(node as usize, edges);
+                    load += edges;
+                    match self.targets.get(neighbour as usize).map(|&target| target as usize) {
+                        Some(rank) if rank < self.workers => self.sketch.outer.add(rank, edges),
+                        Some(target) => self.sketch.inner.add(target - self.workers, edges),
+                        None => {}
                     }
                 });
             }
@@ -110,23 +129,22 @@ impl Drawing {
     }
 
     fn number_next(&mut self, graph: &impl LocalGraph) {
-        let slot = self.nodes.len() as Slot;
+        let slot = self.targets.len() as Slot;
         if slot >= graph.slot_count() {
             self.is_numbered = true;
             return;
         }
         let owner = graph.owner(slot);
-        let mut node = owner.unwrap_or(self.rank);
+        let mut target = owner.unwrap_or(self.rank);
         if owner == Some(self.rank) {
-            let next_node = self.sketch.workers + self.vertices.len();
             if graph.is_hub(slot) {
                 self.hubs.push(slot);
                 self.hub_load += graph.load(slot);
-            } else if next_node < NODES_MAX {
-                node = next_node;
+            } else if self.vertices.len() < NODES_MAX {
+                target = self.workers + self.vertices.len();
                 self.vertices.push(slot);
             }
         }
-        self.nodes.push(node as Node);
+        self.targets.push(target as u32);
     }
 }

@@ -5,7 +5,6 @@
 
 use tidewater_model::Rank;
 
-use super::ROUND_TIES;
 use super::market::Market;
 use crate::dice::Dice;
 use crate::tally::Tally;
@@ -14,6 +13,8 @@ use crate::{LocalGraph, Offer, Request, Slot};
 
 /// One change hardly shifts a vertex of more load than this, so it is looked at only after some changes, at random.
 const ATTENTIVE_LOAD: u64 = 32;
+/// The most ties that upkeep looks at in one superstep, and again in one round.
+const TIES_MAX: u64 = 500_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
@@ -34,7 +35,7 @@ impl Upkeep {
     pub(super) fn notice(&mut self, graph: &impl LocalGraph, market: &Market, changed: &[Slot], dice: &mut Dice) {
         changed.iter().for_each(|&slot| self.changed.push(slot));
         let mut ties = 0;
-        while ties < ROUND_TIES / 4
+        while ties < TIES_MAX
             && let Some(slot) = self.changed.pop()
         {
             ties += 1;
@@ -54,7 +55,7 @@ impl Upkeep {
     pub(super) fn offer(&mut self, graph: &impl LocalGraph, market: &mut Market, allowance: u64) -> Vec<Offer> {
         let (mut offers, mut ties, mut left) = (Vec::new(), 0, allowance);
         for _ in 0..self.restless.len() {
-            if ties >= ROUND_TIES / 4 {
+            if ties >= TIES_MAX {
                 break;
             }
             let Some(slot) = self.restless.pop() else { break };

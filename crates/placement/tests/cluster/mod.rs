@@ -131,6 +131,8 @@ pub struct Cluster {
     pub last_moves: Map<u32, (Rank, u64)>,
     /// The operator's cap.
     pub load_allowance: u64,
+    /// Of every round.
+    pub effort: f32,
     /// As of the last superstep.
     pub standings: Vec<Standing>,
     pub supersteps: u64,
@@ -155,6 +157,7 @@ impl Cluster {
             places: Vec::new(),
             last_moves: Map::default(),
             load_allowance: u64::MAX,
+            effort: 1.0,
             standings: Vec::new(),
             supersteps: 0,
             rounds: 0,
@@ -263,8 +266,8 @@ impl Cluster {
 
     fn hold_round(&mut self) {
         self.rounds += 1;
-        let (standings, load_allowance) = (self.standings.clone(), self.load_allowance);
-        let round = |rank| Round { rank, standings: &standings, load_allowance, effort: 1.0 };
+        let (standings, load_allowance, effort) = (self.standings.clone(), self.load_allowance, self.effort);
+        let round = |rank| Round { rank, standings: &standings, load_allowance, effort };
         let workers = self.partitions.par_iter().zip(&mut self.policies);
         let offered: Vec<Vec<Offer>> =
             workers.map(|(partition, policy)| policy.offer(partition, round(partition.rank))).collect();
