@@ -8,7 +8,7 @@ use tidewater_model::VertexId;
 use tidewater_model::hash::mix;
 
 use crate::column::Column;
-use crate::{Slot, prefetch};
+use crate::{PREFETCH_BATCH, Slot, prefetch};
 
 pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
@@ -141,6 +141,19 @@ impl IdIndex {
         self.used.remove(slot as usize);
         self.length -= 1;
         self.search_from = self.search_from.min(slot as usize);
+    }
+
+    /// Frees many slots, having fetched their buckets and the ids of those that may move up.
+    pub fn remove_all(&mut self, slots: &[Slot]) {
+        for batch in slots.chunks(PREFETCH_BATCH) {
+            let ideals = || batch.iter().map(|&slot| mix(self.id(slot)) as usize);
+            ideals().for_each(|bucket| prefetch(&self.buckets[bucket & self.bucket_mask]));
+            for ideal in ideals() {
+                let run = (ideal..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
+                run.take_while(|&entry| entry != EMPTY).for_each(|entry| self.prefetch_id(slot_of(entry)));
+            }
+            batch.iter().for_each(|&slot| self.remove(slot));
+        }
     }
 
     /// The bucket where `id` is or would go.

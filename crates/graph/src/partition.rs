@@ -160,6 +160,30 @@ impl Partition {
         }
     }
 
+    /// Prepares for [`Graph::parcel`] and [`Partition::depart`].
+    pub fn prefetch_for_departure(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
+        let neighbours = || slots.iter().flat_map(|&slot| self.ties(slot)).map(|tie| tie.other);
+        neighbours().for_each(|other| {
+            self.prefetch_place(other);
+            self.index.prefetch_id(other);
+            self.watchers.prefetch_page(other);
+        });
+        neighbours().for_each(|other| self.watchers.prefetch_for_change(other));
+    }
+
+    /// Prepares for [`Partition::arrive`].
+    pub fn prefetch_for_arrival(&self, parcels: &[Parcel]) {
+        let ends = parcels.iter().flat_map(|parcel| parcel.ties.iter().map(|(end, _)| end).chain([&parcel.vertex]));
+        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
+        self.index.prefetch(ends.map(|end| end.id), |slot| {
+            self.prefetch_place(slot);
+            self.watchers.prefetch_page(slot);
+            slots.push(slot);
+        });
+        slots.into_iter().for_each(|slot| self.watchers.prefetch_for_change(slot));
+    }
+
     /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
         self.watchers(slot).for_each(&mut visit);
@@ -261,11 +285,9 @@ impl Partition {
             self.graph.owned.remove(slot as usize);
             self.neglected.insert(slot);
         }
-        for slot in self.neglected.take_sorted() {
-            if !self.owns(slot) && self.watchers.length(slot) == 0 {
-                self.graph.index.remove(slot);
-            }
-        }
+        let mut unwatched = self.neglected.take_sorted();
+        unwatched.retain(|&slot| !self.owns(slot) && self.watchers.length(slot) == 0);
+        self.graph.index.remove_all(&unwatched);
         self.changes.created.take_sorted();
         self.changes.reflagged = Vec::new();
         self.changes.ties = Vec::new();

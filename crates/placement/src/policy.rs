@@ -84,6 +84,11 @@ pub trait Policy<Graph: LocalGraph>: Send {
     /// Called in every superstep, with the owned vertices whose ties changed or whose neighbours moved.
     fn notice(&mut self, _graph: &Graph, _changed: &[Slot]) {}
 
+    /// Whether it has any use for the next [`Policy::notice`]. Finding the neighbours of all that moved is dear.
+    fn is_noticing(&self) -> bool {
+        true
+    }
+
     /// Called when every slot has been given a new number.
     fn forget_slots(&mut self) {}
 

@@ -80,7 +80,7 @@ impl<P: Program> Incremental<P> {
 
     pub(super) fn pack_luggage(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
         let (mut wanted, mut belongings) = (Vec::new(), Drafts::default());
-        for &slot in departing {
+        for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
             let place = partition.place(slot);
             wanted.push((slot, place.owner()));
             if Self::listens(place) {

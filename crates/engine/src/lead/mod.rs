@@ -33,10 +33,12 @@ use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, Summary};
 const IDLE_TICK: Duration = Duration::from_millis(250);
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// A full round of placement takes about a tenth of this.
-const FULL_EFFORT_SUPERSTEP: Duration = Duration::from_secs(1);
+/// A round of placement with an effort of 1 takes about a tenth of this.
+const EFFORT_UNIT: Duration = Duration::from_secs(1);
 /// With less, a round would be all exchanges and no work.
 const EFFORT_MIN: f32 = 0.1;
+/// With more, rounds would be no fewer, for want of room at the destinations.
+const EFFORT_MAX: f32 = 8.0;
 /// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
@@ -64,6 +66,7 @@ pub(crate) struct Lead {
     previous: Option<Arc<Summary>>,
     is_placing: bool,
     last_round_time: Duration,
+    last_news_time: Duration,
     waited: Duration,
 }
 
@@ -106,6 +109,7 @@ impl Lead {
             previous: None,
             is_placing: false,
             last_round_time: host.runtime.now(),
+            last_news_time: host.runtime.now(),
             waited: Duration::ZERO,
         }
     }
@@ -292,6 +296,10 @@ impl Lead {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
         self.stage = Stage::Idle;
+        let has_news = self.flood.is_some() || cutoff > self.declared.cutoff;
+        if has_news {
+            self.last_news_time = self.host.runtime.now();
+        }
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
@@ -299,6 +307,7 @@ impl Lead {
         Order {
             superstep,
             cutoff,
+            has_news,
             pins: (self.pins_granted + 1..)
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })
@@ -306,7 +315,7 @@ impl Lead {
             cut: self.planner.cut(cutoff, self.host.runtime.now()),
             committed_base: newest.filter(|&(number, _)| number == epoch).map_or(0, |(_, base)| base),
             load_allowance: self.load_allowance(),
-            effort: self.effort(cutoff),
+            effort: self.effort(),
         }
     }
 
@@ -320,12 +329,12 @@ impl Lead {
         }
     }
 
-    /// While updates come, a round of placement is kept to a fraction of a superstep, since freshness pays for it.
-    fn effort(&self, cutoff: Position) -> f32 {
-        match self.previous.as_ref().filter(|previous| previous.stamp.cutoff < cutoff) {
-            Some(previous) => previous.duration.div_duration_f32(FULL_EFFORT_SUPERSTEP).clamp(EFFORT_MIN, 1.0),
-            None => 1.0,
-        }
+    /// Freshness pays for a round of placement. So it is kept to a fraction of a superstep while updates come, and to a
+    /// fraction of the lull when they do not.
+    fn effort(&self) -> f32 {
+        let superstep = self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration);
+        let lull = self.host.runtime.now() - self.last_news_time;
+        superstep.max(lull).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
     }
 
     fn propose_in_background(&self, record: ControlRecord) -> Task {

@@ -25,12 +25,14 @@ pub(crate) struct Wave {
 pub(crate) struct Order {
     pub superstep: Superstep,
     pub cutoff: Position,
+    /// Without any, there is nothing to route or compute, and those exchanges are left out.
+    pub has_news: bool,
     pub pins: Vec<PinId>,
     pub cut: Option<Cut>,
     /// The base of this epoch's newest committed checkpoint, or 0.
     pub committed_base: u64,
     /// The most load that a worker may offer to move after this superstep. At 0 there is no round of placement.
     pub load_allowance: u64,
-    /// How much of a full round that one is.
+    /// How much work that round may be.
     pub effort: f32,
 }

@@ -27,7 +27,7 @@ impl Run {
             };
             let mut inbox = self.exchange.exchange(outbox).await?;
             let wave = inbox.items::<Wave>(Lane::Order).next();
-            let (_, wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
+            let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
             if std::mem::take(&mut is_first) {
                 self.laps = Laps::start(&self.node.host.runtime);
                 self.node.note_pace(Pace::begin);
@@ -36,6 +36,9 @@ impl Run {
                 }
             }
 
+            if let Some(order) = wave.order.take_if(|order| !order.has_news) {
+                return Ok(order);
+            }
             let mut updates = Drafts::default();
             self.place_callees(inbox, &mut updates)?;
             if !wave.chunks.is_empty() {

@@ -117,16 +117,18 @@ impl Run {
     /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
     pub(super) fn absorb_places(&mut self, lane: Lane, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
         self.directory.absorb(lane, inbox)?;
-        let mut slots = Vec::new();
-        for item in inbox.items(lane) {
-            let (from, End { id, place }) = item?;
-            if let Some(slot) = self.partition.index().slot(id) {
-                if self.partition.owns(slot) && from != self.partition.rank() {
-                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
-                }
-                self.partition.set_place(slot, place);
+        let (partition, mut slots, mut is_usurped) = (&mut self.partition, Vec::new(), false);
+        inbox.for_each_batch(lane, |from, batch: &[End]| {
+            partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
+            for &End { id, place } in batch {
+                let Some(slot) = partition.index().slot(id) else { continue };
+                is_usurped |= partition.owns(slot) && from != partition.rank();
+                partition.set_place(slot, place);
                 slots.push(slot);
             }
+        })?;
+        if is_usurped {
+            return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
         }
         self.check_owners().map(|()| slots)
     }

@@ -4,7 +4,7 @@
 //! vertex's old owner. Everyone learns every new place before anything is shipped, which is what lets both ends of an
 //! edge move at once.
 
-use tidewater_graph::{End, Parcel, Place, Slot};
+use tidewater_graph::{End, PREFETCH_BATCH, Parcel, Place, Slot};
 use tidewater_model::Rank;
 use tidewater_placement::{Offer, Request, Round, Standing};
 
@@ -14,6 +14,9 @@ use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox, Sum};
 use crate::lead::Order;
+
+/// So many vertices have about a batch of ties.
+const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
 
 impl Run {
     pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<(), EpochError> {
@@ -76,7 +79,8 @@ impl Run {
     /// Tells each moving vertex's home, its owner, and every worker that mirrors it.
     async fn announce_moves(&mut self, moves: &[(Slot, Rank)]) -> Result<(), EpochError> {
         let (partition, mut drafts, mut audience) = (&self.partition, Drafts::default(), Vec::new());
-        for &(slot, to) in moves {
+        let slots: Vec<Slot> = moves.iter().map(|&(slot, _)| slot).collect();
+        for (slot, &(_, to)) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(moves) {
             assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
             let vertex = End { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
             audience.extend([partition.rank(), home(vertex.id, self.epoch.members.len())]);
@@ -86,7 +90,8 @@ impl Run {
             audience.drain(..).for_each(|rank| drafts.write(rank, &vertex));
         }
         let inbox = self.exchange.exchange(Outbox::of(Lane::Moves, drafts)).await?;
-        for slot in self.absorb_places(Lane::Moves, &inbox)? {
+        let moved = self.absorb_places(Lane::Moves, &inbox)?;
+        for slot in moved.into_iter().filter(|_| self.policy.is_noticing()) {
             self.partition.for_each_owned_neighbour(slot, |neighbour| self.stirred.push(neighbour));
         }
         Ok(())
@@ -97,17 +102,28 @@ impl Run {
         for computation in &mut self.computations {
             computation.pack(departing, &self.partition, &mut outbox);
         }
-        for &slot in departing {
-            parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot));
-            self.partition.depart(slot);
+        for batch in departing.chunks(PREFETCH_VERTICES) {
+            self.partition.prefetch_for_departure(batch);
+            for &slot in batch {
+                parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot));
+                self.partition.depart(slot);
+            }
         }
         self.moves += departing.len() as u64;
         outbox.post(Lane::Parcels, parcels);
         let inbox = self.exchange.exchange(outbox).await?;
 
-        for item in inbox.items::<Parcel>(Lane::Parcels) {
-            let slot = self.partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex was shipped twice"))?;
-            self.arrived.push(slot);
+        let mut is_consistent = true;
+        inbox.for_each_batch(Lane::Parcels, |_, parcels: &[Parcel]| {
+            for batch in parcels.chunks(PREFETCH_VERTICES) {
+                self.partition.prefetch_for_arrival(batch);
+                for parcel in batch {
+                    is_consistent &= self.partition.arrive(parcel).map(|slot| self.arrived.push(slot)).is_some();
+                }
+            }
+        })?;
+        if !is_consistent {
+            return Err(EpochError::Inconsistent("a vertex was shipped twice"));
         }
         self.stirred.extend(&self.arrived);
         self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;

@@ -55,7 +55,9 @@ impl Run {
     pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {
         let order = self.apply_updates().await?;
         self.laps.end("apply");
-        self.compute_rounds().await?;
+        if order.has_news {
+            self.compute_rounds().await?;
+        }
         self.laps.end("compute");
 
         let mut outbox = self.address_results();

@@ -80,6 +80,10 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         }
     }
 
+    fn is_noticing(&self) -> bool {
+        self.upkeep_market.is_some()
+    }
+
     fn forget_slots(&mut self) {
         self.pass.forget_slots();
         self.upkeep = Upkeep::default();
