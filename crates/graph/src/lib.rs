@@ -28,7 +28,7 @@ pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, Parcel};
 pub use index::IdIndex;
 pub use journal::Journal;
-pub use partition::{Changes, End, Partition, TieChange};
+pub use partition::{Changes, End, Partition, Renumbered, TieChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 pub use tie::{Link, Place, Tie};

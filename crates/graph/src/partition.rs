@@ -1,10 +1,14 @@
 //! A graph that changes, and everything that must change with it.
 
+mod renumbering;
+
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Calls, Rank, Time, VertexId};
 
+pub use self::renumbering::Renumbered;
+use self::renumbering::{Arrears, Missed};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
@@ -64,6 +68,8 @@ pub struct Partition {
     ordered_load: u64,
     arrived_load: u64,
     highest_owner: Rank,
+    /// Kept while a renumbered copy is being made.
+    arrears: Option<Arrears>,
 }
 
 impl Deref for Partition {
@@ -86,6 +92,10 @@ impl Partition {
                 counts.count_link(Sign::ADD, id, graph.id(tie.other), tie.link, !graph.owns(tie.other));
             });
         }
+        Self::with_counts(graph, counts)
+    }
+
+    fn with_counts(graph: Graph, counts: Counts) -> Self {
         let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
         neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
         let (changes, journal) = Default::default();
@@ -99,6 +109,7 @@ impl Partition {
             ordered_load: counts.load(),
             arrived_load: 0,
             highest_owner: 0,
+            arrears: None,
         }
     }
 
@@ -217,6 +228,7 @@ impl Partition {
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Flag(vertex, is_flagged));
+            self.note_for_copy(|_| Missed::Flag((vertex, slot), is_flagged));
         }
     }
 
@@ -232,6 +244,7 @@ impl Partition {
         self.highest_owner = self.highest_owner.max(place.owner());
         self.graph.places[slot as usize] = place;
         self.journal.record(|| Entry::Place(self.graph.end(slot)));
+        self.note_for_copy(|graph| Missed::Place(graph.end(slot)));
     }
 
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
@@ -292,6 +305,7 @@ impl Partition {
         self.changes.reflagged = Vec::new();
         self.changes.ties = Vec::new();
         self.changes.is_everything = false;
+        self.note_for_copy(|_| Missed::Tidying);
         touched
     }
 
@@ -303,17 +317,6 @@ impl Partition {
     /// How much of the load the last renumbering knew nothing of: net growth, and the vertices that have moved here.
     pub fn unordered_load(&self) -> u64 {
         self.counts.load().saturating_sub(self.ordered_load).max(self.arrived_load)
-    }
-
-    /// Renumbers a tidy partition's slots: densely, and with neighbours close together. It takes about a second for
-    /// each million vertices. Returns, for each new slot, the old one.
-    pub fn renumber(&mut self) -> Vec<Slot> {
-        self.watchers = Lists::default();
-        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
-        self.graph = graph;
-        self.watchers = find_watchers(&self.graph);
-        (self.ordered_load, self.arrived_load) = (self.counts.load(), 0);
-        old_slots
     }
 
     /// The slot of one end of an update. An end that its home has placed here is created if need be.
@@ -349,6 +352,7 @@ impl Partition {
         self.counts.count_link(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
         self.counts.count_link(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
         self.journal.record(|| Entry::Link(vertex, neighbour, after));
+        self.note_for_copy(|_| Missed::Link((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
             self.watchers.set(other, slot, Some(slot));
         } else if is_cut && after.is_empty() {

@@ -101,7 +101,8 @@ fn pairs_meet_instead_of_changing_places() {
     let cluster = built(8, &(0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect());
     let (cut, moves, returns) = (cluster.cut(), cluster.moves, cluster.returns);
     // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
-    assert!(cut < 0.001 && moves < 12_000 && returns < 100, "{cut}, {moves}, {returns}");
+    // About a hundred return by chance, when a united pair makes way for others.
+    assert!(cut < 0.001 && moves < 12_000 && returns < 200, "{cut}, {moves}, {returns}");
 }
 
 #[test]

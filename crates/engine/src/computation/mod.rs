@@ -61,8 +61,8 @@ pub(crate) trait Computation: Send {
     /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
 
-    /// Follows a renumbering, given the old slot for each new one. The owned vertices come first.
-    fn renumber(&mut self, old_slots: &[Slot], owned_count: usize);
+    /// Follows a renumbering, given the old slot for each new one.
+    fn renumber(&mut self, old_slots: &[Slot], partition: &Partition);
 }
 
 /// An id with some plain data, as it travels.
@@ -222,14 +222,14 @@ impl<P: Program> Computation for Incremental<P> {
         self.unpack_luggage(partition, inbox)
     }
 
-    fn renumber(&mut self, old_slots: &[Slot], owned_count: usize) {
+    fn renumber(&mut self, old_slots: &[Slot], partition: &Partition) {
+        let owned_count = partition.owned().last().map_or(0, |last| last as usize + 1);
         self.values.iter_mut().for_each(|values| permute(values, old_slots));
         permute(&mut self.outcomes, &old_slots[..owned_count]);
         self.margins.renumber(&old_slots[..owned_count]);
         let mut tallies = std::mem::take(&mut self.tallies);
-        if !tallies.is_empty() {
-            self.tallies.extend((0..).zip(old_slots).filter_map(|(new, old)| Some((new, tallies.remove(old)?))));
-        }
+        let hubs = partition.owned().filter(|&slot| partition.place(slot).is_hub());
+        self.tallies.extend(hubs.filter_map(|hub| Some((hub, tallies.remove(&old_slots[hub as usize])?))));
     }
 }
 

@@ -4,6 +4,7 @@ mod desk;
 mod flood;
 mod intake;
 mod order;
+mod pacing;
 mod seen;
 mod sequencer;
 
@@ -20,6 +21,8 @@ use self::desk::PinRequest;
 use self::flood::{Flood, is_flood};
 use self::intake::{Intake, Logged};
 pub(crate) use self::order::{Order, Wave};
+use self::pacing::Pacing;
+pub(crate) use self::pacing::Placing;
 pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
 use crate::checkpoint::Planner;
 use crate::epoch::home;
@@ -31,14 +34,6 @@ use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, Summary};
 
 /// How often an idle lead looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
-/// Roughly what a move sends for each unit of its load.
-const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// A round of placement with an effort of 1 takes about a tenth of this.
-const EFFORT_UNIT: Duration = Duration::from_secs(1);
-/// With less, a round would be all exchanges and no work.
-const EFFORT_MIN: f32 = 0.1;
-/// With more, rounds would be no fewer, for want of room at the destinations.
-const EFFORT_MAX: f32 = 8.0;
 /// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
@@ -64,9 +59,7 @@ pub(crate) struct Lead {
     pins_granted: u64,
     /// The superstep before; `None` until this epoch has completed one.
     previous: Option<Arc<Summary>>,
-    is_placing: bool,
-    last_round_time: Duration,
-    last_news_time: Duration,
+    pacing: Pacing,
     waited: Duration,
 }
 
@@ -107,9 +100,7 @@ impl Lead {
             pin_requests: Vec::new(),
             pins_granted: 0,
             previous: None,
-            is_placing: false,
-            last_round_time: host.runtime.now(),
-            last_news_time: host.runtime.now(),
+            pacing: Pacing::new(host.runtime.now()),
             waited: Duration::ZERO,
         }
     }
@@ -204,31 +195,23 @@ impl Lead {
         self.previous = Some(Arc::clone(summary));
     }
 
-    /// Notes whether the policy wanted a round of placement. While it does, supersteps go on without updates.
-    pub(crate) fn note_placement(&mut self, is_placing: bool, moved: u64) {
-        self.is_placing = is_placing;
-        self.last_round_time = self.host.runtime.now();
-        if moved > 0 {
+    pub(crate) fn note_placement(&mut self, placing: Placing) {
+        if self.pacing.note(placing, self.host.runtime.now()) {
             self.planner.note_moves();
         }
-    }
-
-    /// Notes that the policy was not asked, for want of allowance. It gets a superstep as soon as there is some.
-    pub(crate) fn note_placement_put_off(&mut self) {
-        self.is_placing = true;
     }
 
     async fn await_work(&mut self) -> Result<(), EpochError> {
         let Some(is_memory_full) = self.previous.as_ref().map(|summary| summary.is_memory_full) else {
             return self.await_declared_records().await;
         };
-        while !(self.is_placing && self.load_allowance() > 0) {
+        while !self.pacing.wants_superstep(self.migration_cap(), self.host.runtime.now()) {
             let news = race(self.intake.wait(Position::MAX), self.desk.wait().map(Ok));
             if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
                 return outcome;
             }
             let is_cut_due = self.planner.is_due(self.sequencer.position, self.host.runtime.now());
-            if is_cut_due || self.planner.is_waiting() || is_memory_full {
+            if is_cut_due || self.planner.is_waiting() || self.pacing.is_waiting() || is_memory_full {
                 break;
             }
         }
@@ -296,9 +279,10 @@ impl Lead {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
         self.stage = Stage::Idle;
+        let now = self.host.runtime.now();
         let has_news = self.flood.is_some() || cutoff > self.declared.cutoff;
         if has_news {
-            self.last_news_time = self.host.runtime.now();
+            self.pacing.note_news(now);
         }
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
@@ -308,33 +292,22 @@ impl Lead {
             superstep,
             cutoff,
             has_news,
+            is_unhurried: self.flood.is_some() || self.pacing.is_lull(now),
             pins: (self.pins_granted + 1..)
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })
                 .collect(),
-            cut: self.planner.cut(cutoff, self.host.runtime.now()),
+            cut: self.planner.cut(cutoff, now),
             committed_base: newest.filter(|&(number, _)| number == epoch).map_or(0, |(_, base)| base),
-            load_allowance: self.load_allowance(),
-            effort: self.effort(),
+            load_allowance: self.pacing.load_allowance(self.migration_cap(), now),
+            effort: self
+                .pacing
+                .effort(self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration), now),
         }
     }
 
-    /// Under an operator's cap, allowance builds up between rounds, for at most a second.
-    fn load_allowance(&self) -> u64 {
-        let elapsed = self.host.runtime.now() - self.last_round_time;
-        match self.control.read(|state| state.steering.migration_bytes_per_second) {
-            None => u64::MAX,
-            Some(_) if elapsed < IDLE_TICK => 0,
-            Some(rate) => (rate as f64 * elapsed.as_secs_f64().min(1.0) / MIGRATION_BYTES_PER_LOAD).ceil() as u64,
-        }
-    }
-
-    /// Freshness pays for a round of placement. So it is kept to a fraction of a superstep while updates come, and to a
-    /// fraction of the lull when they do not.
-    fn effort(&self) -> f32 {
-        let superstep = self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration);
-        let lull = self.host.runtime.now() - self.last_news_time;
-        superstep.max(lull).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
+    fn migration_cap(&self) -> Option<u64> {
+        self.control.read(|state| state.steering.migration_bytes_per_second)
     }
 
     fn propose_in_background(&self, record: ControlRecord) -> Task {

@@ -27,6 +27,8 @@ pub(crate) struct Order {
     pub cutoff: Position,
     /// Without any, there is nothing to route or compute, and those exchanges are left out.
     pub has_news: bool,
+    /// Whether a stall of seconds would go unnoticed, after an import or in a lull.
+    pub is_unhurried: bool,
     pub pins: Vec<PinId>,
     pub cut: Option<Cut>,
     /// The base of this epoch's newest committed checkpoint, or 0.

@@ -32,6 +32,8 @@ impl Run {
                 self.laps = Laps::start(&self.node.host.runtime);
                 self.node.note_pace(Pace::begin);
                 if wave.is_afresh {
+                    // Or it would have to be told of a whole import, change by change.
+                    self.finish_renumbering().await;
                     self.forget_results()?;
                 }
             }

@@ -13,18 +13,18 @@ use crate::Summary;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox, Sum};
-use crate::lead::Order;
+use crate::lead::{Order, Placing};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
 
 impl Run {
-    pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<(), EpochError> {
+    pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<Placing, EpochError> {
+        if self.renumbering.is_some() {
+            return Ok(Placing::Renumbering);
+        }
         if order.load_allowance == 0 {
-            if let Some(lead) = &mut self.lead {
-                lead.note_placement_put_off();
-            }
-            return Ok(());
+            return Ok(Placing::PutOff);
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
         let was_placing = std::mem::replace(&mut self.is_placing, self.policy.wants_round(&standings));
@@ -39,11 +39,8 @@ impl Run {
                 self.ship(&moves.into_iter().map(|(slot, _)| slot).collect::<Vec<_>>()).await?;
             }
         }
-        if let Some(lead) = &mut self.lead {
-            // It takes one more superstep to tell readers that placement has come to rest.
-            lead.note_placement(self.is_placing || was_placing, granted_anywhere);
-        }
-        Ok(())
+        // It takes one more superstep to tell readers that placement has come to rest.
+        Ok(Placing::Asked { is_at_work: self.is_placing || was_placing, has_moved: granted_anywhere > 0 })
     }
 
     /// Returns this worker's granted moves, and how many offers were granted in the whole cluster.

@@ -67,7 +67,6 @@ impl Run {
         let limit = self.node.config.memory_limit;
         outbox.add(Sum::FullWorkers, limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT));
         self.saver.report(outbox);
-        self.ask_to_renumber(outbox);
     }
 
     /// Checks that every edge is held once at each end, and every vertex once, where its home says. Then sums up.

@@ -77,6 +77,7 @@ impl Run {
                 Some(make) => make(rank, epoch.nonce),
                 None => settings.placement.policy(rank, epoch.nonce),
             },
+            renumbering: None,
             is_placing: false,
             arrived: Vec::new(),
             stirred: Vec::new(),

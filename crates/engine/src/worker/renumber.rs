@@ -1,29 +1,77 @@
 //! When to renumber slots, which frees the memory of vanished mirrors and puts neighbours close together.
 //!
-//! It stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own
-//! moment would stop the cluster six hundred times, so they all do it together, when any of them needs to.
+//! While updates flow, a renumbered copy of the partition is made in the background, and placement waits. Adopting it still
+//! stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own moment
+//! would stop the cluster six hundred times, so they all begin when any of them needs to, and adopt when all are ready.
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use tidewater_graph::{Renumbered, Slot};
 
 use super::superstep::Run;
 use crate::exchange::{Inbox, Outbox, Sum};
+use crate::lead::Order;
 
 /// So few slots, or so little load, are never worth it.
 const TOLERATED: usize = 64;
+/// The changes by which the copy gains on the partition in one superstep: some milliseconds' worth.
+const CATCH_UP_CHANGES: usize = 20_000;
+
+/// A renumbered copy, or the work of making it.
+pub(super) type Renumbering = MaybeDone<BoxFuture<'static, Renumbered>>;
 
 impl Run {
+    pub(super) fn report_on_renumbering(&mut self, outbox: &mut Outbox) {
+        let Some(renumbering) = &mut self.renumbering else {
+            return outbox.add(Sum::RenumberingsDue, self.is_renumbering_due());
+        };
+        renumbering.now_or_never();
+        let is_ready = match renumbering {
+            MaybeDone::Done(copy) => self.partition.update_copy(copy, CATCH_UP_CHANGES),
+            _ => false,
+        };
+        outbox.add(Sum::RenumberingsBehind, !is_ready);
+    }
+
     /// Placement that is at work would soon undo the order, so then only a great deal of free space counts.
-    pub(super) fn ask_to_renumber(&self, outbox: &mut Outbox) {
+    fn is_renumbering_due(&self) -> bool {
         let (slots, load) = (self.partition.index().slot_count() as usize, self.partition.counts().load());
         let free = self.partition.free_slots().saturating_sub(TOLERATED);
         let unordered = self.partition.unordered_load().saturating_sub(TOLERATED as u64);
-        let is_due = if self.is_placing { free > slots / 2 } else { free > slots / 5 || unordered > load / 3 };
-        outbox.add(Sum::Renumberings, is_due);
+        if self.is_placing { free > slots / 2 } else { free > slots / 5 || unordered > load / 3 }
     }
 
-    pub(super) fn renumber_if_asked(&mut self, inbox: &Inbox) {
-        if inbox.sum(Sum::Renumberings) > 0 {
-            let (old_slots, owned_count) = (self.partition.renumber(), self.partition.counts().vertices as usize);
-            self.computations.iter_mut().for_each(|computation| computation.renumber(&old_slots, owned_count));
-            self.policy.forget_slots();
+    /// Begins or finishes, as all the workers' reports say.
+    pub(super) async fn renumber(&mut self, order: &Order, reports: &Inbox) {
+        let is_due = reports.sum(Sum::RenumberingsDue) > 0;
+        if is_due && order.is_unhurried {
+            let old_slots = self.partition.renumber();
+            self.follow_renumbering(&old_slots);
+        } else if is_due {
+            let (runtime, work) = (self.node.host.runtime.clone(), self.partition.begin_renumbering());
+            let mut renumbering = maybe_done(async move { runtime.offload(work).await }.boxed());
+            // The work starts when it is first polled.
+            (&mut renumbering).now_or_never();
+            self.renumbering = Some(renumbering);
+        } else if reports.sum(Sum::RenumberingsBehind) == 0 {
+            self.finish_renumbering().await;
         }
+    }
+
+    /// Waits for the copy, if one is being made, and adopts it.
+    pub(super) async fn finish_renumbering(&mut self) {
+        let copy = match self.renumbering.take() {
+            Some(MaybeDone::Future(work)) => work.await,
+            Some(MaybeDone::Done(copy)) => copy,
+            _ => return,
+        };
+        let (old, old_slots) = self.partition.adopt(copy);
+        self.node.host.runtime.spawn_blocking(Box::new(move || drop(old)));
+        self.follow_renumbering(&old_slots);
+    }
+
+    fn follow_renumbering(&mut self, old_slots: &[Slot]) {
+        self.computations.iter_mut().for_each(|computation| computation.renumber(old_slots, &self.partition));
+        self.policy.forget_slots();
     }
 }

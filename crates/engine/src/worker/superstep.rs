@@ -10,6 +10,7 @@ use tidewater_placement::Policy;
 use super::Node;
 use super::directory::Directory;
 use super::laps::Laps;
+use super::renumber::Renumbering;
 use crate::checkpoint::Saver;
 use crate::computation::Computation;
 use crate::error::EpochError;
@@ -30,6 +31,7 @@ pub(super) struct Run {
     pub partition: Partition,
     pub computations: Vec<Box<dyn Computation>>,
     pub saver: Saver,
+    pub renumbering: Option<Renumbering>,
 
     /// As a home: who owns each vertex, the published results, and where each home's second copy goes.
     pub directory: Directory,
@@ -64,6 +66,7 @@ impl Run {
         self.tidy();
         self.save(&order);
         self.report(&mut outbox);
+        self.report_on_renumbering(&mut outbox);
         let inbox = self.exchange.exchange(outbox).await?;
         let summary = Arc::new(self.audit(&order, &inbox)?);
         self.laps.end("account");
@@ -76,9 +79,11 @@ impl Run {
         }
         self.laps.end("publish");
 
-        self.renumber_if_asked(&inbox);
+        self.renumber(&order, &inbox).await;
+        self.laps.end("renumber");
         drop(inbox);
-        self.migrate(&order, &summary).await?;
+        let placing = self.migrate(&order, &summary).await?;
+        self.lead.iter_mut().for_each(|lead| lead.note_placement(placing));
         self.laps.end("migrate");
         self.laps.log(&order);
         Ok(())

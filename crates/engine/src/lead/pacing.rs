@@ -1,0 +1,91 @@
+//! How much time and bandwidth placement gets. The policy decides what moves; this decides only how fast.
+
+use std::time::Duration;
+
+use super::IDLE_TICK;
+
+/// Roughly what a move sends for each unit of its load.
+const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
+/// A round with an effort of 1 takes about a tenth of this.
+const EFFORT_UNIT: Duration = Duration::from_secs(1);
+/// With less, a round would be all exchanges and no work.
+const EFFORT_MIN: f32 = 0.1;
+/// With more, rounds would be no fewer, for want of room at the destinations.
+const EFFORT_MAX: f32 = 8.0;
+/// After so long without updates, the next is unlikely to come in the next second or two.
+const LULL: Duration = Duration::from_secs(5);
+/// Building moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
+/// So moves alone call for one only when they stop, or have gone on for this long.
+const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
+
+/// What became of placement after a superstep.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Placing {
+    /// The policy was asked, and there was a round if it wanted one.
+    Asked { is_at_work: bool, has_moved: bool },
+    /// It was not asked, for want of allowance.
+    PutOff,
+    /// It was not asked, because the workers are renumbering.
+    Renumbering,
+}
+
+#[derive(Debug)]
+pub(super) struct Pacing {
+    last: Placing,
+    last_round_time: Duration,
+    last_news_time: Duration,
+    first_unsaved_move_time: Option<Duration>,
+}
+
+impl Pacing {
+    pub(super) fn new(now: Duration) -> Self {
+        let last = Placing::Asked { is_at_work: false, has_moved: false };
+        Self { last, last_round_time: now, last_news_time: now, first_unsaved_move_time: None }
+    }
+
+    pub(super) fn note_news(&mut self, now: Duration) {
+        self.last_news_time = now;
+    }
+
+    /// Returns whether there are moves that should now be checkpointed.
+    pub(super) fn note(&mut self, placing: Placing, now: Duration) -> bool {
+        self.last = placing;
+        if let Placing::Asked { has_moved, .. } = placing {
+            self.last_round_time = now;
+            self.first_unsaved_move_time = self.first_unsaved_move_time.or(has_moved.then_some(now));
+        }
+        let has_stopped = matches!(placing, Placing::Asked { is_at_work: false, .. } | Placing::PutOff);
+        self.first_unsaved_move_time.take_if(|time| has_stopped || now >= *time + UNSAVED_MOVES_MAX).is_some()
+    }
+
+    /// Whether a superstep is due at once, even with no updates.
+    pub(super) fn wants_superstep(&self, cap: Option<u64>, now: Duration) -> bool {
+        matches!(self.last, Placing::Asked { is_at_work: true, .. } | Placing::PutOff)
+            && self.load_allowance(cap, now) > 0
+    }
+
+    /// Renumbering ends only in a superstep, but one after another would leave it no time.
+    pub(super) fn is_waiting(&self) -> bool {
+        matches!(self.last, Placing::Renumbering)
+    }
+
+    /// Under an operator's cap, in bytes a second, allowance builds up between rounds, for at most a second.
+    pub(super) fn load_allowance(&self, cap: Option<u64>, now: Duration) -> u64 {
+        let elapsed = now - self.last_round_time;
+        match cap {
+            None => u64::MAX,
+            Some(_) if elapsed < IDLE_TICK => 0,
+            Some(rate) => (rate as f64 * elapsed.as_secs_f64().min(1.0) / MIGRATION_BYTES_PER_LOAD).ceil() as u64,
+        }
+    }
+
+    pub(super) fn is_lull(&self, now: Duration) -> bool {
+        now >= self.last_news_time + LULL
+    }
+
+    /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of the
+    /// lull when they do not.
+    pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
+        superstep.max(now - self.last_news_time).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
+    }
+}

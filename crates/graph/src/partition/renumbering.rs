@@ -1,0 +1,189 @@
+//! Giving every slot a new number, densely and with neighbours close together, while the partition goes on changing.
+//!
+//! That takes a second or more for each million vertices, so it can be done to a pinned view, on another thread. The
+//! partition meanwhile keeps a list of what its copy has missed. The copy goes through that list, and then takes its place.
+
+use std::collections::VecDeque;
+
+use super::{End, Partition};
+use crate::lists::Lists;
+use crate::{Graph, Link, PREFETCH_BATCH, Slot};
+
+/// A vertex with its slot in the original.
+type Known = (End, Slot);
+
+/// One change to the original.
+#[derive(Debug)]
+pub(super) enum Missed {
+    Link(Known, Known, Link),
+    Flag(Known, bool),
+    Place(End),
+    Tidying,
+}
+
+/// What the copy has yet to go through.
+#[derive(Debug, Default)]
+pub(super) struct Arrears {
+    missed: VecDeque<Missed>,
+    /// How many of them were there at the last instalment.
+    seen: Option<usize>,
+}
+
+/// A renumbered copy of a partition, which may be behind.
+#[derive(Debug)]
+pub struct Renumbered {
+    copy: Partition,
+    /// For each of the copy's slots, the original's.
+    old_slots: Vec<Slot>,
+}
+
+impl Partition {
+    /// Renumbers a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
+    pub fn renumber(&mut self) -> Vec<Slot> {
+        self.watchers = Lists::default();
+        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
+        self.succeed_by(Self::with_counts(graph, self.counts));
+        old_slots
+    }
+
+    /// Returns the work of making a renumbered copy of this tidy partition. No vertex may move until that has been adopted.
+    pub fn begin_renumbering(&mut self) -> impl FnOnce() -> Renumbered + Send + use<> {
+        self.arrears = Some(Arrears::default());
+        let (view, counts) = (Graph::clone(self), self.counts);
+        move || {
+            let (graph, old_slots) = view.compacted();
+            Renumbered { copy: Self::with_counts(graph, counts), old_slots }
+        }
+    }
+
+    /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more. Returns whether that was all.
+    pub fn update_copy(&mut self, renumbered: &mut Renumbered, extra: usize) -> bool {
+        let Arrears { missed, seen } = self.arrears.as_mut().expect("a renumbering has begun");
+        let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
+        while left > 0 {
+            let count = left.min(PREFETCH_BATCH);
+            renumbered.copy.prefetch_for_change(missed.range(..count).flat_map(Missed::ends).map(|end| end.id));
+            missed.drain(..count).for_each(|change| renumbered.follow(change));
+            left -= count;
+        }
+        *seen = Some(missed.len());
+        missed.is_empty()
+    }
+
+    /// Makes this tidy partition its renumbered copy. Returns what it was, and for each new slot the old one; for a free
+    /// slot that is any.
+    pub fn adopt(&mut self, mut renumbered: Renumbered) -> (Self, Vec<Slot>) {
+        self.update_copy(&mut renumbered, usize::MAX);
+        let Renumbered { copy, old_slots } = renumbered;
+        let holdings = |partition: &Self| (partition.counts, partition.index.used_count());
+        assert_eq!(holdings(&copy), holdings(self), "the copy has missed nothing");
+        (self.succeed_by(copy), old_slots)
+    }
+
+    fn succeed_by(&mut self, mut heir: Self) -> Self {
+        (heir.journal, heir.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
+        std::mem::replace(self, heir)
+    }
+
+    #[inline]
+    pub(super) fn note_for_copy(&mut self, change: impl FnOnce(&Graph) -> Missed) {
+        if let Some(arrears) = &mut self.arrears {
+            arrears.missed.push_back(change(&self.graph));
+        }
+    }
+}
+
+impl Missed {
+    fn ends(&self) -> impl Iterator<Item = End> + Clone {
+        match *self {
+            Self::Link((vertex, _), (neighbour, _), _) => Some([vertex, neighbour]),
+            _ => None,
+        }
+        .into_iter()
+        .flatten()
+    }
+}
+
+impl Renumbered {
+    fn follow(&mut self, change: Missed) {
+        match change {
+            Missed::Link(vertex, neighbour, link) => {
+                let (slot, other) = (self.admit(vertex), self.admit(neighbour));
+                self.copy.edit_link(slot, other, |_| link);
+            }
+            Missed::Flag(vertex, is_flagged) => {
+                self.admit(vertex);
+                self.copy.set_flag(vertex.0, is_flagged);
+            }
+            Missed::Place(End { id, place }) => {
+                self.copy.index.slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
+            }
+            Missed::Tidying => drop(self.copy.tidy()),
+        }
+    }
+
+    fn admit(&mut self, (vertex, old_slot): Known) -> Slot {
+        let slot = self.copy.admit(vertex);
+        self.old_slots.resize(self.copy.index.slot_count() as usize, old_slot);
+        self.old_slots[slot as usize] = old_slot;
+        slot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use tidewater_model::VertexId;
+
+    use super::*;
+    use crate::Place;
+
+    /// Ids that are multiples of three are mirrors.
+    fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
+        let end = |id: VertexId| {
+            let unknown = End { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
+            partition.index.slot(id).map_or(unknown, |slot| partition.end(slot))
+        };
+        let (src, dst) = (end(src), end(dst));
+        match (kind, partition.index.slot(src.id)) {
+            (0, _) => partition.edit_edge(src, dst, |link| link.with_calls_made(1, 1, None)),
+            (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
+            (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
+            (3, _) => drop(partition.tidy()),
+            _ => partition.edit_edge(src, dst, |_| Link::default()),
+        }
+    }
+
+    /// All that is known of the vertex in a slot, in terms of ids.
+    fn describe(partition: &Partition, slot: Slot) -> impl PartialEq + std::fmt::Debug + use<> {
+        let ties: BTreeMap<_, _> = partition.ties(slot).map(|tie| (partition.id(tie.other), tie.link)).collect();
+        let mut watchers: Vec<_> = partition.watchers(slot).map(|watcher| partition.id(watcher)).collect();
+        watchers.sort_unstable();
+        (partition.end(slot), partition.owns(slot), partition.is_flagged(slot), ties, watchers)
+    }
+
+    proptest! {
+        #[test]
+        fn the_copy_ends_as_the_original_does(
+            changes in prop::collection::vec((0..9_u8, 0..12_u64, 0..12_u64).prop_filter("a loop", |(_, src, dst)| src != dst), 400),
+        ) {
+            let mut partition = Partition::new(Graph::new(0));
+            changes[..100].iter().for_each(|&step| change(&mut partition, step));
+            partition.tidy();
+            let work = partition.begin_renumbering();
+            changes[100..200].iter().for_each(|&step| change(&mut partition, step));
+            let mut copy = work();
+            for &step in &changes[200..] {
+                change(&mut partition, step);
+                partition.update_copy(&mut copy, 1);
+            }
+            partition.tidy();
+            let (old, old_slots) = partition.adopt(copy);
+            for slot in partition.index.slots_from(0) {
+                prop_assert_eq!(describe(&partition, slot), describe(&old, old_slots[slot as usize]));
+            }
+        }
+    }
+}
