@@ -33,7 +33,7 @@ impl Run {
                 self.node.note_pace(Pace::begin);
                 if wave.is_afresh {
                     // Or it would have to be told of a whole import, change by change.
-                    self.finish_renumbering().await;
+                    self.finish_renumbering().await?;
                     self.forget_results()?;
                 }
             }

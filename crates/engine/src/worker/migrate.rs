@@ -88,6 +88,9 @@ impl Run {
         }
         let inbox = self.exchange.exchange(Outbox::of(Lane::Moves, drafts)).await?;
         let moved = self.absorb_places(Lane::Moves, &inbox)?;
+        if moves.iter().any(|&(slot, to)| self.partition.place(slot).owner() != to) {
+            return Err(EpochError::Inconsistent("a vertex was announced to go where it was not sent"));
+        }
         for slot in moved.into_iter().filter(|_| self.policy.is_noticing()) {
             self.partition.for_each_owned_neighbour(slot, |neighbour| self.stirred.push(neighbour));
         }

@@ -4,11 +4,14 @@
 //! stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own moment
 //! would stop the cluster six hundred times, so they all begin when any of them needs to, and adopt when all are ready.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tidewater_graph::{Renumbered, Slot};
 
 use super::superstep::Run;
+use crate::error::EpochError;
 use crate::exchange::{Inbox, Outbox, Sum};
 use crate::lead::Order;
 
@@ -42,32 +45,40 @@ impl Run {
     }
 
     /// Begins or finishes, as all the workers' reports say.
-    pub(super) async fn renumber(&mut self, order: &Order, reports: &Inbox) {
-        let is_due = reports.sum(Sum::RenumberingsDue) > 0;
-        if is_due && order.is_unhurried {
-            let old_slots = self.partition.renumber();
-            self.follow_renumbering(&old_slots);
-        } else if is_due {
-            let (runtime, work) = (self.node.host.runtime.clone(), self.partition.begin_renumbering());
-            let mut renumbering = maybe_done(async move { runtime.offload(work).await }.boxed());
-            // The work starts when it is first polled.
-            (&mut renumbering).now_or_never();
-            self.renumbering = Some(renumbering);
-        } else if reports.sum(Sum::RenumberingsBehind) == 0 {
-            self.finish_renumbering().await;
+    pub(super) async fn renumber(&mut self, order: &Order, reports: &Inbox) -> Result<(), EpochError> {
+        if self.renumbering.is_some() {
+            if reports.sum(Sum::RenumberingsBehind) == 0 {
+                self.finish_renumbering().await?;
+            }
+        } else if reports.sum(Sum::RenumberingsDue) > 0 {
+            self.begin_renumbering(order);
         }
+        Ok(())
+    }
+
+    fn begin_renumbering(&mut self, order: &Order) {
+        if order.is_unhurried {
+            let old_slots = self.partition.renumber();
+            return self.follow_renumbering(&old_slots);
+        }
+        let (runtime, work) = (Arc::clone(&self.node.host.runtime), self.partition.begin_renumbering());
+        let renumbering = self.renumbering.insert(maybe_done(async move { runtime.offload(work).await }.boxed()));
+        // The work starts when it is first polled.
+        renumbering.now_or_never();
     }
 
     /// Waits for the copy, if one is being made, and adopts it.
-    pub(super) async fn finish_renumbering(&mut self) {
+    pub(super) async fn finish_renumbering(&mut self) -> Result<(), EpochError> {
         let copy = match self.renumbering.take() {
             Some(MaybeDone::Future(work)) => work.await,
             Some(MaybeDone::Done(copy)) => copy,
-            _ => return,
+            Some(MaybeDone::Gone) | None => return Ok(()),
         };
-        let (old, old_slots) = self.partition.adopt(copy);
+        let (old, old_slots) =
+            self.partition.adopt(copy).ok_or(EpochError::Inconsistent("a renumbered copy differs"))?;
         self.node.host.runtime.spawn_blocking(Box::new(move || drop(old)));
         self.follow_renumbering(&old_slots);
+        Ok(())
     }
 
     fn follow_renumbering(&mut self, old_slots: &[Slot]) {

@@ -79,7 +79,7 @@ impl Run {
         }
         self.laps.end("publish");
 
-        self.renumber(&order, &inbox).await;
+        self.renumber(&order, &inbox).await?;
         self.laps.end("renumber");
         drop(inbox);
         let placing = self.migrate(&order, &summary).await?;

@@ -71,13 +71,12 @@ impl Partition {
     }
 
     /// Makes this tidy partition its renumbered copy. Returns what it was, and for each new slot the old one; for a free
-    /// slot that is any.
-    pub fn adopt(&mut self, mut renumbered: Renumbered) -> (Self, Vec<Slot>) {
+    /// slot that is any. `None` if the copy's checksums differ.
+    pub fn adopt(&mut self, mut renumbered: Renumbered) -> Option<(Self, Vec<Slot>)> {
         self.update_copy(&mut renumbered, usize::MAX);
         let Renumbered { copy, old_slots } = renumbered;
         let holdings = |partition: &Self| (partition.counts, partition.index.used_count());
-        assert_eq!(holdings(&copy), holdings(self), "the copy has missed nothing");
-        (self.succeed_by(copy), old_slots)
+        (holdings(&copy) == holdings(self)).then(|| (self.succeed_by(copy), old_slots))
     }
 
     fn succeed_by(&mut self, mut heir: Self) -> Self {
@@ -180,7 +179,7 @@ mod tests {
                 partition.update_copy(&mut copy, 1);
             }
             partition.tidy();
-            let (old, old_slots) = partition.adopt(copy);
+            let (old, old_slots) = partition.adopt(copy).unwrap();
             for slot in partition.index.slots_from(0) {
                 prop_assert_eq!(describe(&partition, slot), describe(&old, old_slots[slot as usize]));
             }
