@@ -67,6 +67,13 @@ impl Graph {
         prefetch(&self.places[slot as usize]);
     }
 
+    /// Prepares for [`Graph::id`] and [`Graph::degree`].
+    #[inline]
+    pub fn prefetch_vertex(&self, slot: Slot) {
+        self.index.prefetch_id(slot);
+        self.ties.lists().prefetch_page(slot);
+    }
+
     /// The vertex in a slot, as other workers know it.
     pub fn end(&self, slot: Slot) -> End {
         End { id: self.id(slot), place: self.place(slot) }

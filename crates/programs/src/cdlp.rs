@@ -38,12 +38,7 @@ impl Program for Cdlp {
     }
 
     fn finish(&self, vertex: &impl Surroundings<VertexId>) -> VertexId {
-        let label = self.step(self.rounds, vertex);
-        if label != vertex.value() {
-            // `wear` will be given the value, and would take it for the winner.
-            vertex.set_margin(0);
-        }
-        label
+        self.step(self.rounds, vertex)
     }
 
     fn row(&self, label: VertexId, _summary: &Row) -> Row {
@@ -57,5 +52,10 @@ impl Program for Cdlp {
     #[inline]
     fn wear(&self, _round: usize, label: VertexId, margin: Margin, nudge: Nudge<VertexId>) -> Margin {
         Winner { key: label, margin }.margin_after(nudge.map(|calls, label| self.vote(calls, label)))
+    }
+
+    #[inline]
+    fn wear_outcome(&self, label: &mut VertexId, margin: Margin, nudge: Nudge<VertexId>) -> Margin {
+        self.wear(self.rounds, *label, margin, nudge)
     }
 }

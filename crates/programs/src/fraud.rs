@@ -16,7 +16,6 @@ use crate::{
     plurality, row,
 };
 
-const ROUNDS: usize = 6;
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
 const ONE_WAY_ROUND: usize = 4;
 
@@ -49,19 +48,21 @@ pub struct Outcome {
     flagged: u8,
 }
 
-/// The calls that count: none over a tie that is not live. A busy subscriber keeps only repeated contacts.
+/// The calls that count, and the neighbour's value.
+type Contact = (u64, Value);
+
+/// No calls count over a tie that is not live. A busy subscriber keeps only repeated contacts.
 #[inline]
-fn live(own: Value, calls: Calls, neighbour: Value) -> u64 {
-    let class = own.class.max(neighbour.class);
+fn contact(own_class: u8, calls: Calls, neighbour: Value) -> Contact {
+    let class = own_class.max(neighbour.class);
     let is_live = (class == ORDINARY) | (class == BUSY) & (calls.total() >= BUSY_CALLS_MIN);
-    calls.total() * u64::from(is_live)
+    (calls.total() * u64::from(is_live), neighbour)
 }
 
-/// Each neighbour's value, with the calls that count.
 #[inline]
-fn live_calls(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = (u64, Value)> {
-    let own = vertex.value();
-    vertex.neighbours().map(move |(calls, neighbour)| (live(own, calls, neighbour), neighbour))
+fn contacts(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = Contact> {
+    let class = vertex.value().class;
+    vertex.neighbours().map(move |(calls, neighbour)| contact(class, calls, neighbour))
 }
 
 #[inline]
@@ -70,45 +71,48 @@ fn strength(calls: u64) -> u64 {
 }
 
 #[inline]
-fn vote((calls, neighbour): (u64, Value)) -> Vote {
+fn digits(calls: u64) -> u8 {
+    (u64::BITS - calls.leading_zeros()) as u8
+}
+
+#[inline]
+fn vote((calls, neighbour): Contact) -> Vote {
     Vote { key: neighbour.label, amount: strength(calls) }
 }
 
 #[inline]
-fn exposure((calls, neighbour): (u64, Value)) -> u64 {
+fn exposure((calls, neighbour): Contact) -> u64 {
     strength(calls) * u64::from(neighbour.risk)
 }
 
-/// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. Its margin is
-/// the number of binary digits in those calls: a tie with fewer has no say.
+/// What a contact adds to a vertex's strength within its community, and in all.
+#[inline]
+fn strengths(label: u64, (calls, neighbour): Contact) -> (u16, u16) {
+    let strength = strength(calls) as u16;
+    (strength * u16::from(neighbour.label == label), strength)
+}
+
+/// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. The margin is
+/// the number of binary digits in those calls, since a tie with fewer has no say.
 fn first_label(vertex: &impl Surroundings<Value>) -> Winner {
     let own = vertex.value().label;
     // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
-    let rank = |(calls, neighbour): (u64, Value)| u128::from(calls.leading_zeros()) << 64 | u128::from(neighbour.label);
-    let closest = live_calls(vertex).map(rank).fold(u128::from(u64::BITS) << 64, u128::min);
-    let digits = (u64::BITS - (closest >> 64) as u32) as Margin;
-    Winner { key: if digits == 0 { own } else { own.min(closest as u64) }, margin: digits }
+    let rank = |(calls, neighbour): Contact| u128::from(digits(calls)) << 64 | u128::from(!neighbour.label);
+    let closest = contacts(vertex).map(rank).fold(0, u128::max);
+    let (margin, label) = ((closest >> 64) as Margin, !(closest as u64));
+    Winner { key: if margin == 0 { own } else { own.min(label) }, margin }
 }
 
 fn elected_label(vertex: &impl Surroundings<Value>) -> Winner {
     let own = Vote { key: vertex.value().label, amount: 1 };
-    plurality(live_calls(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
+    plurality(contacts(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
 }
 
-/// `None` for so little exposure that the risk is 0, whatever the total.
-fn spread_risk(vertex: &impl Surroundings<Value>) -> Option<u8> {
-    let (exposed, total) = live_calls(vertex)
+/// The risk, and whether the exposure is so slight that it would be 0 whatever the other ties were.
+fn spread_risk(vertex: &impl Surroundings<Value>) -> (u8, bool) {
+    let (exposed, total) = contacts(vertex)
         .fold((0, 0), |(exposed, total), contact| (exposed + exposure(contact), total + strength(contact.0)));
-    (exposed >= TOTAL_FLOOR).then(|| (exposed / total.max(TOTAL_FLOOR)) as u8)
-}
-
-/// The strength of a vertex's ties within its community, and of all of them.
-fn strengths(vertex: &impl Surroundings<Value>) -> (u16, u16) {
-    let label = vertex.value().label;
-    live_calls(vertex).fold((0, 0), |(inside, total), (calls, neighbour)| {
-        let strength = strength(calls) as u16;
-        (inside + strength * u16::from(neighbour.label == label), total + strength)
-    })
+    ((exposed / total.max(TOTAL_FLOOR)) as u8, exposed < TOTAL_FLOOR)
 }
 
 impl Program for Fraud {
@@ -123,7 +127,7 @@ impl Program for Fraud {
         let counts = ["score", "size", "flagged", "inside", "total"].map(|name| number(name, 8));
         Schema {
             name: "fraud".into(),
-            rounds: ROUNDS,
+            rounds: 6,
             columns: vec![
                 community,
                 number("risk", 2),
@@ -152,18 +156,19 @@ impl Program for Fraud {
         if round == ONE_WAY_ROUND && label.key > own.label {
             label = Winner { key: own.label, margin: 0 };
         }
-        let risk = if round > RISK_ROUNDS || vertex.is_flagged() { own.risk } else { 0 };
-        let spread = if round > RISK_ROUNDS || vertex.is_flagged() { None } else { spread_risk(vertex) };
-        // Risk that has spread here depends on every tie's strength.
-        vertex.set_margin(if spread.is_some() { 0 } else { label.margin });
-        Value { label: label.key, risk: spread.unwrap_or(risk), class: own.class }
+        let (risk, is_steady) =
+            if round > RISK_ROUNDS || vertex.is_flagged() { (own.risk, true) } else { spread_risk(vertex) };
+        vertex.set_margin(if is_steady { label.margin } else { 0 });
+        Value { label: label.key, risk, class: own.class }
     }
 
     fn finish(&self, vertex: &impl Surroundings<Value>) -> Outcome {
         let Value { label, risk, class } = vertex.value();
-        let (inside, total) = if class == HUB { (0, 0) } else { strengths(vertex) };
-        // Only a change that leaves both sums alone is spared.
-        vertex.set_margin(1);
+        let add = |sum: (u16, u16), (inside, total)| (sum.0 + inside, sum.1 + total);
+        let (inside, total) =
+            if class == HUB { (0, 0) } else { contacts(vertex).map(|it| strengths(label, it)).fold((0, 0), add) };
+        // The sums can follow any change without a scan, given the class. So the margin holds that, and never wears.
+        vertex.set_margin(class + 1);
         Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
     }
 
@@ -200,20 +205,22 @@ impl Program for Fraud {
 
     #[inline]
     fn wear(&self, round: usize, own: Value, margin: Margin, nudge: Nudge<Value>) -> Margin {
-        let [before, after] = nudge.map(|calls, neighbour| (live(own, calls, neighbour), neighbour));
-        let share =
-            |(calls, neighbour): (u64, Value)| (strength(calls), calls > 0 && { neighbour.label } == { own.label });
-        match round {
-            ..=RISK_ROUNDS if exposure(after) > exposure(before) => 0,
-            1 => {
-                if before.0.max(after.0) >> (margin - 1) == 0 {
-                    margin
-                } else {
-                    0
-                }
-            }
-            ROUNDS => Margin::from(share(before) == share(after)),
-            _ => Winner { key: own.label, margin }.margin_after([before, after].map(vote)),
+        let [before, after] = nudge.map(|calls, neighbour| contact(own.class, calls, neighbour));
+        if round <= RISK_ROUNDS && exposure(after) > exposure(before) {
+            0
+        } else if round == 1 {
+            if digits(before.0.max(after.0)) < margin { margin } else { 0 }
+        } else {
+            Winner { key: own.label, margin }.margin_after([before, after].map(vote))
         }
+    }
+
+    #[inline]
+    fn wear_outcome(&self, outcome: &mut Outcome, margin: Margin, nudge: Nudge<Value>) -> Margin {
+        let (label, class) = (mix(outcome.community), margin - 1);
+        let [before, after] = nudge.map(|calls, neighbour| strengths(label, contact(class, calls, neighbour)));
+        outcome.inside = outcome.inside.wrapping_add(after.0).wrapping_sub(before.0);
+        outcome.total = outcome.total.wrapping_add(after.1).wrapping_sub(before.1);
+        margin
     }
 }

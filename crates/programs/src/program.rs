@@ -116,12 +116,15 @@ pub trait Program: Send + Sync + 'static {
         before != after
     }
 
-    /// What is left of a vertex's margin for a round after one neighbour has changed, come or gone. Anything but 0
-    /// promises that the result still stands, even though the vertex's degrees may have changed too.
-    ///
-    /// `own` is the value that the round gave the vertex or, in the last round, the one that it finished from. A change
-    /// to its own earlier value, its flag or the totals always has it recomputed.
-    fn wear(&self, _round: usize, _own: Self::Value, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
+    /// What is left of the margin with which a round gave a vertex its `value`, once a neighbour has changed, come or
+    /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed too.
+    /// A change to its own earlier value, its flag or the totals always has it recomputed.
+    fn wear(&self, _round: usize, _value: Self::Value, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
+        0
+    }
+
+    /// The same for the last round, where the program may also keep the promise by bringing the outcome up to date.
+    fn wear_outcome(&self, _outcome: &mut Self::Outcome, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
         0
     }
 }

@@ -62,17 +62,6 @@ impl<P: Program> Surroundings<P::Value> for Star<'_, P> {
     }
 }
 
-impl<P: Program> Star<'_, P> {
-    /// The value that [`Program::wear`] is to be given, the outcome if the round is the last, and the margin.
-    fn compute(&self, round: usize) -> (P::Value, Option<P::Outcome>, Margin) {
-        if round < self.program.schema().rounds {
-            (self.program.step(round, self), None, self.margin.take())
-        } else {
-            (self.own, Some(self.program.finish(self)), self.margin.take())
-        }
-    }
-}
-
 /// A neighbour's number, and its new calls or value, or both.
 type Change<Value> = (usize, Option<Calls>, Option<Value>);
 
@@ -84,24 +73,37 @@ fn changes<Value: Clone + std::fmt::Debug>(
     prop::collection::vec((0..NEIGHBOURS, prop::option::of(calls), prop::option::of(value)), 60)
 }
 
-/// Follows one vertex through some changes as the engine does, and checks every recomputation that it is spared.
 fn check<P: Program>(program: &P, is_flagged: bool, own: P::Value, changes: &[Change<P::Value>]) -> TestCaseResult {
-    for round in 1..=program.schema().rounds {
-        let neighbours = [(Calls::default(), own); NEIGHBOURS];
-        let mut star = Star { program, is_flagged, own, neighbours, margin: Cell::new(0) };
-        let (mut value, mut outcome, mut margin) = star.compute(round);
-        for &(number, calls, new_value) in changes {
-            let before = star.neighbours[number];
-            let after = (calls.unwrap_or(before.0), new_value.unwrap_or(before.1));
-            star.neighbours[number] = after;
-            if margin > 0 {
-                margin = program.wear(round, value, margin, Nudge { before, after });
-            }
-            let fresh = star.compute(round);
-            if margin == 0 {
-                (value, outcome, margin) = fresh;
-            }
-            prop_assert!((value, outcome) == (fresh.0, fresh.1), "a result of round {round} is stale");
+    let neighbours = [(Calls::default(), own); NEIGHBOURS];
+    let star = || Star { program, is_flagged, own, neighbours, margin: Cell::new(0) };
+    for round in 1..program.schema().rounds {
+        let wear = |value: &mut _, margin, nudge| program.wear(round, *value, margin, nudge);
+        follow(star(), changes, |star| program.step(round, star), wear)?;
+    }
+    let wear = |outcome: &mut _, margin, nudge| program.wear_outcome(outcome, margin, nudge);
+    follow(star(), changes, |star| program.finish(star), wear)
+}
+
+/// Follows one result through some changes as the engine does, and checks every recomputation that it is spared.
+fn follow<P: Program, T: PartialEq>(
+    mut star: Star<P>,
+    changes: &[Change<P::Value>],
+    compute: impl Fn(&Star<P>) -> T,
+    wear: impl Fn(&mut T, Margin, Nudge<P::Value>) -> Margin,
+) -> TestCaseResult {
+    let (mut result, mut margin) = (compute(&star), star.margin.take());
+    for &(number, calls, value) in changes {
+        let before = star.neighbours[number];
+        let after = (calls.unwrap_or(before.0), value.unwrap_or(before.1));
+        star.neighbours[number] = after;
+        if margin > 0 {
+            margin = wear(&mut result, margin, Nudge { before, after });
+        }
+        let fresh = (compute(&star), star.margin.take());
+        if margin == 0 {
+            (result, margin) = fresh;
+        } else {
+            prop_assert!(result == fresh.0, "a stale result has a margin of {margin}");
         }
     }
     Ok(())

@@ -4,9 +4,10 @@
 //! one neighbour at a time, from what the vertex saw when it was last computed to what it sees now.
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieChange, prefetch};
+use tidewater_model::hash::Map;
 use tidewater_programs::{Margin, Nudge, Program};
 
-use super::{Incremental, lengthen};
+use super::{Incremental, Work, lengthen};
 
 /// Each owned vertex's margins for round 1 and later. They lie together, since a new tie wears them all.
 pub(super) struct Margins {
@@ -23,14 +24,9 @@ impl Margins {
         lengthen(&mut self.margins, slot_count * self.rounds);
     }
 
-    #[inline]
-    pub(super) fn at(&mut self, slot: Slot, round: usize) -> &mut Margin {
-        &mut self.margins[slot as usize * self.rounds + round - 1]
-    }
-
-    #[inline]
-    pub(super) fn prefetch(&self, slot: Slot) {
-        prefetch(&self.margins[slot as usize * self.rounds]);
+    /// Keeps the margins with which some vertices have just been computed.
+    pub(super) fn set(&mut self, round: usize, slots: &[Slot], margins: Vec<Margin>) {
+        slots.iter().zip(margins).for_each(|(&slot, margin)| *self.at(slot, round) = margin);
     }
 
     /// For a vertex whose margins were not kept up here: one that has moved in, or that is or was a hub.
@@ -42,6 +38,38 @@ impl Margins {
         let mut margins = Vec::with_capacity(2 * old_slots.len() * self.rounds);
         old_slots.iter().for_each(|&old| margins.extend(&self.margins[old as usize * self.rounds..][..self.rounds]));
         self.margins = margins;
+    }
+
+    #[inline]
+    fn at(&mut self, slot: Slot, round: usize) -> &mut Margin {
+        &mut self.margins[slot as usize * self.rounds + round - 1]
+    }
+
+    /// Uses up the nudges. `wear` will look at the vertex's entry in `results`.
+    #[inline]
+    fn wear<Value: Copy, T>(
+        &mut self,
+        round: usize,
+        results: &[T],
+        Work { nudges, due, .. }: &mut Work<Value>,
+        mut wear: impl FnMut(Slot, Margin, Nudge<Value>) -> Margin,
+    ) {
+        for batch in nudges.chunks(PREFETCH_BATCH) {
+            for &(slot, _) in batch {
+                prefetch(self.at(slot, round));
+                prefetch(&results[slot as usize]);
+            }
+            for &(slot, nudge) in batch {
+                let margin = self.at(slot, round);
+                if *margin > 0 {
+                    *margin = wear(slot, *margin, nudge);
+                }
+                if *margin == 0 {
+                    due.insert(slot);
+                }
+            }
+        }
+        nudges.clear();
     }
 }
 
@@ -63,6 +91,11 @@ impl<P: Program> Incremental<P> {
     /// Nudges the vertices whose ties have changed, as they see that in `round`.
     pub(super) fn nudge_along_ties(&mut self, round: usize) {
         let (values, work) = (&self.values[round - 1], &mut self.work);
+        if work.is_sweep {
+            work.nudges.clear();
+            work.changed.clear();
+            return;
+        }
         for batch in work.ties.chunks(PREFETCH_BATCH) {
             batch.iter().for_each(|change| prefetch(&values[change.other as usize]));
             for &TieChange { slot, other, before, after } in batch {
@@ -75,23 +108,30 @@ impl<P: Program> Incremental<P> {
                 }
             }
         }
+        work.changed.clear();
     }
 
     /// Applies the nudges, and makes due whoever has no margin left for `round`.
-    pub(super) fn wear_margins(&mut self, round: usize) {
-        let (values, work) = (&self.values[round.min(self.schema.rounds - 1)], &mut self.work);
-        for (index, &(slot, nudge)) in work.nudges.iter().enumerate() {
-            if let Some(&(ahead, _)) = work.nudges.get(index + PREFETCH_BATCH / 2) {
-                self.margins.prefetch(ahead);
-                prefetch(&values[ahead as usize]);
+    pub(super) fn wear_values(&mut self, round: usize) {
+        let Self { program, values, margins, work, .. } = self;
+        let values = &values[round];
+        margins
+            .wear(round, values, work, |slot, margin, nudge| program.wear(round, values[slot as usize], margin, nudge));
+    }
+
+    /// The same for the last round. Returns the outcomes that the program has brought up to date by itself.
+    pub(super) fn wear_outcomes(&mut self) -> Map<Slot, P::Outcome> {
+        let Self { program, schema, outcomes, margins, work, .. } = self;
+        let mut amended = Map::default();
+        margins.wear(schema.rounds, outcomes, work, |slot, margin, nudge| {
+            let before = amended.get(&slot).copied().unwrap_or(outcomes[slot as usize]);
+            let mut outcome = before;
+            let margin = program.wear_outcome(&mut outcome, margin, nudge);
+            if outcome != before {
+                amended.insert(slot, outcome);
             }
-            let margin = self.margins.at(slot, round);
-            if *margin > 0 {
-                *margin = self.program.wear(round, values[slot as usize], *margin, nudge);
-            }
-            if *margin == 0 {
-                work.due.insert(slot);
-            }
-        }
+            margin
+        });
+        amended
     }
 }

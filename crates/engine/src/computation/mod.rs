@@ -13,6 +13,7 @@ mod catalog;
 mod groups;
 mod luggage;
 mod margins;
+mod recompute;
 mod rounds;
 mod spread;
 mod surroundings;
@@ -116,6 +117,13 @@ impl<Value> Default for Work<Value> {
     fn default() -> Self {
         let (agitated, ties, vanished, changed, nudges, due) = Default::default();
         Self { agitated, ties, vanished, changed, nudges, due, is_sweep: false, audiences: None }
+    }
+}
+
+impl<Value> Work<Value> {
+    /// The sets keep their bitmaps, which are as large as the partition.
+    fn forget_superstep(&mut self) {
+        (self.agitated, self.ties, self.nudges, self.audiences) = Default::default();
     }
 }
 

@@ -1,13 +1,10 @@
-//! One round of one program: recompute what is due, and take in what others changed.
+//! One round of one program: pass on what has changed here, and take in what others changed.
 
-use std::cell::Cell;
-
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieSlice, prefetch};
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
 use tidewater_model::{Calls, Rank};
-use tidewater_programs::{HUB_DEGREE, Margin, Program, Word};
+use tidewater_programs::Program;
 
 use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
-use super::surroundings::Around;
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
 use crate::epoch::group_home;
@@ -48,15 +45,7 @@ impl<P: Program> Incremental<P> {
         {
             current.copy_from_slice(previous);
         }
-        let due = self.take_due(round, partition);
-        let current = &self.values[round];
-        let (changed, margins) = match round {
-            0 => self.recompute(&due, 0, current, partition, |vertex| self.program.start(vertex)),
-            _ => self.recompute(&due, round, current, partition, |vertex| self.program.step(round, vertex)),
-        };
-        if round > 0 {
-            due.iter().zip(margins).for_each(|(&slot, margin)| *self.margins.at(slot, round) = margin);
-        }
+        let changed = if round == 0 { self.start(partition) } else { self.step(round, partition) };
         self.spread(round, &changed, partition, outbox);
     }
 
@@ -116,15 +105,7 @@ impl<P: Program> Incremental<P> {
         for slot in std::mem::take(&mut self.work.vanished) {
             self.program.group(self.outcomes[slot as usize]).into_iter().for_each(|key| leave(key, slot));
         }
-        let round = self.schema.rounds;
-        let due = self.take_due(round, partition);
-        if let Some(&last) = due.last() {
-            self.outcome_mut(last);
-        }
-        let finish = |vertex: &Around<'_, P>| self.program.finish(vertex);
-        let (changed, margins) = self.recompute(&due, round, &self.outcomes, partition, finish);
-        due.iter().zip(margins).for_each(|(&slot, margin)| *self.margins.at(slot, round) = margin);
-        for Changed { slot, old, new: outcome } in changed {
+        for Changed { slot, old, new: outcome } in self.finish(partition) {
             self.outcomes[slot as usize] = outcome;
             let (id, group) = (partition.id(slot), self.program.group(outcome));
             if let Some(former) = old.and_then(|old| self.program.group(old)).filter(|&former| Some(former) != group) {
@@ -138,64 +119,8 @@ impl<P: Program> Incremental<P> {
                 }
             }
         }
-        (self.work.agitated, self.work.ties, self.work.audiences) = Default::default();
+        self.work.forget_superstep();
         outbox.post(Lane::Members(self.number), members);
         outbox.post(Lane::Leavers(self.number), leavers);
-    }
-
-    fn take_due(&mut self, round: usize, partition: &Partition) -> Vec<Slot> {
-        let is_sweep = std::mem::take(&mut self.work.is_sweep);
-        if round == 0 {
-            self.work.due.extend(self.work.ties.iter().map(|change| change.slot));
-        } else if !is_sweep {
-            self.nudge_along_ties(round);
-            self.wear_margins(round);
-        }
-        self.work.nudges = Vec::new();
-        self.work.changed.clear();
-        if is_sweep {
-            self.work.due.clear();
-            return partition.owned().filter(|&slot| partition.exists(slot)).collect();
-        }
-        self.work.due.extend(self.work.agitated.iter().copied());
-        self.work.due.take_sorted()
-    }
-
-    /// Computes a round for some vertices. Returns where the results differ from `current`, and each one's margin.
-    fn recompute<T: Word>(
-        &self,
-        due: &[Slot],
-        round: usize,
-        current: &[T],
-        partition: &Partition,
-        compute: impl Fn(&Around<'_, P>) -> T,
-    ) -> (Vec<Changed<T>>, Vec<Margin>) {
-        let (is_start, round) = (round == 0, round.saturating_sub(1));
-        let (program, graph, values) = (&self.program, &**partition, self.values[round].as_slice());
-        let (totals, tallies) = (self.totals[round], &self.tallies);
-        let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(due.len()));
-        let fetch_value = |slot| {
-            if !is_start {
-                prefetch(&values[slot as usize])
-            }
-        };
-        for (index, slot) in graph.prefetching(due, fetch_value).enumerate() {
-            if let Some(&ahead) = due.get(index + PREFETCH_BATCH / 4) {
-                prefetch(&current[ahead as usize]);
-            }
-            // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
-            let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
-            let ties = if is_deaf || is_start { TieSlice::default() } else { graph.tie_slice(slot) };
-            let margin = Cell::new(0);
-            let vertex = Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies, margin };
-            let new = compute(&vertex);
-            margins.push(vertex.margin.get());
-            let old = (!partition.changes().created.contains(slot)).then_some(current[slot as usize]);
-            if old != Some(new) {
-                graph.index().prefetch_id(slot);
-                changed.push(Changed { slot, old, new });
-            }
-        }
-        (changed, margins)
     }
 }
