@@ -27,7 +27,10 @@ brokers=$(printf '%s:9092,' "${hosts[@]:0:services}")
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
 export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG=kafka://${brokers%,}/$name
 export TIDEWATER_COORDINATORS=${hosts[0]}:7402,${hosts[3]}:7402
-export TIDEWATER_STORE="s3://tidewater/$name?endpoints=http://$host:8333,http://$master:8333"
+# Its own S3 gateway, and the next eleven. While a volume server is dead, a read that hangs at one may succeed at another.
+stores=("${hosts[@]:me}" "${hosts[@]:0:me}")
+endpoints=$(printf 'http://%s:8333,' "${stores[@]:0:12}")
+export TIDEWATER_STORE="s3://tidewater/$name?endpoints=${endpoints%,}"
 mkdir -p "$dir" "$logs"
 
 # Keeps a program running in the background, unless it is running already. Status 78 asks for an operator.

@@ -195,7 +195,8 @@ impl IdIndex {
         self.buckets.grow(self.bucket_mask + 1);
         let mut buckets = self.buckets.edit();
         for slot in self.used.ones() {
-            let id = self.ids[slot];
+            let (id, ahead) = (self.ids[slot], self.ids[(slot + PREFETCH_BATCH).min(self.used.len() - 1)]);
+            prefetch(buckets.item(mix(ahead) as usize & self.bucket_mask));
             let mut bucket = mix(id) as usize & self.bucket_mask;
             while *buckets.item(bucket) != EMPTY {
                 bucket = (bucket + 1) & self.bucket_mask;

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::{FormatError, append, take};
 
-use crate::{End, Graph, Link};
+use crate::{End, Graph, Link, PREFETCH_BATCH};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -46,29 +46,57 @@ impl Journal {
 impl Graph {
     /// Does again what a [`Journal`] recorded.
     pub fn replay(&mut self, mut journal: &[u8]) -> Result<(), FormatError> {
+        let mut batch = Vec::with_capacity(PREFETCH_BATCH);
         while !journal.is_empty() {
-            let slot = match take(&mut journal)? {
-                Entry::Link(vertex, other, link) => {
-                    let (slot, other) = (self.admit(vertex), self.admit(other));
-                    self.set_link(slot, other, link);
-                    slot
-                }
-                Entry::Flag(vertex, is_flagged) => {
-                    let slot = self.admit(vertex);
-                    self.flagged.set(slot as usize, is_flagged);
-                    slot
-                }
-                Entry::Place(vertex) => {
-                    let slot = self.admit(vertex);
-                    if vertex.place.owner() != self.rank {
-                        self.disown(slot);
-                    }
-                    continue;
-                }
-            };
-            let exists = self.exists(slot);
-            self.owned.set(slot as usize, exists);
+            batch.push(take(&mut journal)?);
+            if batch.len() == PREFETCH_BATCH || journal.is_empty() {
+                self.prefetch_for(&batch);
+                batch.drain(..).for_each(|entry| self.redo(entry));
+            }
         }
         Ok(())
+    }
+
+    fn prefetch_for(&self, batch: &[Entry]) {
+        let vertices =
+            batch.iter().map(|(Entry::Link(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
+        let neighbours = batch.iter().filter_map(|entry| match entry {
+            Entry::Link(_, neighbour, _) => Some(neighbour.id),
+            _ => None,
+        });
+        let mut owned = Vec::with_capacity(PREFETCH_BATCH);
+        self.index.prefetch(vertices, |slot| {
+            self.prefetch_place(slot);
+            if self.owns(slot) {
+                self.ties.lists().prefetch_page(slot);
+                owned.push(slot);
+            }
+        });
+        self.index.prefetch(neighbours, |slot| self.prefetch_place(slot));
+        owned.into_iter().for_each(|slot| self.ties.lists().prefetch_for_change(slot));
+    }
+
+    fn redo(&mut self, entry: Entry) {
+        let slot = match entry {
+            Entry::Link(vertex, other, link) => {
+                let (slot, other) = (self.admit(vertex), self.admit(other));
+                self.set_link(slot, other, link);
+                slot
+            }
+            Entry::Flag(vertex, is_flagged) => {
+                let slot = self.admit(vertex);
+                self.flagged.set(slot as usize, is_flagged);
+                slot
+            }
+            Entry::Place(vertex) => {
+                let slot = self.admit(vertex);
+                if vertex.place.owner() != self.rank && self.owns(slot) {
+                    self.disown(slot);
+                }
+                return;
+            }
+        };
+        let exists = self.exists(slot);
+        self.owned.set(slot as usize, exists);
     }
 }

@@ -1,24 +1,27 @@
 //! Objects in a folder or on S3, through the `object_store` crate.
 //!
 //! A frozen S3 server accepts connections and never answers, so every call has a short limit of ours and moves on to
-//! the next endpoint. The one that last answered is asked first.
+//! the next endpoint. The one that last answered is asked first. A read does not wait for that limit to try again:
+//! behind a sound endpoint there may be a dead server, which some requests are sent to and others are not.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use tidewater_host::{Store, StoreError};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::OpenError;
 
@@ -26,6 +29,10 @@ use crate::OpenError;
 const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// A transfer is given this much time for its bytes on top of that.
 const BYTES_PER_SECOND_MIN: f64 = 2e6;
+/// A read is hedged once it has taken this many times as long to begin as the last one did, so that a store which is
+/// merely busy is not given more to do.
+const HEDGE_LATENCIES: u32 = 3;
+const HEDGE_PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// Where a cluster's checkpoints are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,12 +125,14 @@ fn split_list(list: &str) -> Vec<String> {
 struct Objects {
     endpoints: Vec<Endpoint>,
     favourite: AtomicUsize,
+    hedger: Arc<Hedger>,
     runtime: Handle,
 }
 
 impl Objects {
     fn over(endpoints: Vec<Endpoint>, runtime: &Handle) -> Arc<dyn Store> {
-        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), runtime: runtime.clone() })
+        let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
+        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), hedger, runtime: runtime.clone() })
     }
 
     /// Tries the endpoints in turn. Some stores tell each other of new objects late, so a miss moves on as well.
@@ -160,9 +169,12 @@ impl Store for Objects {
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-        let get = |store: Endpoint, key: Key| async move {
-            let found = in_time(0, store.get(&key)).await?;
-            in_time(found.meta.size, found.bytes()).await
+        let get = |store: Endpoint, key: Key| {
+            let hedger = Arc::clone(&self.hedger);
+            async move {
+                let found = in_time(0, hedger.begin(&store, &key)).await?;
+                in_time(found.meta.size, found.bytes()).await
+            }
         };
         self.in_turn(key, get).await
     }
@@ -182,6 +194,46 @@ impl Store for Objects {
         match self.in_turn(key, |store, key| async move { in_time(0, store.delete(&key)).await }).await {
             Err(StoreError::Missing(_)) => Ok(()),
             outcome => outcome,
+        }
+    }
+}
+
+/// Repeats reads that are slow to begin.
+struct Hedger {
+    endpoints: Vec<Endpoint>,
+    /// How long the last read took to begin.
+    latency_micros: AtomicU64,
+}
+
+impl Hedger {
+    /// What `first` answers, unless a repeat of the request finds the object sooner, there or at another endpoint.
+    async fn begin(&self, first: &Endpoint, key: &Key) -> object_store::Result<GetResult> {
+        let ask = async |store: &Endpoint| {
+            let began = Instant::now();
+            let found = store.get(key).await?;
+            self.latency_micros.store(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+            Ok(found)
+        };
+        let repeats = async {
+            let (mut pending, mut pause) = (FuturesUnordered::new(), HEDGE_PAUSE_MIN);
+            // Others come first: SeaweedFS, for one, lets a repeat wait on the download that the first request began.
+            let mut endpoints = self.endpoints.iter().cycle().skip_while(|other| !Arc::ptr_eq(other, first)).skip(1);
+            loop {
+                pause = pause.max(Duration::from_micros(self.latency_micros.load(Ordering::Relaxed)) * HEDGE_LATENCIES);
+                let due = Instant::now() + pause;
+                while let Ok(Some(outcome)) = timeout_at(due, pending.next()).await {
+                    if let Ok(found) = outcome {
+                        return found;
+                    }
+                }
+                sleep_until(due).await;
+                pending.extend(endpoints.next().map(&ask));
+                pause += pause / 4;
+            }
+        };
+        tokio::select! {
+            outcome = ask(first) => outcome,
+            found = repeats => Ok(found),
         }
     }
 }

@@ -1,14 +1,15 @@
 //! Reading a checkpoint back: from this worker's own disk if what is there checks out, and otherwise from the store.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_graph::Graph;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::Rank;
-use tidewater_model::format::take;
+use tidewater_model::format::{FormatError, take};
 
 use super::{Kind, key, open};
 use crate::Checkpoint;
@@ -18,7 +19,26 @@ use crate::tasks::RETRY_PAUSE;
 
 /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
-const FETCHES_AT_ONCE: usize = 16;
+const FETCHES_AT_ONCE: usize = 32;
+
+/// One worker's share of a checkpoint, as it was stored.
+pub(crate) struct Stored {
+    rank: Rank,
+    base: Vec<u8>,
+    deltas: Vec<Bytes>,
+}
+
+impl Stored {
+    /// The graph that the worker held. `lap` is told as each stage ends.
+    pub(crate) fn into_graph(self, mut lap: impl FnMut(&'static str)) -> Result<Graph, FormatError> {
+        let mut graph = Graph::read(&self.base)?;
+        drop(self.base);
+        lap("base");
+        self.deltas.into_iter().try_for_each(|delta| graph.replay(&delta))?;
+        lap("deltas");
+        graph.checked(self.rank)
+    }
+}
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
@@ -34,29 +54,34 @@ impl<'a> Loader<'a> {
         Self { host, patience: if is_only_copy { Duration::MAX } else { STORE_PATIENCE }, down_since: Mutex::default() }
     }
 
-    /// The graph that the worker `rank` held.
-    pub(crate) async fn graph(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Graph, EpochError> {
-        let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
-        let first = self.fetch(key(epoch, base, Kind::Base(rank, 0))).await?;
-        let (part_count, bytes): (usize, &[u8]) = take(&mut &*first)?;
-        let parts = (1..part_count).map(|part| key(epoch, base, Kind::Base(rank, part)));
-        let deltas = (base..=checkpoint.head).skip(1).map(|cut| key(epoch, cut, Kind::Delta(rank)));
-        let mut objects = stream::iter(parts.chain(deltas)).map(|key| self.fetch(key)).buffered(FETCHES_AT_ONCE);
-        let mut bytes = bytes.to_vec();
-        for _ in 1..part_count {
-            let part = objects.next().await.expect("every part was asked for")?;
-            bytes.extend(take::<(usize, &[u8])>(&mut &*part)?.1);
-        }
-        let mut graph = Graph::read(&bytes)?;
-        drop(bytes);
-        while let Some(delta) = objects.next().await {
-            graph.replay(&delta?)?;
-        }
-        Ok(graph.checked(rank)?)
+    pub(crate) async fn share(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
+        let (epoch, cut) = (&checkpoint.epoch, checkpoint.base);
+        let part = |number| key(epoch, cut, Kind::Base(rank, number));
+        let base = async {
+            let first = self.fetch(part(0)).await?;
+            let (count, _): (usize, &[u8]) = take(&mut &*first)?;
+            let parts = self.fetch_all((1..count).map(part)).await?;
+            let mut base = Vec::with_capacity(first.len() + parts.iter().map(Bytes::len).sum::<usize>());
+            for part in [first].into_iter().chain(parts) {
+                base.extend(take::<(usize, &[u8])>(&mut &*part)?.1);
+            }
+            Ok(base)
+        };
+        let deltas = (cut..=checkpoint.head).skip(1).map(|cut| key(epoch, cut, Kind::Delta(rank)));
+        let (base, deltas) = futures::try_join!(base, self.fetch_all(deltas))?;
+        Ok(Stored { rank, base, deltas })
     }
 
     pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {
         Ok(take(&mut &*self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
+    }
+
+    /// They are fetched in any order, so that one which is slow to come holds up no other.
+    async fn fetch_all(&self, keys: impl Iterator<Item = String>) -> Result<Vec<Bytes>, EpochError> {
+        let fetches =
+            stream::iter(keys.enumerate()).map(|(number, key)| self.fetch(key).map_ok(move |got| (number, got)));
+        let objects: BTreeMap<usize, Bytes> = fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
+        Ok(objects.into_values().collect())
     }
 
     async fn fetch(&self, key: String) -> Result<Bytes, EpochError> {

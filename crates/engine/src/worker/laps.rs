@@ -1,4 +1,4 @@
-//! Where a superstep's time went, for whoever asks why one was slow.
+//! Where the time of a superstep or a recovery went, for whoever asks why one was slow.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,10 @@ impl Laps {
 
     pub(super) fn elapsed(&self) -> Duration {
         self.runtime.now() - self.began
+    }
+
+    pub(super) fn log_loading(&self, vertices: u64) {
+        tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.laps);
     }
 
     pub(super) fn log(&self, order: &Order) {

@@ -43,22 +43,27 @@ impl Run {
         let (host, settings) = (&node.host, &epoch.settings);
         let layout = Layout { epoch: Arc::clone(epoch), schemas: node.config.catalog.schemas(&settings.programs)? };
         let mut exchange = Exchange::new(host, epoch, rank, &node.mailbox);
-        let epoch_began = host.runtime.now();
+        let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
 
-        let Inheritance { graph, parcels, sequencer } = inherit(node, epoch, rank, &control, &mut exchange).await?;
+        let Inheritance { graph, parcels, sequencer } =
+            inherit(node, epoch, rank, &control, &mut exchange, &mut laps).await?;
+        laps.end("agree");
         let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, &node.desk));
 
         let mut partition = Partition::new(graph);
+        laps.end("index");
         let inbox = exchange.exchange(Outbox::of(Lane::Parcels, parcels)).await?;
         for item in inbox.items::<Parcel>(Lane::Parcels) {
             partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex is in two partitions"))?;
         }
         drop(inbox);
+        laps.end("parcels");
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.members.len());
         directory.absorb(Lane::Places, &exchange.exchange(Outbox::of(Lane::Places, owned)).await?)?;
-        tracing::info!(vertices = partition.counts().vertices, took = ?host.runtime.now() - epoch_began, "loaded");
+        laps.end("directory");
+        laps.log_loading(partition.counts().vertices);
 
         Ok(Self {
             node: Arc::clone(node),
@@ -83,7 +88,7 @@ impl Run {
             stirred: Vec::new(),
             moves: 0,
             epoch_began,
-            laps: Laps::start(&host.runtime),
+            laps,
         })
     }
 }
@@ -95,10 +100,11 @@ async fn inherit(
     rank: Rank,
     control: &ControlState,
     exchange: &mut Exchange,
+    laps: &mut Laps,
 ) -> Result<Inheritance, EpochError> {
     let loader = Loader::new(&node.host, &control.checkpoints);
     for checkpoint in &control.checkpoints {
-        let outcome = read_share(&loader, checkpoint, epoch, rank).await;
+        let outcome = read_share(&loader, checkpoint, epoch, rank, laps).await;
         let mut outbox = Outbox::default();
         if let Err(error) = &outcome {
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
@@ -120,11 +126,17 @@ async fn read_share(
     checkpoint: &Checkpoint,
     epoch: &Epoch,
     rank: Rank,
+    laps: &mut Laps,
 ) -> Result<Inheritance, EpochError> {
     let (heirs, worker_count) = (heirs(&checkpoint.epoch.members, &epoch.members), epoch.members.len());
+    // Hash placement has no other way to give new workers their share, or to undo what another strategy did.
+    let is_rehashed = epoch.settings.placement == Strategy::Hash
+        && (worker_count > heirs.len() || checkpoint.epoch.settings.placement != Strategy::Hash);
     let new_owner = |id: VertexId, old_owner: Rank| match heirs.get(old_owner) {
-        Some(&Some(heir)) if epoch.settings.placement != Strategy::Hash => heir,
-        _ => home(id, worker_count),
+        _ if is_rehashed => home(id, worker_count),
+        Some(&Some(heir)) => heir,
+        // Not by their homes: a partition that was placed by hash would land on one or two workers.
+        _ => home(id ^ epoch.nonce, worker_count),
     };
     let mut share = Inheritance::nothing(epoch, rank);
     let mut orphan_readers = (0..worker_count).rev().cycle();
@@ -132,8 +144,11 @@ async fn read_share(
         if heir.or_else(|| orphan_readers.next()) != Some(rank) {
             continue;
         }
-        let mut graph = loader.graph(checkpoint, old_rank).await?;
+        let stored = loader.share(checkpoint, old_rank).await?;
+        laps.end("fetch");
+        let mut graph = stored.into_graph(|stage| laps.end(stage))?;
         graph.reassign(heir, new_owner, |parcel| share.parcels.write(parcel.vertex.place.owner(), &parcel));
+        laps.end("check");
         if heir.is_some() {
             share.graph = graph;
         }

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tidewater_harness::weed;
 use tidewater_host::StoreError;
 use tidewater_storage::open_store;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::any_store;
@@ -48,6 +49,20 @@ fn shell(weed: &Path, masters: &str, order: &str) -> String {
     String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap()
 }
 
+/// Stands before the server whose ports begin at `port`, and never answers its first connection. Returns its own `port`.
+async fn deaf_at_first(port: u16) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own_port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        let _ignored = listener.accept().await;
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(("127.0.0.1", port + 6)).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    own_port - 6
+}
+
 /// Credentials come from the environment, so the test runs in a copy of this process that has them.
 #[tokio::test(flavor = "multi_thread")]
 async fn conforms_and_gets_past_failed_servers() {
@@ -77,6 +92,9 @@ async fn conforms_and_gets_past_failed_servers() {
     let store = open("tide/some/prefix", &ports);
     any_store::conforms(store.clone()).await;
     assert_eq!(open("tide", &ports).get("some/prefix/a/b").await.unwrap(), "a/b");
+
+    let hedged = open("tide/some/prefix", &[deaf_at_first(ports[0]).await]);
+    assert_eq!(hedged.get("a/b").await.unwrap(), "a/b");
 
     let mark = "an object that is in every server's own files";
     store.put("mark", mark.into()).await.unwrap();
