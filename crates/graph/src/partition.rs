@@ -85,7 +85,8 @@ impl Partition {
     /// Takes charge of a graph.
     pub fn new(graph: Graph) -> Self {
         let mut counts = Counts::default();
-        for slot in graph.owned() {
+        let owned: Vec<Slot> = graph.owned().collect();
+        for slot in graph.prefetching(&owned, |slot| graph.index.prefetch_id(slot)) {
             let id = graph.id(slot);
             counts.count_vertex(Sign::ADD, id, graph.rank);
             graph.ties(slot).for_each(|tie| {
@@ -380,24 +381,26 @@ impl Partition {
 /// Turns the cut ties round, by a counting sort.
 fn find_watchers(graph: &Graph) -> Lists<Slot> {
     let slot_count = graph.index.slot_count();
-    let for_each_cut_tie = |visit: &mut dyn FnMut(Slot, usize)| {
-        for slot in graph.owned() {
-            graph.ties(slot).filter(|tie| !graph.owns(tie.other)).for_each(|tie| visit(slot, tie.other as usize));
-        }
-    };
     let mut bounds = vec![0_u32; slot_count as usize + 1];
-    for_each_cut_tie(&mut |_, mirror| bounds[mirror] += 1);
+    for_each_cut_tie(graph, |_, mirror| bounds[mirror] += 1);
     let mut total = 0;
     for bound in &mut bounds {
         total += *bound;
         *bound = total;
     }
     let mut watchers = vec![0; total as usize];
-    for_each_cut_tie(&mut |slot, mirror| {
+    for_each_cut_tie(graph, |slot, mirror| {
         bounds[mirror] -= 1;
         watchers[bounds[mirror] as usize] = slot;
     });
     Lists::build(slot_count, |mirror, list| {
         list.extend_from_slice(&watchers[bounds[mirror as usize] as usize..bounds[mirror as usize + 1] as usize]);
     })
+}
+
+fn for_each_cut_tie(graph: &Graph, mut visit: impl FnMut(Slot, usize)) {
+    for slot in graph.owned() {
+        let ties = graph.tie_slice(slot);
+        ties.calls().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
+    }
 }

@@ -1,11 +1,12 @@
 //! A whole graph as bytes: the base of a checkpoint. Ties refer to slots, so reading one back hashes each id only once.
 
 use serde::Serialize;
-use tidewater_model::Rank;
+use serde::de::DeserializeOwned;
 use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::{Calls, Rank};
 
 use crate::ties::Ties;
-use crate::{End, Graph, Slot, Tie};
+use crate::{End, Graph, PREFETCH_BATCH, Slot, Tie};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
 const FREE: Slot = Slot::MAX;
@@ -29,30 +30,36 @@ impl Graph {
         ties.drain(|slot, ties| {
             if dense.get(slot as usize).is_some_and(|&number| number != FREE) {
                 parts.append(&ties.len());
-                ties.iter().for_each(|tie| parts.append(&Tie { other: dense[tie.other as usize], link: tie.link }));
+                ties.iter()
+                    .for_each(|tie| Tie { other: dense[tie.other as usize], link: tie.link }.write(parts.room()));
             }
         });
         parts.parts
     }
 
-    /// The inverse of [`Graph::into_parts`], given the parts end to end.
-    pub fn read(mut bytes: &[u8]) -> Result<Self, FormatError> {
-        let (rank, vertices, flagged): (_, Vec<End>, Vec<Slot>) = take(&mut bytes)?;
+    /// The inverse of [`Graph::into_parts`].
+    pub fn from_parts(parts: &[&[u8]]) -> Result<Self, FormatError> {
+        let mut source = Source { part: &[], later: parts };
+        let rank = take(source.bytes())?;
+        let (vertices, flagged): (Vec<End>, Vec<Slot>) = (source.take_list()?, source.take_list()?);
         let slot_count = vertices.len() as Slot;
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
         let mut read_ties = |ties: &mut Vec<Tie>| -> Result<(), FormatError> {
-            for _ in 0..take::<usize>(&mut bytes)? {
-                ties.push(Some(take::<Tie>(&mut bytes)?).filter(|tie| tie.other < slot_count).ok_or(MALFORMED)?);
+            for _ in 0..take::<usize>(source.bytes())? {
+                ties.push(Some(Tie::read(source.bytes())?).filter(|tie| tie.other < slot_count).ok_or(MALFORMED)?);
             }
             Ok(())
         };
         let ties = Ties::build(slot_count, |_, ties| is_sound = is_sound && read_ties(ties).is_ok());
-        if !is_sound || !bytes.is_empty() {
+        if !is_sound || !source.bytes().is_empty() {
             return Err(MALFORMED);
         }
         let owned = (0..slot_count).filter(|&slot| vertices[slot as usize].place.owner() == rank);
         let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), ties);
-        let are_distinct = vertices.iter().zip(0..).all(|(vertex, slot)| graph.index.slot(vertex.id) == Some(slot));
+        let are_distinct = vertices.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)).all(|(batch, first)| {
+            graph.index.prefetch(batch.iter().map(|vertex| vertex.id), drop);
+            batch.iter().zip(first..).all(|(vertex, slot)| graph.index.slot(vertex.id) == Some(slot))
+        });
         if are_distinct { Ok(graph) } else { Err(MALFORMED) }
     }
 
@@ -62,10 +69,10 @@ impl Graph {
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
             last_tied_to[slot as usize] = slot;
-            let is_first = |tie: Tie| {
-                !tie.link.is_empty() && std::mem::replace(&mut last_tied_to[tie.other as usize], slot) != slot
+            let is_first = |(other, calls): (Slot, Calls)| {
+                calls != Calls::default() && std::mem::replace(&mut last_tied_to[other as usize], slot) != slot
             };
-            !is_misplaced && self.exists(slot) == self.owns(slot) && self.ties(slot).all(is_first)
+            !is_misplaced && self.exists(slot) == self.owns(slot) && self.tie_slice(slot).calls().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
@@ -79,13 +86,40 @@ struct Parts {
 
 impl Parts {
     /// More than any one item takes.
-    const ITEM_BYTES: usize = 32;
+    const ITEM_BYTES: usize = 48;
 
     #[inline]
     fn append(&mut self, item: &impl Serialize) {
+        append(self.room(), item);
+    }
+
+    /// Where the next item goes.
+    #[inline]
+    fn room(&mut self) -> &mut Vec<u8> {
         if self.parts.last().is_none_or(|part| part.len() + Self::ITEM_BYTES > self.part_bytes) {
             self.parts.push(Vec::with_capacity(self.part_bytes));
         }
-        append(self.parts.last_mut().expect("there is a part with room"), item);
+        self.parts.last_mut().expect("there is a part with room")
+    }
+}
+
+/// The parts that are yet to be read. No item lies across two of them.
+struct Source<'a> {
+    part: &'a [u8],
+    later: &'a [&'a [u8]],
+}
+
+impl<'a> Source<'a> {
+    /// Where the next item is.
+    #[inline]
+    fn bytes(&mut self) -> &mut &'a [u8] {
+        if self.part.is_empty() {
+            self.part = self.later.split_off_first().copied().unwrap_or_default();
+        }
+        &mut self.part
+    }
+
+    fn take_list<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, FormatError> {
+        (0..take::<usize>(self.bytes())?).map(|_| take(self.bytes())).collect()
     }
 }

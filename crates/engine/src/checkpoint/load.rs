@@ -24,20 +24,26 @@ const FETCHES_AT_ONCE: usize = 32;
 /// One worker's share of a checkpoint, as it was stored.
 pub(crate) struct Stored {
     rank: Rank,
-    base: Vec<u8>,
+    base: Vec<Bytes>,
     deltas: Vec<Bytes>,
 }
 
 impl Stored {
     /// The graph that the worker held. `lap` is told as each stage ends.
     pub(crate) fn into_graph(self, mut lap: impl FnMut(&'static str)) -> Result<Graph, FormatError> {
-        let mut graph = Graph::read(&self.base)?;
+        let parts = self.base.iter().map(|part| Ok(split_part(part)?.1)).collect::<Result<Vec<_>, _>>()?;
+        let mut graph = Graph::from_parts(&parts)?;
         drop(self.base);
         lap("base");
         self.deltas.into_iter().try_for_each(|delta| graph.replay(&delta))?;
         lap("deltas");
         graph.checked(self.rank)
     }
+}
+
+/// How many parts a base has, and this one's bytes.
+fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
+    take(&mut part)
 }
 
 pub(crate) struct Loader<'a> {
@@ -59,13 +65,8 @@ impl<'a> Loader<'a> {
         let part = |number| key(epoch, cut, Kind::Base(rank, number));
         let base = async {
             let first = self.fetch(part(0)).await?;
-            let (count, _): (usize, &[u8]) = take(&mut &*first)?;
-            let parts = self.fetch_all((1..count).map(part)).await?;
-            let mut base = Vec::with_capacity(first.len() + parts.iter().map(Bytes::len).sum::<usize>());
-            for part in [first].into_iter().chain(parts) {
-                base.extend(take::<(usize, &[u8])>(&mut &*part)?.1);
-            }
-            Ok(base)
+            let others = self.fetch_all((1..split_part(&first)?.0).map(part)).await?;
+            Ok([first].into_iter().chain(others).collect())
         };
         let deltas = (cut..=checkpoint.head).skip(1).map(|cut| key(epoch, cut, Kind::Delta(rank)));
         let (base, deltas) = futures::try_join!(base, self.fetch_all(deltas))?;
