@@ -119,13 +119,18 @@ impl Graph {
     #[inline]
     pub fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
         const STRIDE: usize = 6;
-        slots.iter().enumerate().map(move |(index, &slot)| {
-            if let Some(ahead) = slots.get(index..=index + 3 * STRIDE) {
-                self.ties.lists().prefetch_page(ahead[3 * STRIDE]);
-                self.ties.lists().prefetch_items(ahead[2 * STRIDE]);
-                also(ahead[STRIDE]);
-                self.ties.lists().short(ahead[STRIDE]).iter().for_each(|tie| also(tie.key()));
-            }
+        let fetch = move |front: usize| {
+            let behind = |strides: usize| slots.get(front.wrapping_sub(strides * STRIDE)).into_iter().copied();
+            behind(0).for_each(|slot| self.ties.lists().prefetch_page(slot));
+            behind(1).for_each(|slot| self.ties.lists().prefetch_items(slot));
+            behind(2).for_each(|slot| {
+                also(slot);
+                self.ties.lists().short(slot).iter().for_each(|tie| also(tie.key()));
+            });
+        };
+        (0..3 * STRIDE).for_each(&fetch);
+        slots.iter().zip(3 * STRIDE..).map(move |(&slot, front)| {
+            fetch(front);
             slot
         })
     }
