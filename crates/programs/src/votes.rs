@@ -1,12 +1,13 @@
 //! Counting votes.
 
 use smallvec::SmallVec;
+use tidewater_model::hash::Map;
 
 use crate::Margin;
 
-/// The size of the table in which a few votes find the earlier ones for the same key. More votes than this are sorted.
+/// The size of the table in which a few votes find the earlier ones for the same key.
 const BUCKETS: usize = 256;
-const HASHED_VOTES_MAX: usize = BUCKETS / 2;
+const FEW_VOTES_MAX: usize = BUCKETS / 2;
 
 /// Some votes for one key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,18 +48,20 @@ impl Winner {
 #[inline]
 pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
     // Gathering first lets the reads of neighbours' values overlap.
-    let mut cast = SmallVec::<[Vote; HASHED_VOTES_MAX]>::new();
+    let mut cast = SmallVec::<[Vote; FEW_VOTES_MAX]>::new();
     cast.extend(votes);
-    if cast.len() <= HASHED_VOTES_MAX {
-        add_up_by_hashing(&mut cast)
+    if cast.len() <= FEW_VOTES_MAX {
+        add_up_few(&mut cast);
+        elect(cast.iter().copied())
     } else {
-        add_up_by_sorting(&mut cast)
+        let mut totals = Map::<u64, u64>::with_capacity_and_hasher(cast.len(), Default::default());
+        cast.iter().for_each(|vote| *totals.entry(vote.key).or_default() += vote.amount);
+        elect(totals.into_iter().map(|(key, amount)| Vote { key, amount }))
     }
-    elect(&cast)
 }
 
 /// Moves each vote's amount to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
-fn add_up_by_hashing(votes: &mut [Vote]) {
+fn add_up_few(votes: &mut [Vote]) {
     const NONE: u8 = u8::MAX;
     let mut firsts = [NONE; BUCKETS];
     for index in 0..votes.len() {
@@ -77,18 +80,11 @@ fn add_up_by_hashing(votes: &mut [Vote]) {
     }
 }
 
-fn add_up_by_sorting(votes: &mut [Vote]) {
-    votes.sort_unstable_by_key(|vote| vote.key);
-    for same in votes.chunk_by_mut(|first, second| first.key == second.key) {
-        same[0].amount = same.iter_mut().map(|vote| std::mem::take(&mut vote.amount)).sum();
-    }
-}
-
 /// Each key's standing is one number, its amount and then its inverted key, so that a difference allows for draws.
-fn elect(totals: &[Vote]) -> Option<Winner> {
+fn elect(totals: impl Iterator<Item = Vote>) -> Option<Winner> {
     // The strongest that a key with no votes can be.
     let unseen = u128::from(u64::MAX);
-    let standings = totals.iter().map(|vote| u128::from(vote.amount) << 64 | u128::from(!vote.key));
+    let standings = totals.map(|vote| u128::from(vote.amount) << 64 | u128::from(!vote.key));
     let (best, second) = standings
         .fold((unseen, unseen), |(best, second), standing| (best.max(standing), second.max(best.min(standing))));
     (best > unseen).then(|| Winner { key: !(best as u64), margin: as_margin(((best - second - 1) >> 64) as u64 + 1) })

@@ -104,7 +104,7 @@ impl<P: Program> Incremental<P> {
             let (_, Belongings { id, outcome, tallies }) = item?;
             let slot = known_slot(partition, id)?;
             *self.outcome_mut(slot) = take_plain(&mut outcome.as_slice())?;
-            self.margins.forget(slot);
+            self.forget_margins(slot);
             if tallies.len() == self.schema.rounds {
                 let tally = |votes: Vec<_>| votes.into_iter().map(|(key, amount)| Vote { key, amount }).collect();
                 self.tallies.insert(slot, tallies.into_iter().map(tally).collect());

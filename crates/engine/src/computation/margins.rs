@@ -7,71 +7,7 @@ use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieChange, prefetch};
 use tidewater_model::hash::Map;
 use tidewater_programs::{Margin, Nudge, Program};
 
-use super::{Incremental, Work, lengthen};
-
-/// Each owned vertex's margins for round 1 and later. They lie together, since a new tie wears them all.
-pub(super) struct Margins {
-    rounds: usize,
-    margins: Vec<Margin>,
-}
-
-impl Margins {
-    pub(super) fn new(rounds: usize) -> Self {
-        Self { rounds, margins: Vec::new() }
-    }
-
-    pub(super) fn make_room(&mut self, slot_count: usize) {
-        lengthen(&mut self.margins, slot_count * self.rounds);
-    }
-
-    /// Keeps the margins with which some vertices have just been computed.
-    pub(super) fn set(&mut self, round: usize, slots: &[Slot], margins: Vec<Margin>) {
-        slots.iter().zip(margins).for_each(|(&slot, margin)| *self.at(slot, round) = margin);
-    }
-
-    /// For a vertex whose margins were not kept up here: one that has moved in, or that is or was a hub.
-    pub(super) fn forget(&mut self, slot: Slot) {
-        self.margins[slot as usize * self.rounds..][..self.rounds].fill(0);
-    }
-
-    pub(super) fn renumber(&mut self, old_slots: &[Slot]) {
-        let mut margins = Vec::with_capacity(2 * old_slots.len() * self.rounds);
-        old_slots.iter().for_each(|&old| margins.extend(&self.margins[old as usize * self.rounds..][..self.rounds]));
-        self.margins = margins;
-    }
-
-    #[inline]
-    fn at(&mut self, slot: Slot, round: usize) -> &mut Margin {
-        &mut self.margins[slot as usize * self.rounds + round - 1]
-    }
-
-    /// Uses up the nudges. `wear` will look at the vertex's entry in `results`.
-    #[inline]
-    fn wear<Value: Copy, T>(
-        &mut self,
-        round: usize,
-        results: &[T],
-        Work { nudges, due, .. }: &mut Work<Value>,
-        mut wear: impl FnMut(Slot, Margin, Nudge<Value>) -> Margin,
-    ) {
-        for batch in nudges.chunks(PREFETCH_BATCH) {
-            for &(slot, _) in batch {
-                prefetch(self.at(slot, round));
-                prefetch(&results[slot as usize]);
-            }
-            for &(slot, nudge) in batch {
-                let margin = self.at(slot, round);
-                if *margin > 0 {
-                    *margin = wear(slot, *margin, nudge);
-                }
-                if *margin == 0 {
-                    due.insert(slot);
-                }
-            }
-        }
-        nudges.clear();
-    }
-}
+use super::{Incremental, Work};
 
 impl<P: Program> Incremental<P> {
     /// Nudges the vertices that are tied to mirrors whose values have changed, given the old values.
@@ -115,15 +51,16 @@ impl<P: Program> Incremental<P> {
     pub(super) fn wear_values(&mut self, round: usize) {
         let Self { program, values, margins, work, .. } = self;
         let values = &values[round];
-        margins
-            .wear(round, values, work, |slot, margin, nudge| program.wear(round, values[slot as usize], margin, nudge));
+        work.wear(&mut margins[round - 1], values, |slot, margin, nudge| {
+            program.wear(round, values[slot as usize], margin, nudge)
+        });
     }
 
     /// The same for the last round. Returns the outcomes that the program has brought up to date by itself.
     pub(super) fn wear_outcomes(&mut self) -> Map<Slot, P::Outcome> {
         let Self { program, schema, outcomes, margins, work, .. } = self;
         let mut amended = Map::default();
-        margins.wear(schema.rounds, outcomes, work, |slot, margin, nudge| {
+        work.wear(&mut margins[schema.rounds - 1], outcomes, |slot, margin, nudge| {
             let before = amended.get(&slot).copied().unwrap_or(outcomes[slot as usize]);
             let mut outcome = before;
             let margin = program.wear_outcome(&mut outcome, margin, nudge);
@@ -133,5 +70,43 @@ impl<P: Program> Incremental<P> {
             margin
         });
         amended
+    }
+
+    /// Keeps the margins with which some vertices have just been computed.
+    pub(super) fn set_margins(&mut self, round: usize, slots: &[Slot], margins: Vec<Margin>) {
+        slots.iter().zip(margins).for_each(|(&slot, margin)| self.margins[round - 1][slot as usize] = margin);
+    }
+
+    /// For a vertex whose margins were not kept up here: one that has moved in, or that is or was a hub.
+    pub(super) fn forget_margins(&mut self, slot: Slot) {
+        self.margins.iter_mut().for_each(|margins| margins[slot as usize] = 0);
+    }
+}
+
+impl<Value: Copy> Work<Value> {
+    /// Uses up the nudges. `wear` will look at the vertex's entry in `results`.
+    #[inline]
+    fn wear<T>(
+        &mut self,
+        margins: &mut [Margin],
+        results: &[T],
+        mut wear: impl FnMut(Slot, Margin, Nudge<Value>) -> Margin,
+    ) {
+        for batch in self.nudges.chunks(PREFETCH_BATCH) {
+            for &(slot, _) in batch {
+                prefetch(&margins[slot as usize]);
+                prefetch(&results[slot as usize]);
+            }
+            for &(slot, nudge) in batch {
+                let margin = &mut margins[slot as usize];
+                if *margin > 0 {
+                    *margin = wear(slot, *margin, nudge);
+                }
+                if *margin == 0 {
+                    self.due.insert(slot);
+                }
+            }
+        }
+        self.nudges.clear();
     }
 }

@@ -23,12 +23,11 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Place, Slot, SlotSet, TieChange};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::{Hubs, Nudge, Program, Schema, Totals};
+use tidewater_programs::{Hubs, Margin, Nudge, Program, Schema, Totals};
 
 pub use self::catalog::{Catalog, CatalogError};
 use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
-use self::margins::Margins;
 use self::spread::Audiences;
 use self::tally::Tally;
 use crate::error::EpochError;
@@ -84,7 +83,8 @@ struct Incremental<P: Program> {
     values: Vec<Vec<P::Value>>,
     /// By slot; meaningful only for owned vertices.
     outcomes: Vec<P::Outcome>,
-    margins: Margins,
+    /// For round 1 and each later one, then by slot; likewise.
+    margins: Vec<Vec<Margin>>,
     /// By round, over the whole graph.
     totals: Vec<Totals>,
     /// For each owned hub, by round.
@@ -134,7 +134,7 @@ impl<P: Program> Incremental<P> {
             values: vec![Vec::new(); schema.rounds],
             totals: vec![Totals::default(); schema.rounds],
             outcomes: Vec::new(),
-            margins: Margins::new(schema.rounds),
+            margins: vec![Vec::new(); schema.rounds],
             tallies: Map::default(),
             groups: Groups::default(),
             publication: Publication::default(),
@@ -155,7 +155,7 @@ impl<P: Program> Incremental<P> {
     fn make_room(&mut self, partition: &Partition) {
         let slot_count = partition.index().slot_count() as usize;
         self.values.iter_mut().for_each(|values| lengthen(values, slot_count));
-        self.margins.make_room(slot_count);
+        self.margins.iter_mut().for_each(|margins| lengthen(margins, slot_count));
     }
 
     /// Outcomes reach only as far as the last owned slot, which after a renumbering leaves out the mirrors.
@@ -213,7 +213,7 @@ impl<P: Program> Computation for Incremental<P> {
 
     fn reclassify(&mut self, slot: Slot, partition: &Partition) {
         self.tallies.remove(&slot);
-        self.margins.forget(slot);
+        self.forget_margins(slot);
         if P::HUBS == Hubs::Tallied && partition.place(slot).is_hub() {
             let tally = |values: &Vec<P::Value>| {
                 partition.ties(slot).map(|tie| self.program.vote(tie.link.calls, values[tie.other as usize])).collect()
@@ -234,7 +234,7 @@ impl<P: Program> Computation for Incremental<P> {
         let owned_count = partition.owned().last().map_or(0, |last| last as usize + 1);
         self.values.iter_mut().for_each(|values| permute(values, old_slots));
         permute(&mut self.outcomes, &old_slots[..owned_count]);
-        self.margins.renumber(&old_slots[..owned_count]);
+        self.margins.iter_mut().for_each(|margins| permute(margins, &old_slots[..owned_count]));
         let mut tallies = std::mem::take(&mut self.tallies);
         let hubs = partition.owned().filter(|&slot| partition.place(slot).is_hub());
         self.tallies.extend(hubs.filter_map(|hub| Some((hub, tallies.remove(&old_slots[hub as usize])?))));

@@ -30,7 +30,7 @@ impl<P: Program> Incremental<P> {
         let due = self.take_due(partition);
         let step = |vertex: &Around<'_, P>| self.program.step(round, vertex);
         let (changed, margins) = self.recompute(&due, round, &self.values[round], partition, step);
-        self.margins.set(round, &due, margins);
+        self.set_margins(round, &due, margins);
         changed
     }
 
@@ -44,7 +44,7 @@ impl<P: Program> Incremental<P> {
         let due = self.take_due(partition);
         let finish = |vertex: &Around<'_, P>| self.program.finish(vertex);
         let (mut changed, margins) = self.recompute(&due, round, &self.outcomes, partition, finish);
-        self.margins.set(round, &due, margins);
+        self.set_margins(round, &due, margins);
         if !amended.is_empty() {
             due.iter().for_each(|slot| _ = amended.remove(slot));
             changed.extend(amended.into_iter().filter_map(|(slot, new)| compare(slot, new, &self.outcomes, partition)));

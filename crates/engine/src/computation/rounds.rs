@@ -61,22 +61,24 @@ impl<P: Program> Incremental<P> {
             self.work.is_sweep |= change != 0;
         }
 
+        let letters: Vec<&[Keyed<P::Value>]> =
+            inbox.plain_items(Lane::Values(self.number)).collect::<Result<_, _>>()?;
+        let count: usize = letters.iter().map(|letter| letter.len()).sum();
+        self.work.is_sweep |= count * SWEEP_SLOTS_PER_CHANGE > partition.index().used_count();
         let (values, mut mirrors, mut olds) = (&mut self.values[round], Vec::new(), Vec::new());
-        for letter in inbox.plain_items::<Keyed<P::Value>>(Lane::Values(self.number)) {
-            for batch in letter?.chunks(PREFETCH_BATCH) {
-                partition.index().prefetch(batch.iter().map(|item| item.id), |slot| prefetch(&values[slot as usize]));
-                for &Keyed { id, data } in batch {
-                    let slot = known_slot(partition, id)?;
-                    olds.push(std::mem::replace(&mut values[slot as usize], data));
+        for batch in letters.iter().flat_map(|letter| letter.chunks(PREFETCH_BATCH)) {
+            partition.index().prefetch(batch.iter().map(|item| item.id), |slot| prefetch(&values[slot as usize]));
+            for &Keyed { id, data } in batch {
+                let slot = known_slot(partition, id)?;
+                let old = std::mem::replace(&mut values[slot as usize], data);
+                if !self.work.is_sweep {
                     mirrors.push(slot);
+                    olds.push(old);
                 }
             }
         }
-        self.work.is_sweep |= mirrors.len() * SWEEP_SLOTS_PER_CHANGE > partition.index().used_count();
-        if !self.work.is_sweep {
-            self.nudge_watchers(round, &mirrors, &olds, partition);
-            self.work.changed.extend(mirrors);
-        }
+        self.nudge_watchers(round, &mirrors, &olds, partition);
+        self.work.changed.extend(mirrors);
 
         let mut hubs = Vec::new();
         for item in inbox.items(Lane::Votes(self.number)) {
