@@ -2,7 +2,7 @@
 
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Calls, VertexId};
-use tidewater_programs::{Column, Meaning, Program, Row, Schema, Surroundings, Vertex, row};
+use tidewater_programs::{Column, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, row};
 use tidewater_reference::Snapshot;
 
 const ROUNDS: usize = 2;
@@ -54,7 +54,15 @@ impl Program for Echo {
     }
 
     fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+        vertex.set_margin(1);
         self.step(ROUNDS, vertex)
+    }
+
+    /// A nudge that is lost, doubled or wrong shows in the result.
+    fn wear_outcome(&self, echo: &mut u64, margin: Margin, nudge: Nudge<u64>) -> Margin {
+        let [before, after] = nudge.map(|calls, value| if calls.total() > 0 { heard(calls, value) } else { 0 });
+        *echo = echo.wrapping_sub(before).wrapping_add(after);
+        margin
     }
 
     fn row(&self, echo: u64, _summary: &Row) -> Row {

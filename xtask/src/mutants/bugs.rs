@@ -96,6 +96,18 @@ pub const BUGS: &[Bug] = &[
         replace: "false",
     },
     Bug {
+        name: "A vertex that moves in keeps the margins that were in its slot",
+        file: "crates/engine/src/computation/luggage.rs",
+        find: "self.forget_margins(slot);",
+        replace: "",
+    },
+    Bug {
+        name: "A lost tie is weighed with its neighbour's new value",
+        file: "crates/engine/src/computation/margins.rs",
+        find: "work.changed.contains(other)",
+        replace: "false",
+    },
+    Bug {
         name: "A late call revives an edge that had left the window",
         file: "crates/engine/src/lead/sequencer.rs",
         find: "let horizon = self.horizon();",
