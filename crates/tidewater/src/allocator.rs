@@ -6,12 +6,16 @@
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Two seconds is long enough for one superstep's buffers to serve the next. `_RJEM_MALLOC_CONF` overrides these.
+/// Two seconds is long enough for one superstep's buffers to serve the next. A large block of zeros is to be untouched
+/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. `_RJEM_MALLOC_CONF`
+/// overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which a reference to its first byte is.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000".to_bytes_with_nul()[0];
+static OPTIONS: &u8 =
+    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,calloc_madvise_threshold:262144"
+        .to_bytes_with_nul()[0];
 
 #[cfg(test)]
 #[cfg(target_os = "linux")]

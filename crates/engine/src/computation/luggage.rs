@@ -88,7 +88,7 @@ impl<P: Program> Incremental<P> {
                 let elsewhere = partition.ties(slot).filter(|tie| partition.place(tie.other).owner() != place.owner());
                 wanted.extend(elsewhere.map(|tie| (tie.other, place.owner())));
             }
-            let outcome = bytemuck::bytes_of(self.outcome_mut(slot)).to_vec();
+            let outcome = bytemuck::bytes_of(&self.outcomes[slot as usize]).to_vec();
             let tallies = self.tallies.remove(&slot).unwrap_or_default();
             let tallies = tallies.iter().map(|tally| tally.votes().collect()).collect();
             belongings.write(place.owner(), &Belongings { id: partition.id(slot), outcome, tallies });
@@ -103,7 +103,7 @@ impl<P: Program> Incremental<P> {
         for item in inbox.items(Lane::Belongings(self.number)) {
             let (_, Belongings { id, outcome, tallies }) = item?;
             let slot = known_slot(partition, id)?;
-            *self.outcome_mut(slot) = take_plain(&mut outcome.as_slice())?;
+            self.outcomes[slot as usize] = take_plain(&mut outcome.as_slice())?;
             self.forget_margins(slot);
             if tallies.len() == self.schema.rounds {
                 let tally = |votes: Vec<_>| votes.into_iter().map(|(key, amount)| Vote { key, amount }).collect();

@@ -10,6 +10,7 @@
 //! - A tallied hub's tallies are the sums of its neighbours' votes.
 
 mod catalog;
+mod columns;
 mod groups;
 mod luggage;
 mod margins;
@@ -26,6 +27,7 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Hubs, Margin, Nudge, Program, Schema, Totals};
 
 pub use self::catalog::{Catalog, CatalogError};
+use self::columns::{lengthen, permute};
 use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
 use self::spread::Audiences;
@@ -156,12 +158,7 @@ impl<P: Program> Incremental<P> {
         let slot_count = partition.index().slot_count() as usize;
         self.values.iter_mut().for_each(|values| lengthen(values, slot_count));
         self.margins.iter_mut().for_each(|margins| lengthen(margins, slot_count));
-    }
-
-    /// Outcomes reach only as far as the last owned slot, which after a renumbering leaves out the mirrors.
-    fn outcome_mut(&mut self, slot: Slot) -> &mut P::Outcome {
-        lengthen(&mut self.outcomes, slot as usize + 1);
-        &mut self.outcomes[slot as usize]
+        lengthen(&mut self.outcomes, slot_count);
     }
 }
 
@@ -231,10 +228,9 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn renumber(&mut self, old_slots: &[Slot], partition: &Partition) {
-        let owned_count = partition.owned().last().map_or(0, |last| last as usize + 1);
-        self.values.iter_mut().for_each(|values| permute(values, old_slots));
-        permute(&mut self.outcomes, &old_slots[..owned_count]);
-        self.margins.iter_mut().for_each(|margins| permute(margins, &old_slots[..owned_count]));
+        self.values.iter_mut().for_each(|values| permute(values, old_slots, 0..old_slots.len() as Slot));
+        permute(&mut self.outcomes, old_slots, partition.owned());
+        self.margins.iter_mut().for_each(|margins| permute(margins, old_slots, partition.owned()));
         let mut tallies = std::mem::take(&mut self.tallies);
         let hubs = partition.owned().filter(|&slot| partition.place(slot).is_hub());
         self.tallies.extend(hubs.filter_map(|hub| Some((hub, tallies.remove(&old_slots[hub as usize])?))));
@@ -243,20 +239,4 @@ impl<P: Program> Computation for Incremental<P> {
 
 fn known_slot(partition: &Partition, id: VertexId) -> Result<Slot, EpochError> {
     partition.index().slot(id).ok_or(EpochError::Inconsistent("a value came for a vertex that is not known here"))
-}
-
-/// Reserves twice the room. Memory that is never touched costs nothing, and moving a column would hold up a superstep.
-fn lengthen<T: Pod>(column: &mut Vec<T>, length: usize) {
-    if length > column.capacity() {
-        column.reserve(2 * length - column.len());
-    }
-    if length > column.len() {
-        column.resize(length, T::zeroed());
-    }
-}
-
-fn permute<T: Pod>(column: &mut Vec<T>, old_slots: &[Slot]) {
-    let mut permuted = Vec::with_capacity(2 * old_slots.len());
-    permuted.extend(old_slots.iter().map(|&old| column.get(old as usize).copied().unwrap_or_else(T::zeroed)));
-    *column = permuted;
 }

@@ -36,9 +36,6 @@ impl<P: Program> Incremental<P> {
 
     pub(super) fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
         let round = self.schema.rounds;
-        if let Some(&last) = partition.changes().created.as_slice().iter().max() {
-            self.outcome_mut(last);
-        }
         self.nudge_along_ties(round);
         let mut amended = self.wear_outcomes();
         let due = self.take_due(partition);

@@ -43,7 +43,8 @@ impl<P: Program> Incremental<P> {
         if Self::assumes_repeats(round, partition)
             && let [.., previous, current] = &mut self.values[..=round]
         {
-            current.copy_from_slice(previous);
+            let slots = ..partition.index().slot_count() as usize;
+            current[slots].copy_from_slice(&previous[slots]);
         }
         let changed = if round == 0 { self.start(partition) } else { self.step(round, partition) };
         self.spread(round, &changed, partition, outbox);
