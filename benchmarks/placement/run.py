@@ -2,7 +2,8 @@
 """Measures placement policies on real clusters against KaMinPar, and plots their cuts over time.
 
 Each policy gets a fresh cluster. The graph is loaded with migration paused, and then goes through these stages:
-building, while updates flow; churn, in which every edge is replaced once; and, if asked for, a mass relocation.
+building, while updates flow; churn, in which every edge is replaced once; and, if asked for, a mass relocation
+and a flash crowd.
 A cluster that is slow has fewer, larger supersteps, which saves it bytes; --steps gives all the very same ones.
 Every run ends with `tidewater verify`, and a run that fails it gives no figures.
 """
@@ -13,16 +14,19 @@ import re
 import subprocess
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
+import hard
 from cluster import Cluster, finish
 from offline import offline_cut
 from plot import STYLES, plot
+from undone import Undone
 
 ROOT = Path(__file__).resolve().parents[2]
-RELOCATION_SECONDS = 20
+EVENT_SECONDS = 20
 STEP_UPDATES = 5_000
 
 
@@ -36,12 +40,16 @@ def parse_options():
     add("--seed", type=int, default=1, help="of the synthetic graph")
     add("--sparse", action="store_true", help="about 3 contacts a subscriber")
     add("--edges", type=Path, help="build on this CSV file instead, with no updates")
+    add("--hard", choices=hard.GRAPHS, help="or on a graph built to break placement")
     add("--build-rate", type=int, default=5_000, help="updates a second while building")
     add("--build-seconds", type=int, default=45, help="how long they flow; building may go on after that")
     add("--churn-rate", type=int, default=200_000, help="updates a second in the churn")
     add("--churn", type=float, default=1, help="how many times every edge is replaced; 0 skips the stage")
     add("--steps", type=int, default=0, help="instead of any stream, this many batches, each in a superstep of its own")
     add("--relocation", type=float, default=0, help="the share of subscribers who then relocate at once")
+    add("--flash-crowd", type=float, default=0, help="the share of subscribers who then call one number")
+    add("--undone", action="store_true", help="count the moves that are undone during the churn, which slows it")
+    add("--no-offline", action="store_true", help="leave out KaMinPar and the plot, for a graph too large for it")
     add("--port", type=int, default=7400, help="the first of the cluster's ports")
     add("--binary", default=str(ROOT / "target/release/tidewater"), help="made by `cargo build --release`")
     add("--out", type=Path, default=ROOT / "target/placement", help="the folder for runs.json and cut.svg")
@@ -70,11 +78,17 @@ class Experiment:
         if has_streams and options.churn:
             seconds = max(1, round(2 * options.churn * stages[0]["edges"] / options.churn_rate))
             title = f"Churn: {options.churn:.0%} of edges replaced"
-            stages.append(self.stage(title, partial(self.stream, options.churn_rate, seconds)))
+            with Undone(self.cluster) if options.undone else nullcontext() as moves:
+                stages.append(self.stage(title, partial(self.stream, options.churn_rate, seconds)))
+            stages[-1] |= {"moves_seen": moves.seen, "moves_undone": moves.undone} if moves else {}
         if has_streams and options.relocation:
             event = ["--relocation", f"{options.relocation}@1+1"]
             title = f"{options.relocation:.0%} relocate at once"
-            stages.append(self.stage(title, partial(self.stream, options.build_rate, RELOCATION_SECONDS, *event)))
+            stages.append(self.stage(title, partial(self.stream, options.build_rate, EVENT_SECONDS, *event)))
+        if has_streams and options.flash_crowd:
+            event = ["--flash-crowd", f"{options.flash_crowd}@1+5"]
+            title = f"{options.flash_crowd:.0%} call one number"
+            stages.append(self.stage(title, partial(self.stream, options.build_rate, EVENT_SECONDS, *event)))
         print(self.cluster.run("verify").strip(), flush=True)
         return stages
 
@@ -100,7 +114,7 @@ class Experiment:
             raise RuntimeError("the cluster had to recover, which restarted its counters")
         samples = [{**sample, "seconds": sample["seconds"] - self.began} for sample in cluster.samples]
         samples = [sample for sample in samples if sample["seconds"] >= 0]
-        offline = self.yardstick.start(cluster, after["checksum"])
+        offline = None if self.options.no_offline else self.yardstick.start(cluster, after["checksum"])
         return {"title": title, "offline_cut": offline} | figures(before, after, samples, report)
 
     def begin(self):
@@ -163,6 +177,7 @@ def figures(before, after, samples, report):
         "cut": after["cut"],
         "passes": growth("placement_passes"),
         "seconds_until_still": next((sample["seconds"] for sample in still if not sample["placing"]), None),
+        "moves": growth("moves"),
         "moves_per_vertex": growth("moves") / after["vertices"],
         "moves_per_update": report and growth("moves") / report["updates"],
         "imbalance": after["imbalance"],
@@ -176,21 +191,25 @@ def figures(before, after, samples, report):
         "supersteps": growth("superstep"),
         "updates_per_s": report and report["updates_per_s"],
         "freshness_p99_ms": report and report["freshness"]["p99_ms"],
+        "freshness_max_ms": report and report["freshness"]["max_ms"],
         "workers": [{**worker, "busy_ms": busy} for worker, busy in zip(after["workers"], busy_ms)],
         "cuts": [(round(sample["seconds"], 2), sample["cut"]) for sample in samples],
     }
 
 
 def describe(stage):
-    shown = {"cut_over_offline": stage["cut"] / stage["offline_cut"]} | stage
+    shown = {"cut_over_offline": stage["offline_cut"] and stage["cut"] / stage["offline_cut"]} | stage
     numbers = {name: value for name, value in shown.items() if isinstance(value, (int, float))}
-    return ", ".join(f"{name} {value:.4g}" for name, value in numbers.items())
+    return ", ".join(f"{name} {value:.5g}" for name, value in numbers.items())
 
 
 def main():
     options, runs = parse_options(), {}
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(2, get_context("spawn")) as pool:
         yardstick = Yardstick(pool, Path(folder), options.workers)
+        if options.hard:
+            options.edges = Path(folder, f"{options.hard}.csv")
+            hard.write(options.hard, options.edges)
         for policy in options.policies:
             print(f"Running {policy}.", flush=True)
             settings = ["--workers", str(options.workers), "--programs", options.programs, "--placement", policy]
@@ -200,12 +219,13 @@ def main():
             ):
                 runs[policy] = Experiment(options, policy, cluster, yardstick).run()
             for stage in runs[policy]:
-                stage["offline_cut"] = stage["offline_cut"].result()
+                stage["offline_cut"] = stage["offline_cut"] and stage["offline_cut"].result()
                 print(f"{policy}: {stage['title']}: {describe(stage)}", flush=True)
     options.out.mkdir(parents=True, exist_ok=True)
     (options.out / "runs.json").write_text(json.dumps(runs))
     graph = options.edges.name if options.edges else f"{options.subscribers:,} subscribers"
-    plot(runs, f"{graph} on {options.workers} workers", options.out / "cut.svg")
+    if not options.no_offline:
+        plot(runs, f"{graph} on {options.workers} workers", options.out / "cut.svg")
 
 
 if __name__ == "__main__":
