@@ -32,6 +32,6 @@ impl LocalGraph for Partition {
 
     #[inline]
     fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
-        self.ties(slot).for_each(|tie| visit(tie.other, tie.link.calls.edges()));
+        self.tie_slice(slot).calls().for_each(|(other, calls)| visit(other, calls.edges()));
     }
 }

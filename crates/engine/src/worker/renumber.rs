@@ -41,7 +41,7 @@ impl Run {
         let (slots, load) = (self.partition.index().slot_count() as usize, self.partition.counts().load());
         let free = self.partition.free_slots().saturating_sub(TOLERATED);
         let unordered = self.partition.unordered_load().saturating_sub(TOLERATED as u64);
-        if self.is_placing { free > slots / 2 } else { free > slots / 5 || unordered > load / 3 }
+        if self.is_placing { free > slots / 3 } else { free > slots / 5 || unordered > load / 3 }
     }
 
     /// Begins or finishes, as all the workers' reports say.

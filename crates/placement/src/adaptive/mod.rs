@@ -106,7 +106,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         let wants_round = self.steering.observe(standings);
         if self.steering.passes() > passes {
             let stage = self.steering.stage();
-            let sits_out = stage == Stage::Relieving && self.market(standings).excess() == 0;
+            let sits_out = self.pass.is_busy() || stage == Stage::Relieving && self.market(standings).excess() == 0;
             if !sits_out {
                 self.pass.begin(stage == Stage::Surveying);
             }

@@ -42,6 +42,9 @@ const PROGRESS_PASSES: usize = 3;
 /// No stage has more passes than this, whatever the graph does meanwhile.
 const STAGE_PASSES_MAX: usize = 80;
 
+/// While building, the next pass begins without the last one in so many workers, who are still moving their largest groups.
+const STRAGGLER_RARITY: usize = 10;
+
 /// Restless vertices wait for this many supersteps, unless they are many, since a round costs four exchanges.
 const UPKEEP_PERIOD_SUPERSTEPS: u64 = 16;
 /// Many, as one in so many vertices.
@@ -172,7 +175,8 @@ impl Steering {
     /// Takes in one superstep's standings, and returns whether a round follows.
     pub(super) fn observe(&mut self, standings: &[Standing]) -> bool {
         let reports = || standings.iter().map(|standing| Report::from(standing.signal));
-        if standings.len() > 1 && !reports().any(|report| report.is_busy) {
+        let stragglers_max = if self.is_another_pass_certain() { standings.len() / STRAGGLER_RARITY } else { 0 };
+        if standings.len() > 1 && reports().filter(|report| report.is_busy).count() <= stragglers_max {
             let now = Picture::of(standings);
             self.enter(self.next_stage(&now, reports().map(|report| report.prospect).sum()), now);
         }
@@ -186,6 +190,10 @@ impl Steering {
         self.rounds += u64::from(wants_round);
         self.supersteps_since_round = if wants_round { 0 } else { self.supersteps_since_round + 1 };
         wants_round
+    }
+
+    fn is_another_pass_certain(&self) -> bool {
+        self.stage.is_building() && self.terms().slack > TIGHT_SLACK
     }
 
     fn next_stage(&self, now: &Picture, prospect: u64) -> Stage {
