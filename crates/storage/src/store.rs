@@ -219,8 +219,8 @@ impl Hedger {
             // Others come first: SeaweedFS, for one, lets a repeat wait on the download that the first request began.
             let mut endpoints = self.endpoints.iter().cycle().skip_while(|other| !Arc::ptr_eq(other, first)).skip(1);
             loop {
-                pause = pause.max(Duration::from_micros(self.latency_micros.load(Ordering::Relaxed)) * HEDGE_LATENCIES);
-                let due = Instant::now() + pause;
+                let latency = Duration::from_micros(self.latency_micros.load(Ordering::Relaxed));
+                let due = Instant::now() + pause.max(latency * HEDGE_LATENCIES);
                 while let Ok(Some(outcome)) = timeout_at(due, pending.next()).await {
                     if let Ok(found) = outcome {
                         return found;

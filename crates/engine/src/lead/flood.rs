@@ -38,6 +38,10 @@ impl Flood {
         Self { began: now, edges_before, imported_rows: 0, last_import_time: now, helpings: 0 }
     }
 
+    pub(super) fn has_import(&self) -> bool {
+        self.imported_rows > 0
+    }
+
     pub(super) fn note_import(&mut self, rows: u64, now: Duration) {
         (self.imported_rows, self.last_import_time) = (self.imported_rows + rows, now);
     }
@@ -48,7 +52,7 @@ impl Flood {
         let held_until = self.began + if self.imported_rows > self.edges_before { FIRST_HOLD_MAX } else { HOLD_MAX };
         let edges_each = (self.edges_before + self.imported_rows) / epoch.members.len() as u64;
         let over_at = held_until.min(self.last_import_time + PAUSE_PER_EDGE.mul_f64(edges_each as f64));
-        if self.imported_rows > 0 && now < over_at {
+        if self.has_import() && now < over_at {
             return Some(over_at);
         }
         // Each helping is what arrived while the last was applied, so they dwindle unless the workers cannot keep up.

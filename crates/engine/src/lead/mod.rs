@@ -284,6 +284,7 @@ impl Lead {
         if has_news {
             self.pacing.note_news(now);
         }
+        self.pacing.note_superstep(self.flood.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
@@ -292,7 +293,7 @@ impl Lead {
             superstep,
             cutoff,
             has_news,
-            is_unhurried: self.flood.is_some() || self.pacing.is_lull(now),
+            is_unhurried: self.flood.as_ref().is_some_and(Flood::has_import) || self.pacing.is_lull(now),
             pins: (self.pins_granted + 1..)
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })
