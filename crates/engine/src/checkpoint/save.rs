@@ -43,6 +43,7 @@ struct Upload {
 struct Progress {
     bytes: AtomicUsize,
     is_done: AtomicBool,
+    is_unhurried: AtomicBool,
 }
 
 impl Saver {
@@ -76,6 +77,11 @@ impl Saver {
             self.base = Some(self.upload(async move |progress| depot.save_base(graph, &progress).await));
             self.delta_bytes_since_base = 0;
         }
+    }
+
+    /// While no update waits for a superstep, a base need not rest.
+    pub(crate) fn note_unhurried(&self, is_unhurried: bool) {
+        self.base.iter().for_each(|base| base.progress.is_unhurried.store(is_unhurried, Ordering::Relaxed));
     }
 
     pub(crate) fn report(&self, outbox: &mut Outbox) {
@@ -143,7 +149,9 @@ impl Depot {
         let (count, mut rest) = (parts.len(), Duration::ZERO);
         // The first part goes last, so that no base looks whole before it is.
         for (number, part) in parts.into_iter().enumerate().rev() {
-            runtime.sleep(rest).await;
+            if !progress.is_unhurried.load(Ordering::Relaxed) {
+                runtime.sleep(rest).await;
+            }
             let write = move |bytes: &mut Vec<u8>| {
                 append(bytes, &(count, part.len()));
                 bytes.extend_from_slice(&part);

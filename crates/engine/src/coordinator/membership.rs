@@ -9,6 +9,7 @@ mod tests;
 use std::time::Duration;
 
 use tidewater_model::Superstep;
+use tidewater_model::hash::Map;
 
 use super::quarantine::{Offence, Quarantine};
 use super::roll::Roll;
@@ -135,7 +136,13 @@ impl Membership {
             willing.partition(|heartbeat| self.quarantine.holds(&heartbeat.member.name, now));
         let eligible = if sound.is_empty() { suspects } else { sound };
         let (mut spares, mut chosen): (Vec<_>, Vec<_>) = eligible.into_iter().partition(|heartbeat| heartbeat.is_spare);
-        spares.sort_by_cached_key(|spare| !current(state).contains(&spare.member));
+        // Each has a partition to fetch, so they are drawn from as many machines as there are.
+        let mut counts: Map<&str, usize> = Map::default();
+        spares.sort_by_cached_key(|&spare| {
+            let count = counts.entry(&spare.member.machine).or_default();
+            *count += 1;
+            (!current(state).contains(&spare.member), *count)
+        });
         chosen.extend(spares.into_iter().take(self.wanted(state).saturating_sub(chosen.len())));
         let mut members: Vec<Member> = chosen.into_iter().map(|heartbeat| heartbeat.member.clone()).collect();
         // Shorter names first puts worker-9 before worker-10.

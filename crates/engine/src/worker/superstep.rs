@@ -100,6 +100,7 @@ impl Run {
         if let Some(cut) = order.cut {
             self.saver.cut(cut, &mut self.partition, self.lead.as_mut().map(Lead::save_sequencer));
         }
+        self.saver.note_unhurried(order.is_unhurried);
         self.saver.clear_cache_before(order.committed_base);
     }
 

@@ -97,6 +97,14 @@ fn a_spare_takes_a_silent_workers_place_and_keeps_it() {
 }
 
 #[test]
+fn spares_are_drawn_from_different_machines() {
+    let mut stage = Stage::new(5);
+    stage.worker('U').member.machine = "n".into();
+    assert_eq!(stage.run("abcdeSTU", 5), ["abcde"]);
+    assert_eq!(stage.run("abcSTU", 3), ["SabcU"]);
+}
+
+#[test]
 fn a_late_heartbeat_of_a_former_run_costs_no_second_epoch() {
     let mut stage = Stage::running(2, "ab");
     let late = stage.worker('b').clone();
