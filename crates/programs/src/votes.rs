@@ -1,5 +1,7 @@
 //! Counting votes.
 
+use std::hint::select_unpredictable;
+
 use smallvec::SmallVec;
 use tidewater_model::hash::Map;
 
@@ -50,20 +52,13 @@ pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
     // Gathering first lets the reads of neighbours' values overlap.
     let mut cast = SmallVec::<[Vote; FEW_VOTES_MAX]>::new();
     cast.extend(votes);
-    if cast.len() <= FEW_VOTES_MAX {
-        add_up_few(&mut cast);
-        elect(cast.iter().copied())
-    } else {
-        let mut totals = Map::<u64, u64>::with_capacity_and_hasher(cast.len(), Default::default());
-        cast.iter().for_each(|vote| *totals.entry(vote.key).or_default() += vote.amount);
-        elect(totals.into_iter().map(|(key, amount)| Vote { key, amount }))
-    }
+    if cast.len() <= FEW_VOTES_MAX { count_few(&mut cast) } else { count_many(&cast) }.winner()
 }
 
-/// Moves each vote's amount to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
-fn add_up_few(votes: &mut [Vote]) {
+/// Adds each vote to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
+fn count_few(votes: &mut [Vote]) -> Race {
     const NONE: u8 = u8::MAX;
-    let mut firsts = [NONE; BUCKETS];
+    let (mut firsts, mut race) = ([NONE; BUCKETS], Race::START);
     for index in 0..votes.len() {
         let Vote { key, amount } = votes[index];
         let mut bucket = (key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8;
@@ -77,17 +72,45 @@ fn add_up_few(votes: &mut [Vote]) {
         firsts[usize::from(bucket)] = first;
         votes[index].amount = 0;
         votes[usize::from(first)].amount += amount;
+        race.advance(key, votes[usize::from(first)].amount);
     }
+    race
 }
 
-/// Each key's standing is one number, its amount and then its inverted key, so that a difference allows for draws.
-fn elect(totals: impl Iterator<Item = Vote>) -> Option<Winner> {
-    // The strongest that a key with no votes can be.
-    let unseen = u128::from(u64::MAX);
-    let standings = totals.map(|vote| u128::from(vote.amount) << 64 | u128::from(!vote.key));
-    let (best, second) = standings
-        .fold((unseen, unseen), |(best, second), standing| (best.max(standing), second.max(best.min(standing))));
-    (best > unseen).then(|| Winner { key: !(best as u64), margin: as_margin(((best - second - 1) >> 64) as u64 + 1) })
+fn count_many(votes: &[Vote]) -> Race {
+    let (mut totals, mut race) = (Map::with_capacity_and_hasher(votes.len(), Default::default()), Race::START);
+    for &Vote { key, amount } in votes {
+        let total = totals.entry(key).or_insert(0);
+        *total += amount;
+        race.advance(key, *total);
+    }
+    race
+}
+
+/// The two leading keys. A standing is one number, a key's votes and then its inverse, so that it settles draws too.
+struct Race {
+    first: u128,
+    second: u128,
+}
+
+impl Race {
+    /// The highest standing that a key with no votes can have.
+    const UNSEEN: u128 = u64::MAX as u128;
+    const START: Self = Self { first: Self::UNSEEN, second: Self::UNSEEN };
+
+    /// Notes that a key's votes have risen to `total`.
+    #[inline]
+    fn advance(&mut self, key: u64, total: u64) {
+        let standing = u128::from(total) << 64 | u128::from(!key);
+        let beaten = select_unpredictable(self.first as u64 == !key, 0, self.first.min(standing));
+        (self.first, self.second) = (self.first.max(standing), self.second.max(beaten));
+    }
+
+    #[inline]
+    fn winner(self) -> Option<Winner> {
+        let margin = || as_margin(((self.first - self.second - 1) >> 64) as u64 + 1);
+        (self.first > Self::UNSEEN).then(|| Winner { key: !(self.first as u64), margin: margin() })
+    }
 }
 
 #[inline]
