@@ -55,7 +55,6 @@ about 7% more memory.
 Renumbering takes about a second for each million vertices, so all workers do it in the same superstep. Each on its own
 schedule, 600 of them would stop the cluster 600 times.
 
-## Not tried
+## Margins
 
-Keeping each vertex's winning margin, so that a small change in its votes is dismissed without a scan. By the counts
-above it could remove at most about half of the computing, and it would put a program's arithmetic into the engine.
+Keeping each vertex's winning margin was left untried here, and [built later](recomputation.md).
