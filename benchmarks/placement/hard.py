@@ -39,4 +39,5 @@ GRAPHS = {
 
 def write(name, path):
     src, dst = GRAPHS[name]()
-    numpy.savetxt(path, numpy.stack([src, dst], axis=1)[src != dst] + 1, "%d", ",", header="src,dst", comments="")
+    edges = numpy.stack([src, dst], axis=1)[src != dst] + 1
+    numpy.savetxt(path, edges, "%d,%d,1,1", header="src,dst,weight,time", comments="")

@@ -27,7 +27,9 @@ class Undone:
         self.compare()
 
     def export(self):
-        return numpy.loadtxt(io.StringIO(self.cluster.run("export", "owners")), numpy.uint64, delimiter=",", skiprows=1).T
+        return numpy.loadtxt(
+            io.StringIO(self.cluster.run("export", "owners")), numpy.uint64, delimiter=",", skiprows=1
+        ).T
 
     def follow(self):
         while not self.stopping.wait(INTERVAL_S):
