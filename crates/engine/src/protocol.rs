@@ -13,8 +13,8 @@ use crate::Member;
 use crate::exchange::Hop;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 1 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 1 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 2 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 2 };
 
 /// What can be asked of a coordinator. Each variant names its response.
 #[derive(Debug, Serialize, Deserialize)]

@@ -85,3 +85,21 @@ impl BulkChunk {
         if edges.iter().all(|edge| edge.weight > 0) { Ok(edges) } else { Err(FormatError::Malformed(CHUNK.name)) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Change;
+
+    /// The log and its chunks cannot be made again, so a change of layout must come with a new version and a way to read
+    /// the old one. Nothing else would notice a field being added or moved.
+    #[test]
+    fn what_is_logged_keeps_its_layout() {
+        let (source, edge) = (Source::new("switch-7").unwrap(), Edge { src: 1, dst: u64::MAX, weight: 300, time: 4 });
+        let changes = [Change::Insert(edge), Change::Expire { src: 5, dst: 6 }, Change::Flag(7), Change::Unflag(8)];
+        let (chunk, object) = BulkChunk::pack(source.clone(), 9, &[edge]);
+        let records = [Record::Batch(Batch::numbered(source, 10, changes)), Record::Bulk(chunk), Record::Advance(11)];
+        let bytes = [records.map(|record| record.encode()).concat(), object.into()].concat();
+        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (1, 1, 0xFBFB_BFEE_D8B2_81B4));
+    }
+}

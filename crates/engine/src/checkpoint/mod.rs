@@ -17,7 +17,7 @@ pub(crate) use self::plan::{Cut, Planner};
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 1 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 2 };
 
 /// Where checkpoints are, in the store and in a worker's cache.
 pub(crate) const FOLDER: &str = "checkpoints";
