@@ -22,4 +22,19 @@ Only jemalloc's background thread returns memory without making every large buff
 sleeping thread in each process, and a C build.
 
 Huge pages are off, as they double an empty process. They may pay on large workers: a dependent random read in the array took
-150 ns against 218 in one run, and 228 against 270 in the other. `_RJEM_MALLOC_CONF=thp:always` turns them on.
+150 ns against 218 in one run, and 228 against 270 in the other. `MALLOC_CONF=thp:always` turns them on.
+
+## The C libraries
+
+At first jemalloc served only Rust. A rehearsal of the soak then showed a gateway's memory stepping up after every
+`tidewater verify`. Each reading of the log makes a Kafka client, whose threads allocate through glibc. Threads and files did
+not leak, and `MALLOC_ARENA_MAX=1` nearly ended the growth, so it was freed memory in glibc's arenas. Resident MiB of a gateway:
+
+| Readings of the log | 0 | 10 | 20 | 40 | 60 |
+|---|---|---|---|---|---|
+| glibc | 43 | 78 | 90 | 110 | 120 |
+| glibc with one arena, on an earlier commit | 39 | 49 | 50 | 51 | 55 |
+| **jemalloc as `malloc`** | 43 | 57 | 59 | 61 | 62 |
+
+One arena would have all of librdkafka's threads share a lock. With jemalloc, two gateways together hold about 3 MiB more under
+load. Six pairs of runs on two cores of a very busy machine could not tell the two apart in CPU time or freshness.

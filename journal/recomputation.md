@@ -68,7 +68,7 @@ Prefetching also skipped the first and last vertices of a batch, which is most o
 | Huge pages everywhere | 10.3 → 8.6, 10.6 → 9.0, 11.0 → 9.5 | 1,089 → 900, 1,099 → 1,126, 1,214 → 1,374 | See below |
 
 Huge pages gain 15% on this Intel machine, where [an AMD one](storage.md) showed nothing. They took about 5% more memory, and
-their page faults were slow in two runs of three. They stay off, and `_RJEM_MALLOC_CONF=thp:always` turns them on.
+their page faults were slow in two runs of three. They stay off, and `MALLOC_CONF=thp:always` turns them on.
 
 Storing a vertex's values as runs of equal ones was not built. It would put one more dependent read before every value.
 

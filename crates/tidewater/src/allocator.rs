@@ -2,17 +2,19 @@
 //!
 //! A worker near its memory limit makes the cluster refuse inserts, and is then nearly idle. If what expiry frees stayed
 //! resident, the refusals would never end. `journal/allocator.md` compares the alternatives.
+//!
+//! It serves the C libraries too. The system's allocator would keep the buffers of every Kafka client that has closed.
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Two seconds is long enough for one superstep's buffers to serve the next. A large block of zeros is to be untouched
-/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. `_RJEM_MALLOC_CONF`
+/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. `MALLOC_CONF`
 /// overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which a reference to its first byte is.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-#[unsafe(export_name = "_rjem_malloc_conf")]
+#[unsafe(export_name = "malloc_conf")]
 static OPTIONS: &u8 =
     &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,calloc_madvise_threshold:262144"
         .to_bytes_with_nul()[0];
