@@ -105,8 +105,8 @@ def sample():
             for role in ("worker", "gateway", "broker")
         }
         memory |= {node["name"]: resident_mib([node]) for node in nodes if node["name"] in NEVER_KILLED}
-        disk = {folder: disk_mib(folder) for folder in ("data/store", "nodes", "kafka", "logs")}
-        record(memory_mib=memory, disk_mib=disk)
+        disk = {folder: disk_mib(folder) for folder in ("data/store", "nodes", "kafka")}
+        record(memory_mib=memory, disk_mib=disk, machine={"load": os.getloadavg()[0]})
 
 
 progress = results / "soak.txt"

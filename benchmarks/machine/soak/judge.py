@@ -59,7 +59,7 @@ SERIES = [
     Series("The store, MiB", sampled("disk_mib", "data/store"), 0.25),
     Series("Workers' disks, MiB", sampled("disk_mib", "nodes"), 0.25),
     Series("Kafka's disks, never trimmed, MiB", sampled("disk_mib", "kafka"), None),
-    Series("What nodes printed, MiB", sampled("disk_mib", "logs"), None),
+    Series("The machine's load average", sampled("machine", "load"), None),
 ]
 
 
