@@ -32,6 +32,11 @@ impl Journal {
         self.bytes.replace(Vec::new())
     }
 
+    /// How many bytes the record has, unless it is incomplete.
+    pub fn length(&self) -> Option<usize> {
+        self.bytes.as_ref().map(Vec::len)
+    }
+
     #[inline]
     pub(crate) fn record(&mut self, entry: impl FnOnce() -> Entry) {
         if let Some(bytes) = &mut self.bytes {

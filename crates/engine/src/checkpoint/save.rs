@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_graph::{Graph, Partition};
+use tidewater_graph::{Graph, Journal, Partition};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::append;
 
@@ -84,15 +84,18 @@ impl Saver {
         self.base.iter().for_each(|base| base.progress.is_unhurried.store(is_unhurried, Ordering::Relaxed));
     }
 
-    pub(crate) fn report(&self, outbox: &mut Outbox) {
+    pub(crate) fn report(&self, journal: &Journal, outbox: &mut Outbox) {
         let is_pending = |upload: &Option<Upload>| {
             upload.as_ref().is_some_and(|upload| !upload.progress.is_done.load(Ordering::Acquire))
         };
         outbox.add(Sum::UnsavedDeltas, is_pending(&self.delta));
         outbox.add(Sum::UnsavedBases, is_pending(&self.base));
         outbox.add(Sum::Gaps, self.has_gap);
-        // Replaying a delta costs several times what reading as many bytes of a base does.
-        outbox.add(Sum::WornBases, self.delta_bytes_since_base > self.base_bytes() / 2);
+        // Replaying a delta costs several times what reading as many bytes of a base does. The next delta counts too, so
+        // that the first cut after placement has been built is a base.
+        let is_fresh =
+            journal.length().is_some_and(|bytes| self.delta_bytes_since_base + bytes <= self.base_bytes() / 2);
+        outbox.add(Sum::WornBases, !is_fresh);
     }
 
     /// Clears the cache of everything from before the newest committed base.

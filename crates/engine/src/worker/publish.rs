@@ -40,7 +40,7 @@ impl Run {
         drafts
     }
 
-    pub(super) fn report(&self, outbox: &mut Outbox) {
+    pub(super) fn report(&mut self, outbox: &mut Outbox) {
         let (counts, runtime) = (self.partition.counts(), &self.node.host.runtime);
         let standing = Standing {
             vertices: counts.vertices,
@@ -66,7 +66,7 @@ impl Run {
         Traffic::ALL.into_iter().for_each(|kind| outbox.add(Sum::Bytes(kind), self.exchange.bytes_sent(kind)));
         let limit = self.node.config.memory_limit;
         outbox.add(Sum::FullWorkers, limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT));
-        self.saver.report(outbox);
+        self.saver.report(self.partition.journal(), outbox);
     }
 
     /// Checks that every edge is held once at each end, and every vertex once, where its home says. Then sums up.
