@@ -22,6 +22,29 @@ Every batch repeated the same ids, so this loads the gateways and the log, but h
 So a million CSV rows cost about 0.66 s of CPU, the log's append included. JSON costs 1.5 s, in part because it is
 scanned twice: once for the rows, and once within each, so that a refusal can name its row.
 
+## Reads on a saturated machine
+
+In three pairs of runs, reads' p99 was worse than the baseline commit's. The code that a read passes through had hardly changed.
+Repeating the pairs on five shared cores, twice each, gave no steady difference:
+
+| | Read p99, baseline | Later | Supersteps, baseline | Later |
+|---|---|---|---|---|
+| 5 workers, 40,000 updates and 4,000 reads a second | 16, 12 ms | 7, 8 | 33, 23 | 224, 188 |
+| 24 workers, 30,000 and 3,000 | 30, 45 | 33, 62 | 16, 9 | 40, 19 |
+
+With 24 workers, the threads that answer reads waited for a core five to thirteen times as long as they ran. A worker's network
+thread also carries the exchanges, and with more supersteps it woke up to twice as often. That is the likely cause, and not a proven one.
+
+| Tried | Result |
+|---|---|
+| Computing threads as `SCHED_BATCH`, so that they preempt nobody | p99 16, 11 and 12 ms against 10, 13 and 12 |
+| That, with slices of 10 ms, so that everybody preempts them | 11, 13 and 5: within the noise |
+| One or two threads to a gateway, not 32 | 4.6 to 6.6 s of CPU for 100,000 reads, against 5.7 and 5.9; one thread fell behind |
+
+A read costs a gateway about 60 µs and the benchmark about 45, with a flat profile and much of it in the kernel. Writes cost by the
+request more than by the update: 200,000 updates a second take 0.3 of a core in the gateways, and 0.45 in the benchmark with its generator.
+A superstep's summary, which has a few numbers for each worker, reaches each gateway once, and reads share it without copying.
+
 ## Imports: through the log, or beside it
 
 Both are built. 7.5M rows (294 MB of CSV), two runs each, load average 260 to 590:

@@ -30,6 +30,44 @@ arrives from a broker that it already knows. Asking for metadata twice at the st
 In the fault tests, writes and reads resumed 3.8 and 4.7 s after the leader was killed, 4.2 s after it was frozen, and
 2.6 s after its disk was wiped.
 
+## Where an acknowledgement's 35 ms went
+
+One request to Kafka takes about 10 ms when all its brokers share a disk, and an update waited for several.
+
+**In the library.** With eight writers, the log's batches held one or two records each. librdkafka seals its next request while
+the last is still out, so a record waited for both of those before its own. And while five records are out it spins, which took
+0.8 of a core in two gateways. No setting mends either, so records now leave in convoys: `crates/storage/src/kafka/producer.rs`.
+
+**In the benchmark.** A writer waited for each acknowledgement before it sent more, so an update also waited for the batch before
+its own. Now only a batch that touches an edge again waits. That changes the measurement and not the cluster, and
+`--in-flight 1` gives the old way. Such a client must keep its own order, as these writers do.
+
+200,000 updates a second from eight writers, nine in ten of them repeat calls, with two workers on `cdlp:1`. All shared five cores
+of a machine whose load average fell from 125 to 70, so compare down a column. Median / p99 in ms, five seconds each:
+
+| | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| As it was | 74 / 165 | 51 / 106 | 37 / 78 | 29 / 60 |
+| **Convoys** | 41 / 91 | 32 / 80 | 22 / 57 | 18 / 39 |
+| **Convoys, and eight batches in flight** | 27 / 111 | 22 / 88 | 16 / 45 | 21 / 62 |
+| Convoys that linger 2 ms, not 0.5 | 47 / 112 | 19 / 54 | 21 / 57 | 20 / 54 |
+| That, and eight in flight | 23 / 79 | 30 / 151 | 14 / 31 | 22 / 134 |
+
+Convoys take two fifths off the median. At 50,000 a second the gain was smaller: 31, 30 and 22 ms against 33, 30 and 35.
+More batches in flight mostly help the median, and did not help p99. One further run stalled for 1.2 s, for no reason that was
+found. In 170 s with Kafka's folder in memory, at 20,000 a second, the figures were 7 / 34 and the worst 99, so I suspect the disk.
+
+| Also tried, at 50,000 a second | Medians | Why not |
+|---|---|---|
+| Four producers to a gateway, before convoys | 37, 30, 36 against 61, 28, 40; with eight in flight, 65, 105, 66 against 25, 22, 22 | More requests mean more syncs |
+| `index.interval.bytes` of 1 MiB, once more | 20, 20, 17, 16 against 18, 18, 18, 14 | No gain, for the third time |
+
+**What is left is the disk.** Kafka syncs five times for every append on every replica: the segment, and each of two indexes
+twice, even when they are clean. The one disk took 7,000 to 10,000 flushes a second, and was three quarters busy. No setting
+changes that, and brokers with disks of their own do not share the queue. This file system has no journal, so that was not it.
+The brokers' collectors also paused 13 times in 20 s, for 6 to 24 ms each, which is about the hundredth that p99 sees. Another collector
+was not tried.
+
 ## Telling a lost record from old news
 
 A deposed leader can say that the log is shorter than it is, and a log can be cut and regrown to its old length. So a
