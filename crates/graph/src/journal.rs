@@ -3,9 +3,12 @@
 //! Entries state outcomes, not causes, so replaying them needs no window, no sequencer and no other worker.
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{FormatError, take};
 
+use crate::parts::Parts;
 use crate::{End, Graph, Link, PREFETCH_BATCH};
+
+const PART_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -21,28 +24,28 @@ pub(crate) enum Entry {
 #[derive(Debug, Default)]
 pub struct Journal {
     /// `None` while nothing is being recorded.
-    bytes: Option<Vec<u8>>,
+    parts: Option<Parts>,
     bytes_max: usize,
 }
 
 impl Journal {
-    /// Starts afresh. Returns the record since the last call, if it is complete.
-    pub fn restart(&mut self, bytes_max: usize) -> Option<Vec<u8>> {
+    /// Starts afresh. Returns the record since the last call, in parts, if it is complete.
+    pub fn restart(&mut self, bytes_max: usize) -> Option<Vec<Vec<u8>>> {
         self.bytes_max = bytes_max;
-        self.bytes.replace(Vec::new())
+        self.parts.replace(Parts::new(PART_BYTES)).map(Parts::finish)
     }
 
     /// How many bytes the record has, unless it is incomplete.
     pub fn length(&self) -> Option<usize> {
-        self.bytes.as_ref().map(Vec::len)
+        self.parts.as_ref().map(Parts::bytes)
     }
 
     #[inline]
     pub(crate) fn record(&mut self, entry: impl FnOnce() -> Entry) {
-        if let Some(bytes) = &mut self.bytes {
-            append(bytes, &entry());
-            if bytes.len() > self.bytes_max {
-                self.bytes = None;
+        if let Some(parts) = &mut self.parts {
+            parts.append(&entry());
+            if parts.bytes() > self.bytes_max {
+                self.parts = None;
             }
         }
     }

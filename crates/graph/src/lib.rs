@@ -17,6 +17,7 @@ mod journal;
 mod lists;
 mod order;
 mod partition;
+mod parts;
 mod prefetch;
 mod slot_set;
 mod snapshot;

@@ -1,10 +1,10 @@
 //! A whole graph as bytes: the base of a checkpoint. Ties refer to slots, so reading one back hashes each id only once.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{FormatError, take};
 use tidewater_model::{Calls, Rank};
 
+use crate::parts::Parts;
 use crate::ties::Ties;
 use crate::{End, Graph, PREFETCH_BATCH, Slot, Tie};
 
@@ -18,7 +18,7 @@ impl Graph {
     /// it is written, and the two together are never much larger than the parts alone will be.
     pub fn into_parts(self, part_bytes: usize) -> Vec<Vec<u8>> {
         let Self { rank, index, places, flagged, ties, .. } = self;
-        let (mut parts, mut dense) = (Parts { part_bytes, parts: Vec::new() }, vec![FREE; places.len()]);
+        let (mut parts, mut dense) = (Parts::new(part_bytes), vec![FREE; places.len()]);
         parts.append(&(rank, index.used_count()));
         for (slot, number) in index.slots_from(0).zip(0..) {
             dense[slot as usize] = number;
@@ -34,7 +34,7 @@ impl Graph {
                     .for_each(|tie| Tie { other: dense[tie.other as usize], link: tie.link }.write(parts.room()));
             }
         });
-        parts.parts
+        parts.finish()
     }
 
     /// The inverse of [`Graph::into_parts`].
@@ -75,31 +75,6 @@ impl Graph {
             !is_misplaced && self.exists(slot) == self.owns(slot) && self.tie_slice(slot).calls().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
-    }
-}
-
-/// One buffer for a whole base would be copied each time it doubled, and could be freed only once all of it was stored.
-struct Parts {
-    part_bytes: usize,
-    parts: Vec<Vec<u8>>,
-}
-
-impl Parts {
-    /// More than any one item takes.
-    const ITEM_BYTES: usize = 48;
-
-    #[inline]
-    fn append(&mut self, item: &impl Serialize) {
-        append(self.room(), item);
-    }
-
-    /// Where the next item goes.
-    #[inline]
-    fn room(&mut self) -> &mut Vec<u8> {
-        if self.parts.last().is_none_or(|part| part.len() + Self::ITEM_BYTES > self.part_bytes) {
-            self.parts.push(Vec::with_capacity(self.part_bytes));
-        }
-        self.parts.last_mut().expect("there is a part with room")
     }
 }
 

@@ -42,10 +42,10 @@ fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
 }
 
 /// An object holds its own name, so that a whole one in the wrong place is noticed too.
-fn seal(key: &str, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
-    OBJECT.seal(0, |bytes| {
+fn seal(key: &str, pieces: Vec<Vec<u8>>) -> Bytes {
+    OBJECT.seal(size_of::<usize>() + key.len() + pieces.iter().map(Vec::len).sum::<usize>(), |bytes| {
         append(bytes, &key);
-        write(bytes);
+        pieces.into_iter().for_each(|piece| bytes.extend(piece));
     })
 }
 

@@ -66,11 +66,12 @@ impl Saver {
             (partition.rank(), self.epoch.settings.limits.journal_bytes_min.max(self.base_bytes()));
         let journal = partition.journal().restart(journal_bytes_max);
         self.has_gap = journal.is_none();
-        self.delta_bytes_since_base += journal.as_ref().map_or(0, Vec::len);
+        self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
+        let sequencer = sequencer.map(|state| vec![state]);
         let (depot, small) = (self.depot(cut), [(Kind::Delta(rank), journal), (Kind::Sequencer, sequencer)]);
         self.delta = Some(self.upload(async move |_| {
             let objects = small.into_iter().filter_map(|(kind, contents)| Some((kind, contents?)));
-            join_all(objects.map(|(kind, contents)| depot.save(kind, move |bytes| bytes.extend(contents)))).await;
+            join_all(objects.map(|(kind, contents)| depot.save(kind, contents))).await;
         }));
         if cut.with_base {
             let (depot, graph) = (self.depot(cut), Graph::clone(partition));
@@ -155,19 +156,17 @@ impl Depot {
             if !progress.is_unhurried.load(Ordering::Relaxed) {
                 runtime.sleep(rest).await;
             }
-            let write = move |bytes: &mut Vec<u8>| {
-                append(bytes, &(count, part.len()));
-                bytes.extend_from_slice(&part);
-            };
-            let took = self.save(Kind::Base(rank, number), write).await;
+            let mut heading = Vec::new();
+            append(&mut heading, &(count, part.len()));
+            let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
             rest = REST_MAX.min(took * (TIME_PER_STORING * neighbours - 1));
         }
     }
 
     /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.
-    async fn save(&self, kind: Kind, write: impl FnOnce(&mut Vec<u8>) + Send + 'static) -> Duration {
+    async fn save(&self, kind: Kind, pieces: Vec<Vec<u8>>) -> Duration {
         let (Self { host, epoch, cut }, name) = (self, key(&self.epoch, self.cut, kind));
-        let (key, object) = (&key(epoch, *cut, kind), host.runtime.offload(move || seal(&name, write)).await);
+        let (key, object) = (&key(epoch, *cut, kind), host.runtime.offload(move || seal(&name, pieces)).await);
         if let Err(error) = host.cache.put(key, object.clone()).await {
             tracing::warn!("could not cache a checkpoint: {error}");
         }

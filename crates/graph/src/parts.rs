@@ -1,0 +1,48 @@
+//! A long run of bytes, written in parts.
+//!
+//! One buffer would be copied each time it doubled, and could be freed only once all of it had been used.
+
+use serde::Serialize;
+use tidewater_model::format::append;
+
+/// More than any one item takes.
+const ITEM_BYTES: usize = 48;
+
+#[derive(Debug)]
+pub(crate) struct Parts {
+    part_bytes: usize,
+    full: Vec<Vec<u8>>,
+    full_bytes: usize,
+    open: Vec<u8>,
+}
+
+impl Parts {
+    pub(crate) fn new(part_bytes: usize) -> Self {
+        Self { part_bytes, full: Vec::new(), full_bytes: 0, open: Vec::with_capacity(part_bytes) }
+    }
+
+    #[inline]
+    pub(crate) fn bytes(&self) -> usize {
+        self.full_bytes + self.open.len()
+    }
+
+    #[inline]
+    pub(crate) fn append(&mut self, item: &impl Serialize) {
+        append(self.room(), item);
+    }
+
+    /// Where the next item goes.
+    #[inline]
+    pub(crate) fn room(&mut self) -> &mut Vec<u8> {
+        if self.open.len() + ITEM_BYTES > self.part_bytes && !self.open.is_empty() {
+            self.full_bytes += self.open.len();
+            self.full.push(std::mem::replace(&mut self.open, Vec::with_capacity(self.part_bytes)));
+        }
+        &mut self.open
+    }
+
+    pub(crate) fn finish(mut self) -> Vec<Vec<u8>> {
+        self.full.push(self.open);
+        self.full
+    }
+}
