@@ -6,6 +6,7 @@ One file for each decision that shaped Tidewater: the problem, the options with 
 |---|---|
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |
+| [memory](memory.md) | Where a worker's bytes go, and how 122 an edge became 90 |
 | [recomputation](recomputation.md) | Margins, which spare a vertex what cannot change it |
 | [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |

@@ -38,7 +38,7 @@ of the computing thread, and as much as the table is large. Now the table of two
 pointers that differ are touched.
 
 **The p99 was one `Vec` growing.** The first new vertex after an import moved 120 MB of values, which took 400 ms.
-Columns now reserve twice their length. Memory that is never touched costs nothing.
+Columns now reserve twice their length. Memory that is never touched costs nothing, [or so I thought](memory.md).
 
 **Wrong guess: putting neighbours close together will be a large gain.** With 700,000 subscribers on one worker at 40,000
 updates a second, computing took, in µs an update:
