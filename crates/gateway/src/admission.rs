@@ -2,7 +2,7 @@
 //!
 //! The log takes updates faster than supersteps apply them, so something must push back. Each gateway remembers what it
 //! has acknowledged and no superstep yet includes, and refuses more once that is too old or too much.
-//! Batches and imports are counted apart, so that neither is refused on account of the other.
+//! An import may run much further ahead than batches, so the two are counted apart.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -59,12 +59,12 @@ pub enum Denial {
 impl Admission {
     /// Judges a write. `latest_insert` is the greatest time among its inserts, self-calls aside.
     pub fn admit(&mut self, kind: Kind, latest_insert: Option<Time>, now: Instant) -> Result<(), Denial> {
-        let (age, updates) = self.backlogs[kind as usize].lag(now);
-        let is_lagging = match kind {
-            Kind::Batch => age > LAG_MAX || updates > LAG_UPDATES_MAX,
-            Kind::Chunk => updates > LAG_UPDATES_MAX.max(self.workers * LAG_ROWS_PER_WORKER_MAX),
-        };
-        if is_lagging {
+        let [(batch_age, updates), (_, rows)] = self.backlogs.each_ref().map(|backlog| backlog.lag(now));
+        let are_batches_behind = batch_age > LAG_MAX || updates > LAG_UPDATES_MAX;
+        // A batch would wait behind those rows, so they count against it too.
+        let is_import_behind = rows > LAG_UPDATES_MAX.max(self.workers * LAG_ROWS_PER_WORKER_MAX);
+        if is_import_behind || (are_batches_behind && matches!(kind, Kind::Batch)) {
+            let (age, updates) = self.lag(now);
             return Err(Denial::Lagging { age, updates });
         }
         if self.memory_full && latest_insert.is_some() {
@@ -139,15 +139,16 @@ mod tests {
     }
 
     #[test]
-    fn an_import_may_run_ahead_by_so_much_for_each_worker_and_holds_up_no_batch() {
+    fn an_import_may_run_ahead_by_so_much_for_each_worker_before_it_holds_up_any_write() {
         let (mut admission, start) = (Admission::default(), Instant::now());
         let late = start + 2 * LAG_MAX;
         admission.completed(0, 100, false);
         admission.acknowledged(Kind::Chunk, 1, 100 * LAG_ROWS_PER_WORKER_MAX, start);
         assert_eq!(admission.admit(Kind::Chunk, None, late), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, None, late), Ok(()));
         admission.acknowledged(Kind::Chunk, 2, 1, late);
         assert!(admission.admit(Kind::Chunk, None, late).is_err());
-        assert_eq!(admission.admit(Kind::Batch, None, late), Ok(()));
+        assert!(admission.admit(Kind::Batch, None, late).is_err());
     }
 
     #[test]
