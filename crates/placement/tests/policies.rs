@@ -25,7 +25,11 @@ fn settle(cluster: &mut Cluster) -> f64 {
 
 /// Builds from hash placement, within the limits that hold for any graph.
 fn built(workers: usize, edges: &Edges) -> Cluster {
-    let mut cluster = Cluster::new(Strategy::Adaptive, workers, 1, edges);
+    built_with_seed(workers, 1, edges)
+}
+
+fn built_with_seed(workers: usize, seed: u64, edges: &Edges) -> Cluster {
+    let mut cluster = Cluster::new(Strategy::Adaptive, workers, seed, edges);
     let worst = settle(&mut cluster);
     let (imbalance, moves) = (cluster.imbalance(), cluster.moves as f64 / cluster.vertices() as f64);
     assert!(worst <= 1.15 && imbalance <= 1.06, "the imbalance reached {worst}, and ended at {imbalance}");
@@ -98,11 +102,16 @@ fn hubs_that_share_a_worker_are_parted() {
 
 #[test]
 fn pairs_meet_instead_of_changing_places() {
-    let cluster = built(8, &(0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect());
-    let (cut, moves, returns) = (cluster.cut(), cluster.moves, cluster.returns);
-    // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
-    // About a hundred return by chance, when a united pair makes way for others.
-    assert!(cut < 0.001 && moves < 12_000 && returns < 200, "{cut}, {moves}, {returns}");
+    const SEEDS: u64 = 20;
+    let (pairs, mut returns) = ((0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect(), 0);
+    for seed in 1..=SEEDS {
+        let cluster = built_with_seed(8, seed, &pairs);
+        // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
+        assert!(cluster.cut() < 0.001 && cluster.moves < 12_000, "{}, {}", cluster.cut(), cluster.moves);
+        returns += cluster.returns;
+    }
+    // Some return by chance, when a united pair makes way for others. That varies too much to judge by one seed.
+    assert!(returns < 100 * SEEDS, "{returns}");
 }
 
 #[test]
