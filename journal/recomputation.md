@@ -43,9 +43,11 @@ the cheap ones, whose ties an earlier round had already fetched, or so I suppose
 
 The price is that a wrong rule gives a wrong answer. `crates/programs/tests/margins.rs` holds each rule to recomputing, and
 the simulator's `echo` program amends a sum of hashes, in which any lost or doubled nudge shows. Of seven bugs planted in
-the engine's part, 400 calm seeds caught four. The other three took out precautions about hubs. A throwaway `echo` with
-one round and tallied hubs passed 300 seeds with 361 demotions, and failed one without the allowance for a starting value
-that an introduction replaces. No test in the repository guards that line, nor the two that keep a hub's margins at 0.
+the engine's part, 400 calm seeds caught four. The other three took out precautions about hubs: the allowance for a starting
+value that an introduction replaces, forgetting a new hub's margins, and giving a hub none. All three are needed, though by no
+program that ships. It takes `poll`, which has one round, tallied hubs and amended outcomes, to show it. With random stars alone it
+caught them in 2, 5 and 65 seeds of 400. So the `hubs` scenario first leads a star through promotion and demotion, and catches
+them in 16, 25 and 52 of 100.
 
 ## Two small things
 

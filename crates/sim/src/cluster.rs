@@ -12,6 +12,7 @@ use tidewater_host::{Address, Host};
 use crate::echo::Echo;
 use crate::history::History;
 use crate::plan::Plan;
+use crate::poll::Poll;
 use crate::shuffler::Shuffler;
 use crate::world::{Process, Shelves, World};
 
@@ -171,7 +172,7 @@ impl Cluster {
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
             memory_limit: Some(MEMORY_LIMIT),
-            catalog: Catalog::default().with(|_| Echo),
+            catalog: Catalog::default().with(|_| Echo).with(|_| Poll),
             policy: self.plan.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
         };
         let worker = Worker::new(host, config);

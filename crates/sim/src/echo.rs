@@ -14,11 +14,7 @@ impl Echo {
 
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
-        let mut ties = Map::<(VertexId, VertexId), Calls>::default();
-        for edge in graph.edges() {
-            ties.entry((edge.src, edge.dst)).or_default().made = edge.weight;
-            ties.entry((edge.dst, edge.src)).or_default().received = edge.weight;
-        }
+        let ties = ties(graph);
         let number = |id| graph.vertices().partition_point(|&other| other < id);
         let starts = graph.vertices().iter().zip(graph.flagged());
         let mut values: Vec<u64> = starts.map(|(&id, &is_flagged)| mix_all([id, is_flagged.into()])).collect();
@@ -32,7 +28,17 @@ impl Echo {
     }
 }
 
-fn heard(calls: Calls, value: u64) -> u64 {
+/// Every tie, from both of its ends.
+pub(crate) fn ties(graph: &Snapshot) -> Map<(VertexId, VertexId), Calls> {
+    let mut ties = Map::<_, Calls>::default();
+    for edge in graph.edges() {
+        ties.entry((edge.src, edge.dst)).or_default().made = edge.weight;
+        ties.entry((edge.dst, edge.src)).or_default().received = edge.weight;
+    }
+    ties
+}
+
+pub(crate) fn heard(calls: Calls, value: u64) -> u64 {
     mix_all([calls.made.into(), calls.received.into(), value])
 }
 

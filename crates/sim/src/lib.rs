@@ -19,6 +19,7 @@ mod faults;
 mod history;
 mod load;
 mod plan;
+mod poll;
 mod scenario;
 mod shuffler;
 mod stream;

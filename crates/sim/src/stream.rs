@@ -1,6 +1,7 @@
 //! Random records that seek out the corners of the contract.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -77,6 +78,27 @@ impl Stream {
         let expiries = graph.edges().iter().map(|edge| Change::Expire { src: edge.src, dst: edge.dst });
         let changes = expiries.chain(graph.vertices().iter().map(|&id| Change::Unflag(id)));
         Write { record: Record::Batch(Batch::numbered(source("removal"), 0, changes)), object: None }
+    }
+
+    /// Records in which a star just becomes a hub, gains a few spokes one by one, and stops being a hub at the very
+    /// moment that some of its spokes lose their other ties. Chance would seldom bring that about.
+    pub(crate) fn life_of_a_hub() -> Vec<Write> {
+        const STAR: VertexId = 1 << 40;
+        let spokes = |numbers: Range<u64>| numbers.map(|number| (STAR, STAR + 1 + number));
+        let side_ties = || spokes(0..200).map(|(_, spoke)| (spoke, spoke + STAR));
+        let insert = |(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
+        let expire = |(src, dst)| Change::Expire { src, dst };
+        // A flag keeps a vertex in the graph once its only tie is gone.
+        let flags = side_ties().map(|(_, bystander)| Change::Flag(bystander));
+
+        let mut batches = vec![Vec::from_iter(spokes(0..1280).chain(side_ties()).map(insert).chain(flags))];
+        batches.extend(spokes(1280..1285).map(|spoke| vec![insert(spoke)]));
+        batches.push(spokes(1024..1285).chain(side_ties()).map(expire).collect());
+        let write = |(changes, number)| Write {
+            record: Record::Batch(Batch::numbered(source(&format!("hub-{number}")), 0, changes)),
+            object: None,
+        };
+        batches.into_iter().zip(0..).map(write).collect()
     }
 
     /// Some subscriber, who may or may not be in the graph.

@@ -20,6 +20,11 @@ fn without_faults_every_superstep_equals_the_reference() {
 }
 
 #[test]
+fn margins_hold_while_hubs_come_and_go() {
+    passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
+}
+
+#[test]
 fn storms_break_no_promise_and_are_recovered_from() {
     let reached = [
         "moves",

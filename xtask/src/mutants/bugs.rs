@@ -108,6 +108,24 @@ pub const BUGS: &[Bug] = &[
         replace: "false",
     },
     Bug {
+        name: "A lost tie is weighed with a starting value that an introduction has replaced",
+        file: "crates/engine/src/computation/mod.rs",
+        find: "self.work.due.extend(self.work.ties.iter().map(|change| change.slot));",
+        replace: "",
+    },
+    Bug {
+        name: "A new hub keeps its margins",
+        file: "crates/engine/src/computation/mod.rs",
+        find: "self.forget_margins(slot);",
+        replace: "",
+    },
+    Bug {
+        name: "A hub that is spared its neighbours' values is given a margin",
+        file: "crates/engine/src/computation/surroundings.rs",
+        find: "if self.is_deaf { 0 } else { margin }",
+        replace: "margin",
+    },
+    Bug {
         name: "A late call revives an edge that had left the window",
         file: "crates/engine/src/lead/sequencer.rs",
         find: "let horizon = self.horizon();",

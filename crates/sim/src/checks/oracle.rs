@@ -9,6 +9,7 @@ use tidewater_reference::{Graph, Program, Snapshot};
 
 use crate::cluster::Cluster;
 use crate::echo::Echo;
+use crate::poll::Poll;
 use crate::world::Logged;
 
 /// Goes through the log once, forwards.
@@ -69,7 +70,8 @@ impl Truth {
                 Results { rows, ranking: results.ranking().collect() }
             }
             Err(_) => {
-                let rows = Echo::reference(&self.graph).into_iter().map(|echo| row([echo])).collect();
+                let reference = if program == Poll::NAME { Poll::reference } else { Echo::reference };
+                let rows = reference(&self.graph).into_iter().map(|value| row([value])).collect();
                 Results { rows, ranking: Vec::new() }
             }
         })

@@ -21,13 +21,18 @@ const SUPERSTEPS: usize = 40;
 const PATIENCE: Duration = Duration::from_secs(5);
 const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
 
-pub(super) async fn run(load: &Load) -> Verdict {
+/// Each write of the `opening` gets a superstep to itself, before the random ones begin.
+pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let Load { cluster, stream } = load;
     let (world, plan) = (&cluster.world, cluster.plan.lock().clone());
     let mut dice = world.dice();
     require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
 
     let mut position = world.control.end();
+    for write in opening {
+        step(cluster, &mut position, vec![write], vec![Question::Export]).await?;
+        drain(cluster, &mut position).await?;
+    }
     for _ in 0..SUPERSTEPS {
         let subscriber = Question::Vertex(Stream::subscriber(plan.shape, &mut dice));
         let export = if dice.u8(..40) == 0 { Question::Audit } else { Question::Export };

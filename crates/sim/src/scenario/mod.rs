@@ -16,7 +16,8 @@ use crate::cluster::Cluster;
 use crate::history::Seen;
 use crate::load::Load;
 use crate::plan::{Plan, pick};
-use crate::stream::Shape;
+use crate::poll::Poll;
+use crate::stream::{Shape, Stream};
 use crate::world::World;
 
 /// What happens to the cluster. The five promises are checked in all of them.
@@ -24,6 +25,8 @@ use crate::world::World;
 pub enum Scenario {
     /// No faults; every superstep is compared with the reference
     Calm,
+    /// The same, with hubs that come and go under a program that shows any wrong margin around them
+    Hubs,
     /// Overlapping faults of every kind, and then recovery
     Storm,
     /// Reads go on through the loss of one machine, and supersteps resume without it
@@ -65,7 +68,8 @@ impl Scenario {
         let cluster = Cluster::start(world, self.plan(&mut world.dice()));
         let load = &Load::new(&cluster);
         let outcome = match self {
-            Self::Calm => calm::run(load).await,
+            Self::Calm => calm::run(load, Vec::new()).await,
+            Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
             Self::Storm => storm::run(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::EstrangedWorker => nodes::estranged_worker(load).await,
@@ -97,6 +101,11 @@ impl Scenario {
             Self::Storm => pick(dice, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
             _ => dice.usize(2..=6),
         };
+        if self == Self::Hubs {
+            let mut plan = Plan::draw(dice, workers, Shape::Hubs);
+            (plan.settings.programs, plan.settings.window) = (vec![Poll::NAME.into()], None);
+            return plan;
+        }
         let shape = match dice.u8(..if self == Self::Calm { 6 } else { 60 }) {
             0 => Shape::Hubs,
             1 | 2 => Shape::Busy,
