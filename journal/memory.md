@@ -8,16 +8,16 @@ mirrors' values were to blame. The heap had never been profiled.
 Unless said otherwise, figures are resident bytes an edge, summed over 6 workers with 2.5M subscribers, at 50,000 updates a
 second with checkpoints on. That gives each worker the share that it has of 10M subscribers on 24. The cluster had 5 cores of
 a machine that was heavily shared, and each figure is from one run. "Before" is `88e0563`; "after" also has the other work of
-that time, such as margins and renumbering in the background.
+that time, such as margins and renumbering in the background. Its three runs are of successive commits, the last on a new seed.
 
 To see it again, build with `--features tikv-jemallocator/profiling,tikv-jemallocator/stats`, and run with
 `MALLOC_CONF=prof:true,lg_prof_interval:28,stats_interval:1000000000`.
 
 | | Before | After |
 |---|---|---|
-| Built placement, median under load | 122 | 87, 90 |
-| The same, while a base is written | 188 | 116, 115 |
-| The peak while building | 214 | 176, 171 |
+| Built placement, median under load | 122 | 87, 90, 86 |
+| The same, while a base is written | 188 | 116, 115, 111 |
+| The peak while building | 214 | 176, 171, 173 |
 | Hash placement, median under load | 148 | 118 |
 | Its peak, just after the import | 199 | 160 |
 
