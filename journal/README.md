@@ -11,6 +11,7 @@ One file for each decision that shaped Tidewater: the problem, the options with 
 | [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
+| [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |

@@ -1,0 +1,97 @@
+# Recovery at full size, imports, and pacing bases
+
+With 670,000 vertices on each worker, losing a machine took 44 s to the first result, 34 of them in loading. The target is
+to be fresh in 10. Every figure below is from six cores of a machine that was busy with other work (load average 55 to 280),
+and from single runs, so differences of a fifth mean little. "Before" is `88e0563`. A recovery now logs where its time went.
+
+## The 34 seconds
+
+I suspected the deltas of building. The store alone explains as much. With one of SeaweedFS's three volume servers cut off,
+a third to a half of all reads hung before their first byte, a different set each time, for half a minute.
+
+| Fetching about 135 objects, with that server cut off | |
+|---|---|
+| Slow reads repeated at the same S3 gateway | 30.7 s |
+| Repeated at up to seven other gateways, with pauses that kept the longest latency seen | 5.8 s |
+| The same, with pauses that follow the latest latency | 1.0 s, and 0.7 s more for the other worker |
+
+The first was my wrong guess: a gateway lets every request for an object wait on the one download that it has begun. So
+**hedging helps only if the store is given several endpoints,** and `machine.sh` now names twelve. A repeat waits three times the
+last latency, so that a busy store is not given more to do. Objects are fetched in any order, so a slow one holds up no other.
+
+## The rest of a recovery
+
+2.68M subscribers on 4 workers and a spare, placed, at 25,000 updates a second; one worker is frozen. Seconds:
+
+| | Noticing | Loading | Computing | Publishing | Next superstep | Fresh again after |
+|---|---|---|---|---|---|---|
+| Before | 2 | 2.2 | 2.3 | 1.1 | 0.7 | 8.3 |
+| After | 2 | 1.6 | 2.8 | 1.0 | 0.3 | 7.8 |
+
+That is a small gain, and the profile is now flat. Computing took 2.3 s in another run after. What changed:
+
+- A base holds ties as they are packed, and is read from its parts. Counting, rehashing and checking prefetch.
+- Replay prefetches. Alternating on the same deltas (13 MB on one worker), two workers took 0.52 and 0.59 s without, and 0.40
+  and 0.31 s with. I had hoped for a third of the time.
+- Placement sits out three supersteps, and the first does not renumber in the foreground. Before that, those three spent 0.8 s
+  on moves, and in one recovery during building the first spent 3.1 s after it had published.
+- The first superstep goes back to the log until what has arrived meanwhile is small.
+- **A recovery just after building lost the placement:** it came back with a cut of 65%. A journal that had overflowed was noticed
+  only at the next cut, and a base came one cut later. It is now noticed at once, and the same run kept its 12%.
+
+**Under hash placement a spare reshuffled the graph.** It shifts the ranks, and every vertex went to its new home. Partitions now stay
+whole unless the cluster grows. With 2.4M subscribers on 24 workers, the first result came 6.8 s after the claim and not 12.2,
+for 37 s of CPU and not 60. Likewise, the vertices of a partition that had no heir were sent to their homes, which for one placed by hash are one
+or two workers; they are now scattered by another hash.
+
+That run also says that ten seconds is out of reach under hash: it costs 10 s of CPU and 400 MB of values for each 5M edges, on only
+24 workers.
+
+## Why not rebuild only what was lost
+
+The spare must fetch, read and index a partition, compute every round for it, and fill a home's table, on one core. The
+survivors do the same at the same time on theirs. So if they kept their graph or their values, they would save CPU and
+traffic, and then wait for the spare. To save *time*, the lost partition would have to be split among many workers, the homes
+would have to stay as they were, and every survivor would have to roll back its values, tallies and groups to the last cut. That is a second
+engine, which would run only when things are going wrong. I built neither it nor the smaller idea of a pinned graph.
+
+Also left undone: sending ids only in a full run's first round; and keeping groups together when there are too few spares, which needs one more
+exchange to tell mirrors of the new owners. One worker still reads each such partition besides its own; that was not timed.
+
+## Imports
+
+Loading 300M subscribers alternated with computing, because gateways refused chunks after 16M rows or 30 s. Chunks may now run 4M
+rows ahead for each worker. A superstep that computes afresh waits for more of them, for about as long as computing would take, and
+holds results back for at most 15 s, or 5 minutes if the import outweighs the graph. Flags between chunks no longer cost a wave each.
+18M edges on 24 workers took one superstep and 21 s, against three and 25 s. 20M on 4 workers, through one gateway, still take two.
+
+I expected computing afresh to win from one update in fifty edges. Seconds of computing and publishing, with 14M edges placed by hash:
+
+| Updates for each edge | 1/360 | 1/180 | 1/90 | 1/46 | 1/16 | 1/14 | Afresh |
+|---|---|---|---|---|---|---|---|
+| 4 workers | 0.2 | 0.4 | 0.7 | 1.2 | 1.4 | | 3.1 |
+| 32 workers | | 0.4 | | 0.8 | | 1.4 | 2.8 |
+
+Incremental work turns into sweeps and levels off, so it never lost here, and the 219 s that it once took at 1/8 on 608 workers is
+not explained. A wave for each batch of flags may have been the cause. The line is now at 1/16, which costs about twice at worst and
+keeps clear of that case.
+
+## Pacing bases
+
+A base goes up in parts of 2 MiB. After each, a worker rests so that its machine spends a quarter of the time on bases, but for at most
+a second, and not at all while no updates come. This replaced both the workers' turns and the rest between bases. The price is that under a stream a
+full-sized base can take a minute, and a second failure in an epoch's first minute replays more of the log.
+
+Freshness p99 in milliseconds, with 800,000 subscribers on 4 workers behind two links of 100 Mbit/s, and one base in each run:
+
+| TCP, and the link's queue | BBR, 100 ms | BBR, 800 ms | Reno, 300 ms | BBR, 30 ms |
+|---|---|---|---|---|
+| In one piece | 483 | 505 | 66 | 130 |
+| Paced | 382 | 415 | 93 | 63 |
+
+Network namespaces did not reproduce the stalls of seconds that separate machines had, so this does not show that pacing cures them.
+
+## Claiming an epoch
+
+The control state lists the members once for the epoch and once for each checkpoint. Each coordinator now compresses it once an epoch:
+13 kB for 1,000 workers, from 176.
