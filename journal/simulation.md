@@ -71,7 +71,8 @@ brought the `saved` check, faults aimed at recoveries, and the `zombie-epoch` dr
 | A late call revives an edge that had left the window | calm, from seed 0 | `exact` 13, `once` 35 |
 | An export leaves out the item after each page | calm, from seed 0 | `once` 22, `one owner` 1, `whole` 2 |
 
-The stale frame is still caught only by luck. The gateway and the real logs are outside the simulator, so the early
+The stale frame was caught only by luck, and after the routes changed, not at all. That brought the `late-frames` drill, which
+catches it in 27 seeds of 100. The gateway and the real logs are outside the simulator, so the early
 acknowledgement proves that the check works, and nothing about them.
 
 ## The long campaign

@@ -69,6 +69,11 @@ fn a_worker_that_sleeps_through_a_recovery_raises_no_false_alarm() {
 }
 
 #[test]
+fn frames_of_an_earlier_epoch_do_no_harm() {
+    passes(Scenario::LateFrames, 100, &[]);
+}
+
+#[test]
 fn a_worker_that_keeps_crashing_is_left_out() {
     passes(Scenario::CrashLoop, 20, &[]);
 }

@@ -12,8 +12,8 @@ use self::bugs::{BUGS, Bug};
 const COPY: &str = "target/mutants/source";
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 5] =
-    [("calm", 400), ("hubs", 100), ("lost-machine", 100), ("zombie-epoch", 100), ("storm", 1000)];
+const SCENARIOS: [(&str, u64); 6] =
+    [("calm", 400), ("hubs", 100), ("lost-machine", 100), ("zombie-epoch", 100), ("late-frames", 100), ("storm", 1000)];
 
 pub fn run(shell: &Shell) -> Result<()> {
     let copy = Shell::new()?;

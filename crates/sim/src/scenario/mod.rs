@@ -41,6 +41,8 @@ pub enum Scenario {
     ZombieEpoch,
     /// A worker that sleeps through a recovery raises no false alarm
     Sleeper,
+    /// Frames of an earlier epoch do no harm to the next
+    LateFrames,
     /// A worker that keeps crashing is left out
     CrashLoop,
     /// Losing the active coordinator costs no epoch
@@ -77,6 +79,7 @@ impl Scenario {
             Self::SplitCluster => nodes::split_cluster(load).await,
             Self::ZombieEpoch => nodes::zombie_epoch(load).await,
             Self::Sleeper => nodes::sleeper(load).await,
+            Self::LateFrames => nodes::late_frames(load).await,
             Self::CrashLoop => nodes::crash_loop(load).await,
             Self::LostCoordinator => nodes::lost_coordinator(load).await,
             Self::DeadStore => storage::dead_store(load).await,

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use tidewater_engine::{Epoch, Wanted};
 
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
@@ -163,6 +163,34 @@ pub(crate) async fn sleeper(load: &Load) -> Verdict {
     Fault::between(Parties::node(worker), Parties::nodes(COORDINATORS), Effect::Lose(100))
         .during(cluster, sleeping)
         .await;
+    recovery(load).await
+}
+
+/// The frames with which a worker began one epoch arrive while the others begin the next without it, and do no harm.
+pub(crate) async fn late_frames(load: &Load) -> Verdict {
+    const MOMENT: Duration = Duration::from_millis(150);
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    cluster.boot(cluster.add(Role::Worker));
+    warm_up(load).await?;
+    let workers = cluster.workers();
+    let [restarted, slow, .., late] = workers[..] else { unreachable!("there are three workers or more") };
+    let peers = Parties::nodes(cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare)));
+    let left_out = async || while cluster.next_epoch().await.members.iter().any(|member| member.name == name(late)) {};
+    let holding = Fault::between(Parties::node(late), peers, Effect::Hold).during(cluster, async {
+        Fault::Crash(vec![restarted], Disk::Intact).during(cluster, async {}).await;
+        left_out().await;
+        world.sleep(MOMENT).await;
+    });
+    // This keeps the others in their first exchange until the old frames have come.
+    let dawdling = async {
+        left_out().await;
+        Fault::Freeze(vec![slow]).during(cluster, world.sleep(MOMENT * 2)).await;
+    };
+    require!(
+        "progress",
+        world.within(PATIENCE, join(holding, dawdling)).await.is_some(),
+        "node {late} was never left out"
+    );
     recovery(load).await
 }
 
