@@ -84,7 +84,7 @@ pub struct Summary {
     pub bytes_sent: [u64; Traffic::ALL.len()],
     /// Whether some worker is near its memory limit, so that inserts must be refused.
     pub is_memory_full: bool,
-    /// Whether placement was still at work after the superstep before.
+    /// Whether placement was still at work after the superstep before, or had yet to look at an import or a recovery.
     pub is_placing: bool,
     /// How long it took, on the worker that made this summary.
     pub duration: Duration,

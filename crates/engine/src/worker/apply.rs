@@ -9,7 +9,7 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{BulkChunk, Change, Edge};
 
 use super::laps::{Laps, Pace};
-use super::superstep::Run;
+use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};

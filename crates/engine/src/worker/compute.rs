@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_graph::{End, Place, Slot};
 use tidewater_programs::HUB_DEGREE;
 
-use super::superstep::Run;
+use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
@@ -68,6 +68,7 @@ impl Run {
             self.node.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.members.len())?;
         self.table = Table::new(&Arc::clone(self.table.layout()), self.partition.rank());
         self.partition.regard_all_as_created();
+        self.is_placement_undecided = true;
         Ok(())
     }
 

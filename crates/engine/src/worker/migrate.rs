@@ -8,7 +8,7 @@ use tidewater_graph::{End, PREFETCH_BATCH, Parcel, Place, Slot};
 use tidewater_model::Rank;
 use tidewater_placement::{Offer, Request, Round, Standing};
 
-use super::superstep::Run;
+use super::run::Run;
 use crate::Summary;
 use crate::epoch::home;
 use crate::error::EpochError;
@@ -27,7 +27,8 @@ impl Run {
             return Ok(Placing::PutOff);
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
-        let was_placing = std::mem::replace(&mut self.is_placing, self.policy.wants_round(&standings));
+        let was_placing = std::mem::take(&mut self.is_placement_undecided) || self.is_placing;
+        self.is_placing = self.policy.wants_round(&standings);
         let mut granted_anywhere = 0;
         if self.is_placing {
             let Order { load_allowance, effort, .. } = *order;

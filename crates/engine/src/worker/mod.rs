@@ -1,6 +1,7 @@
 //! A worker: it offers itself to the coordinators, and takes part in each epoch that names it.
 
 mod apply;
+mod books;
 mod compute;
 mod directory;
 mod laps;
@@ -9,6 +10,7 @@ mod migrate;
 mod publish;
 mod recovery;
 mod renumber;
+mod run;
 mod service;
 mod superstep;
 
@@ -22,7 +24,7 @@ use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
 use self::laps::Pace;
-use self::superstep::Run;
+use self::run::Run;
 use crate::control::Summons;
 use crate::error::EpochError;
 use crate::exchange::Mailbox;

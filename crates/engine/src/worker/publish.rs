@@ -1,17 +1,15 @@
-//! Sending results to their homes, and checking the books before anything is shown.
+//! Closing a superstep's work: as an owner, sending results to their homes; as a home, making a table of them.
 
-use super::superstep::Run;
+use std::sync::Arc;
+
+use super::run::Run;
+use crate::Summary;
 use crate::computation::Publication;
 use crate::epoch::home;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
-use crate::lead::Order;
-use crate::{Stamp, Summary, Traffic, WorkerReport};
-use tidewater_placement::Standing;
-
-/// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
-/// for a recovery.
-const MEMORY_FULL_PERCENT: u64 = 80;
+use crate::exchange::{Drafts, Inbox, Lane, Outbox};
+use crate::lead::{Lead, Order};
+use crate::results::Published;
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
@@ -40,70 +38,38 @@ impl Run {
         drafts
     }
 
-    pub(super) fn report(&mut self, outbox: &mut Outbox) {
-        let (counts, runtime) = (self.partition.counts(), &self.node.host.runtime);
-        let standing = Standing {
-            vertices: counts.vertices,
-            load: counts.load(),
-            edges: counts.edges_out,
-            cut_edges: counts.edges_cut,
-            mirrors: self.partition.index().used_count() as u64 - counts.vertices,
-            signal: self.policy.signal(),
-        };
-        let resident_bytes = runtime.resident_bytes();
-        let waited = self.exchange.waited() + self.lead.as_ref().map(|lead| lead.waited()).unwrap_or_default();
-        let busy_milliseconds = (runtime.now() - self.epoch_began).saturating_sub(waited).as_millis() as u64;
-        outbox.broadcast(
-            Lane::Reports,
-            &WorkerReport { standing, resident_mebibytes: resident_bytes >> 20, busy_milliseconds },
-        );
-
-        outbox.add(Sum::EdgesOut, counts.checksum_out);
-        outbox.add(Sum::EdgesIn, counts.checksum_in);
-        outbox.add(Sum::OwnersByOwners, counts.checksum_owners);
-        outbox.add(Sum::OwnersByHomes, self.directory.checksum());
-        outbox.add(Sum::Moves, self.moves);
-        Traffic::ALL.into_iter().for_each(|kind| outbox.add(Sum::Bytes(kind), self.exchange.bytes_sent(kind)));
-        let limit = self.node.config.memory_limit;
-        outbox.add(Sum::FullWorkers, limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT));
-        self.saver.report(self.partition.journal(), outbox);
+    /// Frees what this superstep's updates left unused, and tells the policy where to look.
+    pub(super) fn tidy(&mut self) {
+        let mut changed = self.partition.tidy();
+        changed.extend(std::mem::take(&mut self.stirred).into_iter().filter(|&slot| self.partition.owns(slot)));
+        self.policy.notice(&self.partition, &changed);
     }
 
-    /// Checks that every edge is held once at each end, and every vertex once, where its home says. Then sums up.
-    pub(super) fn audit(&mut self, order: &Order, inbox: &Inbox) -> Result<Summary, EpochError> {
-        if inbox.sum(Sum::EdgesOut) != inbox.sum(Sum::EdgesIn) {
-            return Err(EpochError::Inconsistent("the two ends of some edge differ"));
+    pub(super) fn save(&mut self, order: &Order) {
+        if let Some(cut) = order.cut {
+            self.saver.cut(cut, &mut self.partition, self.lead.as_mut().map(Lead::save_sequencer));
         }
-        if inbox.sum(Sum::OwnersByOwners) != inbox.sum(Sum::OwnersByHomes) {
-            return Err(EpochError::Inconsistent("some vertex is lost, doubled, or not where its home says"));
-        }
-        let reports = inbox.items(Lane::Reports).map(|item| item.map(|(_, report)| report));
-        let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
-        self.directory.allot_vacancies(&workers);
-        let vertices = workers.iter().map(|worker| worker.standing.vertices).sum();
-        Ok(Summary {
-            stamp: Stamp { superstep: order.superstep, cutoff: order.cutoff, vertices },
-            edge_checksum: inbox.sum(Sum::EdgesOut),
-            moves: inbox.sum(Sum::Moves),
-            bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),
-            is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
-            is_placing: self.is_placing,
-            duration: self.laps.elapsed(),
-            workers,
-        })
+        self.saver.note_unhurried(order.is_unhurried);
+        self.saver.clear_cache_before(order.committed_base);
     }
 
-    pub(super) fn count_rows(&self, outbox: &mut Outbox) {
-        outbox.add(Sum::Rows, self.table.index().used_count() as u64);
+    /// Brings this home's table up to date, and returns a copy for readers.
+    pub(super) fn take_in_results(
+        &mut self,
+        summary: &Arc<Summary>,
+        inbox: &Inbox,
+    ) -> Result<Arc<Published>, EpochError> {
+        self.table.absorb(inbox)?;
+        self.table.history.close(summary.stamp);
+        let mut table = self.recycled.take().unwrap_or_else(|| self.table.clone());
+        table.catch_up(&self.table);
+        Ok(Arc::new(Published { summary: Arc::clone(summary), table }))
     }
 
-    /// Checks that the homes and their backups hold a result for every vertex, and for nothing else.
-    pub(super) fn audit_rows(&self, summary: &Summary, inbox: &Inbox) -> Result<(), EpochError> {
-        let copies = self.epoch.members.len().min(2) as u64;
-        if inbox.sum(Sum::Rows) == summary.stamp.vertices * copies {
-            Ok(())
-        } else {
-            Err(EpochError::Inconsistent("the results do not cover the vertices"))
-        }
+    /// Keeps the table of the superstep before, unless a reader still has it, to make the next copy from.
+    pub(super) fn recycle_superseded(&mut self, published: Arc<Published>) {
+        self.recycled = self.published.replace(published).and_then(Arc::into_inner).map(|superseded| superseded.table);
+        // At once, so that an idle worker does not hold on to the superseded pages.
+        self.recycled.iter_mut().for_each(|table| table.catch_up(&self.table));
     }
 }

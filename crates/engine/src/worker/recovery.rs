@@ -14,7 +14,7 @@ use tidewater_placement::Strategy;
 use super::Node;
 use super::directory::Directory;
 use super::laps::Laps;
-use super::superstep::Run;
+use super::run::Run;
 use crate::checkpoint::{Loader, Saver};
 use crate::epoch::home;
 use crate::error::EpochError;
@@ -84,6 +84,7 @@ impl Run {
             },
             renumbering: None,
             is_placing: false,
+            is_placement_undecided: true,
             arrived: Vec::new(),
             stirred: Vec::new(),
             moves: 0,

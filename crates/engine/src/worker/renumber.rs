@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tidewater_graph::{Renumbered, Slot};
 
-use super::superstep::Run;
+use super::run::Run;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Outbox, Sum};
 use crate::lead::Order;
@@ -45,7 +45,7 @@ impl Run {
     }
 
     /// Begins or finishes, as all the workers' reports say.
-    pub(super) async fn renumber(&mut self, order: &Order, reports: &Inbox) -> Result<(), EpochError> {
+    pub(super) async fn renumber(&mut self, order: &Order, reports: Inbox) -> Result<(), EpochError> {
         if self.renumbering.is_some() {
             if reports.sum(Sum::RenumberingsBehind) == 0 {
                 self.finish_renumbering().await?;

@@ -1,0 +1,55 @@
+//! What a worker holds in one epoch. Each phase of a superstep adds its methods, in a file of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::Rank;
+use tidewater_placement::Policy;
+
+use super::Node;
+use super::directory::Directory;
+use super::laps::Laps;
+use super::renumber::Renumbering;
+use crate::Epoch;
+use crate::checkpoint::Saver;
+use crate::computation::Computation;
+use crate::exchange::Exchange;
+use crate::lead::Lead;
+use crate::results::{Published, Table};
+
+/// One worker's state in one epoch. None of it survives a failure, and none of it needs to.
+pub(super) struct Run {
+    pub node: Arc<Node>,
+    pub epoch: Arc<Epoch>,
+    pub exchange: Exchange,
+    /// Only on worker 0.
+    pub lead: Option<Lead>,
+
+    /// As an owner: the vertices, each program's values for them, and their checkpoints.
+    pub partition: Partition,
+    pub computations: Vec<Box<dyn Computation>>,
+    pub saver: Saver,
+    pub renumbering: Option<Renumbering>,
+
+    /// As a home: who owns each vertex, the published results, and where each home's second copy goes.
+    pub directory: Directory,
+    pub table: Table,
+    /// The last published results, and a recycled table from which the next are made.
+    pub published: Option<Arc<Published>>,
+    pub recycled: Option<Table>,
+    pub backups: Vec<Option<Rank>>,
+
+    pub policy: Box<dyn Policy<Partition>>,
+    /// What the policy last said, and whether it has yet to be asked about the graph of the last full run.
+    pub is_placing: bool,
+    pub is_placement_undecided: bool,
+    /// The vertices that came in the last round of placement, and the others whose neighbours moved in it.
+    pub arrived: Vec<Slot>,
+    pub stirred: Vec<Slot>,
+    pub moves: u64,
+
+    /// Only for reports.
+    pub epoch_began: Duration,
+    pub laps: Laps,
+}
