@@ -46,11 +46,8 @@ kafka() {
     local options=(--id "$1" --port "$2" --host "$host" --controllers "$controllers" --dir "$dir/kafka-$1")
     [ -z "${KAFKA_JARS:-}" ] || options+=(--jars "$KAFKA_JARS")
     [ -z "${REPLACES:-}" ] || options+=(--replaces "$3")
-    if [ -e "$dir/kafka-$1" ]; then
-        keep "kafka-$1" "$tidewater" kafka node "${options[@]}"
-    else
-        keep "kafka-$1" "$tidewater" kafka node "${options[@]}" --new
-    fi
+    keep "kafka-$1" bash -c '[ -e "$0" ] || set -- "$@" --new; exec "$@"' "$dir/kafka-$1" \
+        "$tidewater" kafka node "${options[@]}"
 }
 
 store() {
