@@ -27,7 +27,7 @@ enum Task {
     Lint,
     /// Check the web console, and test it in a browser
     Console,
-    /// Lint the Python client, check its types, and test it against real clusters
+    /// Lint the Python client, check its types, and test it against real clusters; then test the audit's checker
     Python,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,

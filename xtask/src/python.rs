@@ -1,4 +1,5 @@
-//! The Python client, installed as a user installs it, in an environment of its own under `target`.
+//! The Python client, installed as a user installs it, in an environment of its own under `target`; and the
+//! tests of the black-box audit's checker.
 
 use anyhow::Result;
 use xshell::{Shell, cmd};
@@ -14,5 +15,10 @@ pub fn check(shell: &Shell) -> Result<()> {
     cmd!(shell, "{tools}/ruff format --check").run()?;
     cmd!(shell, "{tools}/ruff check").run()?;
     cmd!(shell, "{tools}/mypy").run()?;
-    Ok(cmd!(shell, "{tools}/pytest").run()?)
+    cmd!(shell, "{tools}/pytest").run()?;
+
+    let _audit = shell.push_dir("../audit");
+    cmd!(shell, "{tools}/ruff format --check").run()?;
+    cmd!(shell, "{tools}/ruff check").run()?;
+    Ok(cmd!(shell, "{tools}/python -m unittest").run()?)
 }

@@ -1,0 +1,66 @@
+"""The command line: record, harm and check."""
+
+import argparse
+import gc
+import os
+import signal
+import sys
+
+from . import check
+from .harm import Harm
+from .history import History
+from .record.run import Run
+
+
+def record(options):
+    run = Run(options.folder, options.url, options.tidewater, options.seed, options.subscribers, options.window)
+    signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
+    run.record(options.rate, options.duration)
+
+
+def harm(options):
+    Harm(options.dir, options.url).follow(options.seed, options.machine, options.machines, options.begin, options.end)
+
+
+def judge(options):
+    gc.disable()  # it would spend a quarter of the time on a record that never becomes garbage
+    verdict = check.judge(History(options.folder), options.processes)
+    print(verdict)
+    sys.exit(bool(verdict.violations))
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="blackbox", description="Audit a Tidewater cluster from outside")
+    commands = parser.add_subparsers(required=True)
+
+    recorder = commands.add_parser("record", help="load an empty cluster, and write down what happens")
+    recorder.set_defaults(run=record)
+    recorder.add_argument("folder", help="a new folder for the record")
+    recorder.add_argument("--tidewater", default="tidewater", help="the binary, for imports")
+    recorder.add_argument("--window", type=int, required=True, help="the cluster's window, in seconds")
+    recorder.add_argument("--subscribers", type=int, default=100_000)
+    recorder.add_argument("--rate", type=int, default=2000, help="updates a second, besides imports and the window")
+    recorder.add_argument("--duration", type=int, default=600, help="seconds; SIGTERM ends it sooner, in good order")
+
+    harmer = commands.add_parser("harm", help="kill, freeze and wipe this machine's share of a cluster")
+    harmer.set_defaults(run=harm)
+    harmer.add_argument("--dir", required=True, help="the DIR that machine.sh was given")
+    harmer.add_argument("--machine", type=int, required=True, help="its ME")
+    harmer.add_argument("--machines", type=int, nargs=2, required=True, metavar=("SERVICES", "ALL"))
+    harmer.add_argument("--begin", type=int, required=True, help="Unix seconds, the same on every machine")
+    harmer.add_argument("--end", type=int, required=True, help="likewise")
+
+    for command in recorder, harmer:
+        command.add_argument("--url", type=lambda urls: urls.split(","), required=True, help="every gateway")
+        command.add_argument("--seed", type=int, required=True)
+
+    checker = commands.add_parser("check", help="hold a record against the promises")
+    checker.set_defaults(run=judge)
+    checker.add_argument("folder")
+    checker.add_argument("--processes", type=int, default=os.cpu_count())
+
+    options = parser.parse_args()
+    options.run(options)
+
+
+main()

@@ -1,0 +1,145 @@
+"""Faults that one machine of benchmarks/machines can do to itself, some of them aimed at a moment.
+
+Every machine draws the same schedule from the seed and carries out its own part, so two can fail together without
+talking. It touches only processes that were started with the same DIR. Cutting power and networks is left to whoever
+owns the machines.
+"""
+
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from .record.gateway import exchange
+
+HOMES = {"coordinator": (0, 3), "gateway": (1, 2), "controller": (0, 1, 2)}
+ROLES = {"worker": 8, "coordinator": 2, "gateway": 2, "broker": 3, "controller": 1, "store": 1}
+MOMENTS = "any", "migration", "checkpoint", "recovery", "resizing"
+
+
+def schedule(seed, services, machines, begin, end):
+    """Yields (time, machine, moment, role, fault, seconds). About half come in pairs."""
+    dice, due = random.Random(seed), begin
+    homes = HOMES | {"broker": range(services), "store": range(machines), "worker": range(services, machines)}
+    while (due := due + dice.uniform(12, 28)) < end - 20:
+        moment = dice.choice(MOMENTS)
+        first = "worker" if moment in ("checkpoint", "recovery") else None
+        for number in range(2 if moment == "recovery" else dice.choice((1, 2))):
+            role = first if first and number == 0 else dice.choices(list(ROLES), list(ROLES.values()))[0]
+            faults = ("kill", "freeze") + ("kill all", "freeze all", "wipe", "old disk") * (role == "worker")
+            # The first of a pair causes the recovery that the second waits for.
+            aim = "any" if moment == "recovery" and number == 0 else moment
+            yield due, dice.choice(homes[role]), aim, role, dice.choice(faults), dice.choice((1, 2.2, 4, 9))
+
+
+class Harm:
+    def __init__(self, folder, urls):
+        self.folder, self.urls = Path(folder), urls
+        self.disk = self.folder / os.environ.get("CLUSTER", "bench")
+        self.copy = self.folder / "old-disk"
+
+    def follow(self, seed, me, machines, begin, end):
+        if not self.copy.exists():
+            self._copy_disk()
+        for due, machine, moment, role, fault, seconds in schedule(seed, *machines, begin, end):
+            if machine == me and due > time.time() - 5:
+                time.sleep(max(0, due - time.time()))
+                retired = self._retire() if moment == "resizing" else None
+                hit = self._wait_for(moment)
+                pids = self._processes(role)
+                print(json.dumps([round(time.time(), 1), me, moment, hit, role, fault, seconds, len(pids)]), flush=True)
+                self._strike(pids, fault, seconds)
+                if retired:
+                    time.sleep(5)
+                    self._order(retired, False)
+
+    def _strike(self, pids, fault, seconds):
+        if fault in ("kill", "freeze"):
+            # The process that only restarts the others is no victim.
+            leaves = [pid for pid in pids if pid not in pids.values()]
+            pids = random.sample(leaves, min(1, len(leaves)))
+        if fault.startswith("freeze"):
+            _signal(pids, signal.SIGSTOP)
+            time.sleep(seconds)
+            _signal(pids, signal.SIGCONT)
+            return
+        _signal(pids, signal.SIGKILL)
+        if fault in ("wipe", "old disk") and self.disk.exists():
+            lost = self.disk.rename(self.folder / f"lost-{time.time_ns()}")
+            if fault == "old disk" and self.copy.exists():
+                self.copy.rename(self.disk)
+            shutil.rmtree(self.copy, ignore_errors=True)
+            lost.rename(self.copy)
+
+    def _copy_disk(self):
+        with suppress(OSError):  # files come and go meanwhile, and a torn copy is as good a fault as any
+            shutil.copytree(self.disk, self.copy)
+
+    def _wait_for(self, moment):
+        """Whether the moment came within a few seconds."""
+        if moment == "any":
+            return True
+        sign = {"migration": self._moves, "checkpoint": self._files}.get(moment, self._epoch)
+        before, deadline = sign(), time.time() + 6
+        while time.time() < deadline:
+            now = sign()
+            if now == "recovering" or (before is not None and now is not None and now != before):
+                return True
+            before = now
+            time.sleep(0.01)
+        return False
+
+    def _moves(self):
+        return self._get("/v1/status?wait_ms=0").get("moves")
+
+    def _files(self):
+        return {name for _, _, names in os.walk(self.disk) for name in names}
+
+    def _epoch(self):
+        epochs = self._get("/v1/timeline").get("epochs")
+        return "recovering" if epochs and epochs[-1]["ready_ms"] is None else None
+
+    def _retire(self):
+        if workers := self._get("/v1/status?workers=true").get("workers"):
+            name = random.choice(workers)["name"]
+            self._order(name, True)
+            return name
+        return None
+
+    def _order(self, name, retired):
+        order = json.dumps({"worker": name, "retired": retired})
+        any(exchange(url, "POST", "/v1/admin/retire", order, timeout=2)[0]["status"] == 200 for url in self.urls)
+
+    def _get(self, path):
+        return exchange(random.choice(self.urls), "GET", path, timeout=0.5)[0]["body"] or {}
+
+    def _processes(self, role):
+        """The pids that have a role, each with its parent's."""
+        found = {}
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if _role((process / "cmdline").read_text().split("\0")) != role:
+                    continue
+                if f"DIR={self.folder}".encode() in (process / "environ").read_bytes().split(b"\0"):
+                    found[int(process.name)] = int(re.search(r"PPid:\s*(\d+)", (process / "status").read_text())[1])
+        return found
+
+
+def _role(command):
+    program = Path(command[0]).name
+    if program == "java" and (node := re.search(r"/kafka-(\d+)\b(?!\.)", " ".join(command))):
+        return "controller" if int(node[1]) <= 3 else "broker"
+    if program == "tidewater":
+        return next((word for word in command[1:] if word in ROLES), None)
+    return "store" if program == "weed" else None
+
+
+def _signal(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)

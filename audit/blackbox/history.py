@@ -1,0 +1,62 @@
+"""The record: a folder with one line of JSON for each event, and a file for each export that arrived whole.
+
+settings   the window, the alerts' threshold, and `boot`, the Unix time from which every `start` and `end` counts
+batch      rows that are about to be sent: [source, seq, op, src, dst, weight, time]
+write      one attempt to send a batch, and its answer
+read       one read, and its answer
+follow     the alert feed was opened
+alert      one event of that feed
+end        the load has stopped, and the last reads are done
+"""
+
+import gzip
+import json
+import threading
+from collections import defaultdict
+from itertools import count
+from pathlib import Path
+
+
+class Recording:
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.folder.mkdir(parents=True)
+        self._file = (self.folder / "events.jsonl").open("w", buffering=1)
+        self._lock = threading.Lock()
+        self._numbers = count()
+
+    def add(self, kind, **fields):
+        line = json.dumps({"kind": kind} | fields, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+    def keep(self, content):
+        name = f"export-{next(self._numbers)}.csv.gz"
+        (self.folder / name).write_bytes(gzip.compress(content, compresslevel=1))
+        return name
+
+    def close(self):
+        self._file.close()
+
+
+class History:
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.events = defaultdict(list)
+        with (self.folder / "events.jsonl").open() as lines:
+            for number, line in enumerate(lines, 1):
+                event = json.loads(line) | {"line": number}
+                self.events[event["kind"]].append(event)
+        (self.settings,) = self.events["settings"]
+        self.acknowledged = [write for write in self.events["write"] if write["status"] == 200]
+        self.answered = [read for read in self.events["read"] if read["cutoff"] is not None and is_answer(read)]
+
+    def lines(self, export):
+        """An export's header, and its other lines."""
+        header, *lines = gzip.decompress((self.folder / export["file"]).read_bytes()).decode().splitlines() or [""]
+        return header, lines
+
+
+def is_answer(read):
+    """Whether a read claims to tell of the graph. An export's 404 only says that its pin is gone."""
+    return read["status"] == 200 or (read["status"] == 404 and read["what"] != "export")

@@ -1,0 +1,1 @@
+"""What the documents say that the graph, the scores and the answers are."""

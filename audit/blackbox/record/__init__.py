@@ -1,0 +1,1 @@
+"""Clients that load a cluster and write down all that happens to them. They judge nothing."""

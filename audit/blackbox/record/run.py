@@ -1,0 +1,60 @@
+"""One run: import a graph, keep every kind of client busy, stop, and export what is left through every gateway."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from ..history import Recording
+from .readers import INVESTIGATIONS, SCORES, Readers
+from .workload import Lane, Population
+from .writers import Writers
+
+WRITERS = 4
+EDGES_EACH = 7
+THRESHOLD = 200
+SECONDS_TO_HEAL = 120
+
+
+class Run:
+    def __init__(self, folder, urls, binary, seed, subscribers, window):
+        self.urls, self.binary, self.seed, self.threshold = urls, binary, seed, THRESHOLD
+        self.population = Population(subscribers, WRITERS + 1, window)
+        self.recording = Recording(folder)
+        boot = time.time() - time.monotonic()
+        self.recording.add("settings", window=window, threshold=THRESHOLD, gateways=urls, seed=seed, boot=boot)
+        self.stopping, self.abandoned = threading.Event(), threading.Event()
+
+    def record(self, rate, duration):
+        """Loads the cluster for `duration` seconds, or until `stopping` is set."""
+        dice, size = random.Random(self.seed), self.population.size
+        writers = Writers(self)
+        readers = Readers(self, writers)
+        lanes = [Lane(self.population, lane, self.seed) for lane in range(WRITERS)]
+        writers.tick(dice, self.population.stream_time)
+        writers.import_file(dice, self.population.base(dice, size * EDGES_EACH))
+        for lane in lanes:
+            writers.send(dice, lane.flags(size // 400))
+        print("The graph is in. Faults may begin.", flush=True)
+
+        jobs = [(writers.stream, lane, rate / WRITERS) for lane in lanes]
+        jobs += [(writers.keep_time_and_import, size // 3), (readers.export, 15), (readers.follow_alerts,)]
+        for number, url in enumerate(self.urls):
+            jobs += [(readers.ask, f"scores-{number}-{twin}", [url], SCORES, 0.02) for twin in range(2)]
+            jobs += [(readers.ask, f"analyst-{number}", self.urls, INVESTIGATIONS, 0.2)]
+        give_up = threading.Timer(SECONDS_TO_HEAL, self.abandoned.set)
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            clients = [pool.submit(*job) for job in jobs]
+            for client in clients:
+                client.add_done_callback(lambda _: self.stopping.set())
+            self.stopping.wait(duration)
+            self.stopping.set()
+            give_up.start()
+        for url in self.urls:
+            while not readers.export_all(url, min_cutoff=writers.highest) and not self.abandoned.wait(0.5):
+                pass
+        give_up.cancel()
+        for client in clients:
+            client.result()
+        self.recording.add("end")
+        self.recording.close()

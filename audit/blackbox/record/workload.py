@@ -1,0 +1,129 @@
+"""A call graph that never settles, and the updates that are hardest to get right.
+
+Subscribers call their household and their town. The population slides along the numbers, so vertices keep arriving where
+they do not belong, and placement always has work. Stars hover at the two degrees where ties change their treatment.
+
+Each writer has a *lane*: the edges and flags of its own callers. Only a `tick` moves stream time. So batches of different
+lanes commute, and the graph does not depend on the order that clients cannot see.
+"""
+
+import random
+import time
+from collections import deque
+
+from ..model.scoring import BUSY, MASK, ORDINARY, mix
+
+HOUSEHOLD, TOWN = 8, 400
+
+
+class Population:
+    def __init__(self, size, lanes, window):
+        self.size, self.lanes, self.window = size, lanes, window
+        self.began = self.stream_time = int(time.time()) - 86_400
+
+    def number(self, index):
+        return mix(index) if index % 16 == 0 else 447_700_000_000 + index
+
+    def someone(self, dice):
+        first = (self.stream_time - self.began) * self.size // (2 * self.window)
+        return first + dice.randrange(self.size)
+
+    def caller(self, dice, lane):
+        return self.someone(dice) // self.lanes * self.lanes + lane
+
+    def call(self, dice, lane):
+        caller = self.caller(dice, lane)
+        (circle,) = dice.choices((HOUSEHOLD, TOWN, None), (50, 44, 6))
+        callee = caller // circle * circle + dice.randrange(circle) if circle else self.someone(dice)
+        return self.number(caller), self.number(callee)
+
+    def stars(self, lane):
+        """Each star's number, which is at one end of the range, and the degree that it hovers at."""
+        return (lane, ORDINARY), (MASK - lane, BUSY)
+
+    def ray(self, lane, ray):
+        return self.number(self.size // 2 + (37 * ray + lane) % self.size)
+
+    def base(self, dice, edges):
+        """Calls in every lane, of every age."""
+        calls = [self.call(dice, dice.randrange(self.lanes)) for _ in range(edges)]
+        for lane in range(self.lanes):
+            calls += [(star, self.ray(lane, ray)) for star, degree in self.stars(lane) for ray in range(degree)]
+        return self.dated(dice, calls, self.window)
+
+    def dated(self, dice, calls, ages):
+        return [(*call, dice.choice((1, 1, 2, 5)), self.stream_time - dice.randrange(ages)) for call in calls]
+
+
+class Lane:
+    def __init__(self, population, lane, seed):
+        self.population, self.lane = population, lane
+        self.dice = random.Random(f"{seed}:lane:{lane}")
+        self.source = f"switch-{lane}"
+        self._unused, self._blocks = [], 0
+        self._used, self._recent, self._flagged = [], deque(maxlen=2000), deque(maxlen=200)
+
+    def batch(self, size):
+        """New updates, among which are old ids with new contents that would show if they were applied."""
+        rows = []
+        for _ in range(size):
+            if self._used and self.dice.random() < 0.03:
+                seq = self.dice.choice(self.dice.choice((self._used, self._used[-size:])))
+                rows.append(self._must_not_apply(seq))
+            else:
+                rows.append(self._row(*self._update()))
+        return rows
+
+    def flags(self, count):
+        return [self._row(*self._flag()) for _ in range(count)]
+
+    def bad_batch(self):
+        """Good rows with ids that later batches use, and one bad row. Returns the rows and that one's number."""
+        self._refill()
+        rows = [self._must_not_apply(seq) for seq in self._unused[-5:]]
+        spoilt = self.dice.randrange(len(rows))
+        column, value = self.dice.choice(((0, "no spaces"), (2, "upsert"), (5, 0), (6, int(time.time()) + 86_400)))
+        rows[spoilt][column] = value
+        return rows, spoilt + 1
+
+    def _must_not_apply(self, seq):
+        call = self.population.call(self.dice, self.lane)
+        return [self.source, seq, "insert", *call, 1000, self.population.stream_time + 30]
+
+    def _refill(self):
+        """Numbers come out of order, with gaps, and from both ends of the range."""
+        if not self._unused:
+            block = self.dice.sample(range(self._blocks * 1000, (self._blocks + 1) * 1000), 950)
+            self._unused = [MASK - seq for seq in block] if self._blocks % 5 == 4 else block
+            self._blocks += 1
+
+    def _row(self, op, src, dst=None, weight=None, when=None):
+        self._refill()
+        self._used.append(self._unused.pop())
+        return [self.source, self._used[-1], op, src, dst, weight, when]
+
+    def _flag(self):
+        self._flagged.append(self.population.number(self.population.caller(self.dice, self.lane)))
+        return "flag", self._flagged[-1]
+
+    def _update(self):
+        dice, population, now = self.dice, self.population, self.population.stream_time
+        roll = dice.random()
+        if roll < 0.003:
+            return self._flag()
+        if roll < 0.006 and self._flagged:
+            return "unflag", dice.choice(self._flagged)
+        if roll < 0.04:
+            star, degree = dice.choice(population.stars(self.lane))
+            edge = star, population.ray(self.lane, dice.randrange(2 * degree))
+            return ("insert", *edge, dice.choice((1, 3)), now) if dice.random() < 0.5 else ("expire", *edge)
+        edge = dice.choice(self._recent) if self._recent and roll < 0.3 else population.call(dice, self.lane)
+        self._recent.append(edge)
+        if roll < 0.14:
+            return "expire", *edge
+        if edge[0] == edge[1]:
+            return "insert", *edge, 1, now + 30
+        (weight,) = dice.choices((None, 1, 2, 7, 2**32 - 1), (30, 40, 20, 9.8, 0.2))
+        window = population.window
+        (age,) = dice.choices((0, dice.randrange(2 * window), window - 1, window), (90, 8, 1, 1))
+        return "insert", *edge, weight, now - age

@@ -1,0 +1,115 @@
+"""Writers. Each sends one batch until it is acknowledged, and only then the next."""
+
+import json
+import random
+import re
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+from itertools import count
+
+from .gateway import exchange
+
+COLUMNS = "source", "seq", "op", "src", "dst", "weight", "time"
+
+
+def as_csv(columns, rows):
+    return "".join(",".join("" if cell is None else str(cell) for cell in row) + "\n" for row in [columns, *rows])
+
+
+def as_json(rows):
+    updates = [{name: cell for name, cell in zip(COLUMNS, row, strict=True) if cell is not None} for row in rows]
+    return json.dumps({"updates": updates})
+
+
+class Writers:
+    def __init__(self, run):
+        self.run = run
+        self.highest = 0
+        self._turns = [threading.Lock() for _ in range(run.population.lanes)]
+        self._names = count()
+        self._noting = threading.Lock()
+
+    def stream(self, lane, rate):
+        dice = lane.dice
+        while not self.run.stopping.is_set():
+            size = dice.choices((1, 20, 100, 2000), (10, 50, 39.8, 0.2))[0]
+            due = time.monotonic() + size / rate
+            with self._turns[lane.lane]:
+                if dice.random() < 0.02:
+                    rows, bad_row = lane.bad_batch()
+                    self._attempt(dice, self._declare(rows, bad_row=bad_row), rows)
+                self.send(dice, lane.batch(size))
+            self.run.stopping.wait(max(0.001, due - time.monotonic()))
+
+    def keep_time_and_import(self, rows_each):
+        """The last lane moves stream time, and now and then imports a file. It never does both at once."""
+        run, population = self.run, self.run.population
+        dice = random.Random(f"{run.seed}:imports")
+        began = time.monotonic()
+        while not run.stopping.wait(2):
+            self.tick(dice, population.began + int(time.monotonic() - began))
+            if dice.random() < 0.07:
+                calls = [population.call(dice, population.lanes - 1) for _ in range(rows_each)]
+                self.import_file(dice, population.dated(dice, calls, population.window // 4))
+
+    def tick(self, dice, now):
+        """Moves stream time while no other batch is unanswered."""
+        with ExitStack() as turns:
+            for turn in self._turns:
+                turns.enter_context(turn)
+            self.send(dice, [["clock", now, "insert", 1000, 1001, 1, now]])
+            self.run.population.stream_time = now
+
+    def send(self, dice, rows):
+        name = self._declare(rows)
+        while not self._attempt(dice, name, rows, hang_up=dice.random() < 0.02):
+            if self.run.abandoned.wait(0.05):
+                return
+        if dice.random() < 0.02:
+            self._attempt(dice, name, rows)
+
+    def import_file(self, dice, calls):
+        """Imports with `tidewater import`, which is cut short or repeated at random, with and without --bulk."""
+        name = next(self._names)
+        rows = [["import", f"{name}:{number}", "insert", *call] for number, call in enumerate(calls)]
+        self.run.recording.add("batch", name=name, rows=rows, bad_row=None, whole=False)
+        file = self.run.recording.folder / "import.csv"
+        file.write_text(as_csv(COLUMNS[3:], calls))
+        patience = dice.choice((dice.uniform(0.02, 0.2), 60))
+        while not self._import(dice, name, file, patience) or dice.random() < 0.25:
+            patience = 60
+            if self.run.abandoned.wait(0.05):
+                break
+        file.unlink()
+
+    def _import(self, dice, name, file, patience):
+        command = [self.run.binary, "import", file, "--url", ",".join(self.run.urls)]
+        command += ["--bulk"] * (dice.random() < 0.7)
+        seen = {"start": time.monotonic(), "status": None, "body": None}
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=patience, check=False)
+            seen["said"] = done.stdout + done.stderr
+            if done.returncode == 0:
+                seen |= {"status": 200, "body": {"position": int(re.search(r"position (\d+)", seen["said"])[1])}}
+        except subprocess.TimeoutExpired:
+            seen["failure"] = "killed"
+        return self._note(name, seen | {"end": time.monotonic()})
+
+    def _declare(self, rows, bad_row=None):
+        name = next(self._names)
+        self.run.recording.add("batch", name=name, rows=rows, bad_row=bad_row, whole=True)
+        return name
+
+    def _attempt(self, dice, name, rows, hang_up=False):
+        body = (as_csv(COLUMNS, rows), "text/csv") if dice.random() < 0.5 else (as_json(rows), "application/json")
+        seen, _ = exchange(dice.choice(self.run.urls), "POST", "/v1/updates", *body, timeout=3, hang_up=hang_up)
+        return self._note(name, seen)
+
+    def _note(self, name, seen):
+        self.run.recording.add("write", batch=name, **seen)
+        if seen["status"] == 200:
+            with self._noting:
+                self.highest = max(self.highest, seen["body"]["position"])
+        return seen["status"] == 200

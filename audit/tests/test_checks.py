@@ -1,0 +1,151 @@
+"""Every check can fail: each test tells one lie in an honest record, and names the checks that must notice."""
+
+import tempfile
+import unittest
+from pathlib import Path
+
+from blackbox.check import judge
+from blackbox.check.verdict import CHECKS
+from blackbox.history import History
+
+from .honest import PROBLEM, Honest
+
+
+class Checks(unittest.TestCase):
+    def setUp(self):
+        self.record = Honest()
+        self.events = self.record.events
+
+    def found(self, *checks, processes=1):
+        with tempfile.TemporaryDirectory() as folder:
+            self.record.save(Path(folder, "record"))
+            verdict = judge(History(Path(folder, "record")), processes)
+        self.assertCountEqual(verdict.violations, checks, verdict)
+        return verdict
+
+    def retag(self, label, **tags):
+        self.events[label] |= tags
+        if self.events[label]["body"]:
+            self.events[label]["body"] |= tags
+
+    def test_an_honest_record_passes_every_check(self):
+        self.assertCountEqual(self.found().judged, CHECKS)
+
+    def test_a_position_that_does_not_rise(self):
+        self.events["again"] = self.events["calls taken"] | {"start": 1000, "end": 1001}
+        self.found("positions")
+
+    def test_two_batches_at_one_position(self):
+        self.events["again"] = self.events["repeat taken"] | {"batch": "calls"}
+        self.found("positions")
+
+    def test_a_refusal_that_names_the_wrong_row(self):
+        self.events["refusal"]["body"]["row"] = 2
+        self.found("refusals")
+
+    def test_a_refusal_without_a_reason(self):
+        del self.events["refusal"]["body"]["detail"]
+        self.found("refusals")
+
+    def test_an_internal_error(self):
+        self.events["point"] |= {"status": 500, "media": PROBLEM, "body": {"detail": "oops"}}
+        self.found("refusals")
+
+    def test_an_answer_without_tags(self):
+        self.events["nobody"] |= {"superstep": None, "cutoff": None}
+        self.found("tags")
+
+    def test_a_superstep_with_two_cutoffs(self):
+        self.retag("unflagged", superstep=0)
+        self.found("tags")
+
+    def test_an_answer_from_before_what_was_asked(self):
+        self.events["point"]["query"]["min_cutoff"] = 6
+        self.found("floors")
+
+    def test_a_gateway_that_goes_back(self):
+        self.events["unflagged"] |= {"start": 1000, "end": 1001}
+        self.found("forwards")
+
+    def test_an_export_that_ignores_its_pin(self):
+        self.retag("all edges", superstep=9)
+        self.found("pins")
+
+    def test_a_lost_update(self):
+        self.events["all edges"]["lines"].remove("20,21,1,1001")
+        self.found("graph")
+
+    def test_a_repeated_id_that_was_applied_again(self):
+        lines = self.events["all edges"]["lines"]
+        lines[lines.index("1,2,4,1000")] = "1,2,8,1000"
+        self.found("graph")
+
+    def test_a_score_that_is_one_out(self):
+        self.events["point"]["body"]["score"] += 1
+        self.found("scores")
+
+    def test_a_violation_reaches_the_verdict_from_another_process(self):
+        self.events["point"]["body"]["score"] += 1
+        self.found("scores", processes=2)
+
+    def test_a_subscriber_who_is_wrongly_unknown(self):
+        self.events["point"] |= {"status": 404, "media": PROBLEM}
+        self.events["point"]["body"]["detail"] = "unknown"
+        self.found("scores")
+
+    def test_rings_out_of_order(self):
+        self.events["rings"]["body"]["rings"].reverse()
+        self.found("scores")
+
+    def test_an_export_that_is_cut_short_but_looks_whole(self):
+        self.events["all subscribers"]["lines"].pop()
+        self.found("scores", "owners")
+
+    def test_a_batch_that_shows_before_its_only_attempt_was_logged(self):
+        del self.events["lost"]
+        self.found("scores", "alerts")
+
+    def test_an_unanswered_batch_that_shows_and_then_vanishes(self):
+        self.events["still"]["body"] |= {"risk": 0, "score": 0}
+        self.found("scores")
+
+    def test_a_wrong_explanation(self):
+        self.events["explanation"]["body"]["contributors"][0]["exposure"] += 1
+        self.found("analysts")
+
+    def test_a_vertex_with_two_owners(self):
+        lines = self.events["all owners"]["lines"]
+        lines.append(lines[1])
+        self.found("owners")
+
+    def test_exports_that_disagree_on_an_owner(self):
+        self.events["all owners"]["lines"][1] += "1"
+        self.found("owners")
+
+    def test_workers_that_hold_an_edge_twice(self):
+        self.events["status"]["body"]["workers"][0]["edges"] += 1
+        self.found("owners", "status")
+
+    def test_a_flattering_cut(self):
+        self.events["status"]["body"]["cut"] = 0.01
+        self.found("status")
+
+    def test_a_missed_crossing(self):
+        self.events["risen"]["event"]["alerts"].pop()
+        self.found("alerts")
+
+    def test_a_missed_superstep_of_crossings(self):
+        del self.events["fallen"]
+        self.found("alerts")
+
+    def test_a_gap_excuses_it(self):
+        self.events["fallen"]["event"] = {"type": "gap", "after": 3, "superstep": 4}
+        self.found()
+
+    def test_crossings_told_twice(self):
+        self.events["quiet"] = self.events["fallen"]
+        self.found("alerts")
+
+    def test_a_cluster_that_never_catches_up(self):
+        del self.events["all edges"]
+        self.found("progress")
