@@ -1,18 +1,21 @@
 //! A graph that changes, and everything that must change with it.
 
+mod changes;
+mod moves;
 mod renumbering;
 
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Calls, Rank, Time, VertexId};
+use tidewater_model::{Rank, Time, VertexId};
 
+pub use self::changes::{Changes, TieChange};
 pub use self::renumbering::Renumbered;
 use self::renumbering::{Arrears, Missed};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
-use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Parcel, Place, Slot, SlotSet, Tie};
+use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,37 +23,6 @@ use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Parcel, Place, Slot, S
 pub struct End {
     pub id: VertexId,
     pub place: Place,
-}
-
-/// One change to the calls between an owned vertex and a neighbour.
-#[derive(Clone, Copy, Debug)]
-#[allow(missing_docs)]
-pub struct TieChange {
-    pub slot: Slot,
-    pub other: Slot,
-    pub before: Calls,
-    pub after: Calls,
-}
-
-/// What has happened to the owned vertices in this superstep.
-#[derive(Debug, Default)]
-pub struct Changes {
-    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](Graph::exists).
-    pub touched: SlotSet,
-    /// Those that were created.
-    pub created: SlotSet,
-    /// Those whose flag changed.
-    pub reflagged: Vec<Slot>,
-    /// Every change of calls, in order, unless everything counts as created.
-    pub ties: Vec<TieChange>,
-    is_everything: bool,
-}
-
-impl Changes {
-    /// Whether every vertex counts as created.
-    pub fn is_everything(&self) -> bool {
-        self.is_everything
-    }
 }
 
 /// One worker's share of the graph. It reads as a [`Graph`].
@@ -172,30 +144,6 @@ impl Partition {
         }
     }
 
-    /// Prepares for [`Graph::parcel`] and [`Partition::depart`].
-    pub fn prefetch_for_departure(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
-        let neighbours = || slots.iter().flat_map(|&slot| self.ties(slot)).map(|tie| tie.other);
-        neighbours().for_each(|other| {
-            self.prefetch_place(other);
-            self.index.prefetch_id(other);
-            self.watchers.prefetch_page(other);
-        });
-        neighbours().for_each(|other| self.watchers.prefetch_for_change(other));
-    }
-
-    /// Prepares for [`Partition::arrive`].
-    pub fn prefetch_for_arrival(&self, parcels: &[Parcel]) {
-        let ends = parcels.iter().flat_map(|parcel| parcel.ties.iter().map(|(end, _)| end).chain([&parcel.vertex]));
-        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index.prefetch(ends.map(|end| end.id), |slot| {
-            self.prefetch_place(slot);
-            self.watchers.prefetch_page(slot);
-            slots.push(slot);
-        });
-        slots.into_iter().for_each(|slot| self.watchers.prefetch_for_change(slot));
-    }
-
     /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
         self.watchers(slot).for_each(&mut visit);
@@ -246,48 +194,6 @@ impl Partition {
         self.graph.places[slot as usize] = place;
         self.journal.record(|| Entry::Place(self.graph.end(slot)));
         self.note_for_copy(|graph| Missed::Place(graph.end(slot)));
-    }
-
-    /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
-    pub fn depart(&mut self, slot: Slot) {
-        assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
-        let ties: Vec<Tie> = self.ties(slot).collect();
-        self.count_moving_vertex(Sign::REMOVE, slot, &ties);
-        let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
-        self.watchers.replace(slot, &local);
-        for mirror in remote {
-            self.watchers.set(mirror, slot, None);
-            self.neglected.insert(mirror);
-        }
-        self.neglected.insert(slot);
-        self.graph.disown(slot);
-    }
-
-    /// Takes in a vertex from another worker. Returns its slot, or `None` if it is here already or is not meant for here.
-    pub fn arrive(&mut self, parcel: &Parcel) -> Option<Slot> {
-        let slot = self.admit_as_mirror(parcel.vertex);
-        if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
-            return None;
-        }
-        let mut ties = Vec::with_capacity(parcel.ties.len());
-        for &(neighbour, link) in &parcel.ties {
-            let other = self.admit_as_mirror(neighbour);
-            if !self.owns(other) {
-                self.watchers.set(other, slot, Some(slot));
-            }
-            self.journal.record(|| Entry::Link(parcel.vertex, neighbour, link));
-            ties.push(Tie { other, link });
-        }
-        if parcel.is_flagged {
-            self.graph.flagged.insert(slot as usize);
-            self.journal.record(|| Entry::Flag(parcel.vertex, true));
-        }
-        self.count_moving_vertex(Sign::ADD, slot, &ties);
-        self.watchers.replace(slot, &[]);
-        self.graph.ties.replace(slot, &ties);
-        self.graph.owned.insert(slot as usize);
-        self.arrived_load += self.load(slot);
-        Some(slot)
     }
 
     /// Frees the vertices that no longer exist and the mirrors that nothing watches, and forgets the changes.
@@ -363,17 +269,6 @@ impl Partition {
         self.changes.touched.insert(slot);
         if !self.changes.is_everything {
             self.changes.ties.push(TieChange { slot, other, before: before.calls, after: after.calls });
-        }
-    }
-
-    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Tie]) {
-        let id = self.id(slot);
-        self.counts.count_vertex(sign, id, self.graph.rank);
-        for tie in ties {
-            let is_local = self.owns(tie.other);
-            self.counts.count_link(sign, id, self.graph.id(tie.other), tie.link, !is_local);
-            // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
-            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && tie.link.calls.received > 0).wrapping_neg());
         }
     }
 }

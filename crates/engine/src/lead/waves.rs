@@ -1,0 +1,167 @@
+//! From the log to the workers: waiting for something to do, and sending it out in waves of bounded size.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidewater_model::{Change, Position, Record, Update};
+
+use super::flood::{Flood, is_flood};
+use super::intake::Logged;
+use super::{IDLE_TICK, Lead, Sequenced, Wave};
+use crate::epoch::home;
+use crate::error::EpochError;
+use crate::exchange::{Drafts, Lane, Outbox};
+use crate::tasks::race;
+
+/// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
+const SHORT_LOG_CHECKS_MAX: usize = 30;
+
+/// Where a superstep's next wave is to come from.
+pub(super) enum Stage {
+    /// It is the first, and waits for something to do.
+    Idle,
+    /// From the backlog.
+    Applying,
+    /// From whatever has been logged by this time.
+    Gathering(Duration),
+}
+
+impl Lead {
+    /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
+    /// there is something to do.
+    pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
+        let outcome = self.make_wave().await;
+        // A lead that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
+        if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_epoch_after(self.epoch.number).await? {
+            return Err(EpochError::Superseded);
+        }
+        outcome
+    }
+
+    async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
+        let began = self.host.runtime.now();
+        match std::mem::replace(&mut self.stage, Stage::Applying) {
+            Stage::Idle => {
+                self.await_work().await?;
+                self.take_helping();
+                self.pin_requests = self.desk.take();
+                self.flood = self.should_start_afresh().then(|| Flood::new(self.edges(), self.host.runtime.now()));
+            }
+            Stage::Gathering(until) => {
+                let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
+                more.await.transpose()?;
+                self.take_helping();
+            }
+            Stage::Applying => {}
+        }
+        self.waited += self.host.runtime.now() - began;
+
+        let mut updates = Drafts::default();
+        let mut wave = self.sequence(&mut updates)?;
+        if self.backlog.is_empty() && self.sequencer.position < self.declared.cutoff {
+            self.await_declared_records().await?;
+        } else if self.backlog.is_empty() {
+            let now = self.host.runtime.now();
+            match self.flood.as_mut().and_then(|flood| flood.ask_for_more(self.helping_updates, &self.epoch, now)) {
+                Some(until) => self.stage = Stage::Gathering(until),
+                None => wave.order = Some(self.declare()),
+            }
+        }
+        let mut outbox = Outbox::of(Lane::Updates, updates);
+        outbox.broadcast(Lane::Order, &wave);
+        Ok(outbox)
+    }
+
+    async fn await_work(&mut self) -> Result<(), EpochError> {
+        let Some(is_memory_full) = self.previous.as_ref().map(|summary| summary.is_memory_full) else {
+            return self.await_declared_records().await;
+        };
+        while !self.pacing.wants_superstep(self.migration_cap(), self.host.runtime.now()) {
+            let news = race(self.intake.wait(Position::MAX), self.desk.wait().map(Ok));
+            if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
+                return outcome;
+            }
+            let is_cut_due = self.planner.is_due(self.sequencer.position, self.host.runtime.now());
+            if is_cut_due || self.planner.is_waiting() || self.pacing.is_waiting() || is_memory_full {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
+    async fn await_declared_records(&mut self) -> Result<(), EpochError> {
+        let (cutoff, mut short_checks) = (self.declared.cutoff, 0);
+        loop {
+            if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.intake.wait(cutoff)).await {
+                self.take_helping();
+                return outcome;
+            }
+            short_checks =
+                if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
+            if short_checks > SHORT_LOG_CHECKS_MAX {
+                return Err(EpochError::LogChanged(format!("it ends before position {cutoff}, which has been served")));
+            }
+        }
+    }
+
+    /// Adds all that has been read of the log to the backlog.
+    fn take_helping(&mut self) {
+        self.intake.take(&mut self.backlog);
+        self.helping_updates = self.backlog.iter().map(Logged::updates).sum();
+    }
+
+    fn should_start_afresh(&self) -> bool {
+        let is_asked_for = self.pin_requests.iter().any(|request| request.is_afresh);
+        self.previous.is_none() || is_asked_for || is_flood(self.helping_updates, self.edges(), &self.epoch)
+    }
+
+    /// How many edges the last superstep had.
+    fn edges(&self) -> u64 {
+        self.previous.as_ref().map_or(0, |summary| summary.edges())
+    }
+
+    /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
+    /// applied before chunks, so only one that touches no edge may follow a chunk.
+    fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
+        let worker_count = self.epoch.members.len();
+        let mut chunks = Vec::new();
+        let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
+        let fits = |logged: &Logged, chunks: usize| match &logged.record {
+            Record::Bulk(_) => chunks < worker_count,
+            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
+            Record::Advance(_) => true,
+        };
+        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
+            self.sequencer.reach(logged.position, logged.checksum);
+            if logged.position == self.declared.cutoff && self.sequencer.log_checksum != self.declared.log_checksum {
+                return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
+            }
+            match logged.record {
+                Record::Batch(batch) => {
+                    self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));
+                }
+                Record::Bulk(chunk) => {
+                    self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
+                    chunks.extend(self.sequencer.admit_chunk(chunk));
+                }
+                Record::Advance(time) => self.sequencer.clock.advance(time),
+            }
+        }
+        Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), order: None })
+    }
+}
+
+/// Starts an update on its way to its owners, by way of the home of its callee.
+pub(crate) fn address(update: Sequenced, updates: &mut Drafts, worker_count: usize) {
+    updates.write(home(ends(update.change).1, worker_count), &update);
+}
+
+/// The caller and the callee. A flag has one vertex for both.
+pub(crate) fn ends(change: Change) -> (u64, u64) {
+    match change {
+        Change::Insert(edge) => (edge.src, edge.dst),
+        Change::Expire { src, dst } => (src, dst),
+        Change::Flag(id) | Change::Unflag(id) => (id, id),
+    }
+}

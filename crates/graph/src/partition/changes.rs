@@ -1,0 +1,36 @@
+//! What a superstep's updates did to a partition, which is all that programs need to look at.
+
+use tidewater_model::Calls;
+
+use crate::{Slot, SlotSet};
+
+/// One change to the calls between an owned vertex and a neighbour.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct TieChange {
+    pub slot: Slot,
+    pub other: Slot,
+    pub before: Calls,
+    pub after: Calls,
+}
+
+/// What has happened to the owned vertices in this superstep.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](Graph::exists).
+    pub touched: SlotSet,
+    /// Those that were created.
+    pub created: SlotSet,
+    /// Those whose flag changed.
+    pub reflagged: Vec<Slot>,
+    /// Every change of calls, in order, unless everything counts as created.
+    pub ties: Vec<TieChange>,
+    pub(super) is_everything: bool,
+}
+
+impl Changes {
+    /// Whether every vertex counts as created.
+    pub fn is_everything(&self) -> bool {
+        self.is_everything
+    }
+}

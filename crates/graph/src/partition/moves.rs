@@ -1,0 +1,85 @@
+//! Handing a vertex over: its old owner lets go of it, and its new one takes it in.
+
+use super::Partition;
+use crate::counts::Sign;
+use crate::journal::Entry;
+use crate::{PREFETCH_BATCH, Parcel, Slot, Tie};
+
+impl Partition {
+    /// Prepares for [`Graph::parcel`] and [`Partition::depart`].
+    pub fn prefetch_for_departure(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
+        let neighbours = || slots.iter().flat_map(|&slot| self.ties(slot)).map(|tie| tie.other);
+        neighbours().for_each(|other| {
+            self.prefetch_place(other);
+            self.index.prefetch_id(other);
+            self.watchers.prefetch_page(other);
+        });
+        neighbours().for_each(|other| self.watchers.prefetch_for_change(other));
+    }
+
+    /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
+    pub fn depart(&mut self, slot: Slot) {
+        assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
+        let ties: Vec<Tie> = self.ties(slot).collect();
+        self.count_moving_vertex(Sign::REMOVE, slot, &ties);
+        let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
+        self.watchers.replace(slot, &local);
+        for mirror in remote {
+            self.watchers.set(mirror, slot, None);
+            self.neglected.insert(mirror);
+        }
+        self.neglected.insert(slot);
+        self.graph.disown(slot);
+    }
+
+    /// Prepares for [`Partition::arrive`].
+    pub fn prefetch_for_arrival(&self, parcels: &[Parcel]) {
+        let ends = parcels.iter().flat_map(|parcel| parcel.ties.iter().map(|(end, _)| end).chain([&parcel.vertex]));
+        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
+        self.index.prefetch(ends.map(|end| end.id), |slot| {
+            self.prefetch_place(slot);
+            self.watchers.prefetch_page(slot);
+            slots.push(slot);
+        });
+        slots.into_iter().for_each(|slot| self.watchers.prefetch_for_change(slot));
+    }
+
+    /// Takes in a vertex from another worker. Returns its slot, or `None` if it is here already or is not meant for here.
+    pub fn arrive(&mut self, parcel: &Parcel) -> Option<Slot> {
+        let slot = self.admit_as_mirror(parcel.vertex);
+        if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
+            return None;
+        }
+        let mut ties = Vec::with_capacity(parcel.ties.len());
+        for &(neighbour, link) in &parcel.ties {
+            let other = self.admit_as_mirror(neighbour);
+            if !self.owns(other) {
+                self.watchers.set(other, slot, Some(slot));
+            }
+            self.journal.record(|| Entry::Link(parcel.vertex, neighbour, link));
+            ties.push(Tie { other, link });
+        }
+        if parcel.is_flagged {
+            self.graph.flagged.insert(slot as usize);
+            self.journal.record(|| Entry::Flag(parcel.vertex, true));
+        }
+        self.count_moving_vertex(Sign::ADD, slot, &ties);
+        self.watchers.replace(slot, &[]);
+        self.graph.ties.replace(slot, &ties);
+        self.graph.owned.insert(slot as usize);
+        self.arrived_load += self.load(slot);
+        Some(slot)
+    }
+
+    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Tie]) {
+        let id = self.id(slot);
+        self.counts.count_vertex(sign, id, self.graph.rank);
+        for tie in ties {
+            let is_local = self.owns(tie.other);
+            self.counts.count_link(sign, id, self.graph.id(tie.other), tie.link, !is_local);
+            // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
+            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && tie.link.calls.received > 0).wrapping_neg());
+        }
+    }
+}
