@@ -17,7 +17,7 @@ pub struct TieChange {
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](Graph::exists).
+    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](crate::Graph::exists).
     pub touched: SlotSet,
     /// Those that were created.
     pub created: SlotSet,

@@ -6,7 +6,7 @@ use crate::journal::Entry;
 use crate::{PREFETCH_BATCH, Parcel, Slot, Tie};
 
 impl Partition {
-    /// Prepares for [`Graph::parcel`] and [`Partition::depart`].
+    /// Prepares for [`Graph::parcel`](crate::Graph::parcel) and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
         let neighbours = || slots.iter().flat_map(|&slot| self.ties(slot)).map(|tie| tie.other);
