@@ -57,6 +57,8 @@ pub(crate) struct Lead {
     pins_granted: u64,
     /// The superstep before; `None` until this epoch has completed one.
     previous: Option<Arc<Summary>>,
+    /// How many edges it had, or until then about how many the checkpoint had.
+    edges: u64,
     pacing: Pacing,
     waited: Duration,
 }
@@ -67,6 +69,7 @@ impl Lead {
         epoch: &Arc<Epoch>,
         state: ControlState,
         sequencer: Sequencer,
+        edges: u64,
         desk: &Arc<Desk>,
     ) -> Self {
         desk.open_for(Some(epoch.number));
@@ -88,6 +91,7 @@ impl Lead {
             pin_requests: Vec::new(),
             pins_granted: 0,
             previous: None,
+            edges,
             pacing: Pacing::new(host.runtime.now()),
             waited: Duration::ZERO,
         }
@@ -129,7 +133,7 @@ impl Lead {
         if let Some(record) = self.planner.observe(reports) {
             self.committing = Some(self.propose_in_background(record));
         }
-        self.previous = Some(Arc::clone(summary));
+        (self.previous, self.edges) = (Some(Arc::clone(summary)), summary.edges());
     }
 
     pub(crate) fn note_placement(&mut self, placing: Placing) {

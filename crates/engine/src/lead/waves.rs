@@ -45,7 +45,7 @@ impl Lead {
                 self.await_work().await?;
                 self.take_helping();
                 self.pin_requests = self.desk.take();
-                self.flood = self.should_start_afresh().then(|| Flood::new(self.edges(), self.host.runtime.now()));
+                self.flood = self.should_start_afresh().then(|| Flood::new(self.edges, self.host.runtime.now()));
             }
             Stage::Gathering(until) => {
                 let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
@@ -113,12 +113,7 @@ impl Lead {
 
     fn should_start_afresh(&self) -> bool {
         let is_asked_for = self.pin_requests.iter().any(|request| request.is_afresh);
-        self.previous.is_none() || is_asked_for || is_flood(self.helping_updates, self.edges(), &self.epoch)
-    }
-
-    /// How many edges the last superstep had.
-    fn edges(&self) -> u64 {
-        self.previous.as_ref().map_or(0, |summary| summary.edges())
+        self.previous.is_none() || is_asked_for || is_flood(self.helping_updates, self.edges, &self.epoch)
     }
 
     /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are

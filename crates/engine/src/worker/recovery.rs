@@ -48,10 +48,12 @@ impl Run {
         let Inheritance { graph, parcels, sequencer } =
             inherit(node, epoch, rank, &control, &mut exchange, &mut laps).await?;
         laps.end("agree");
-        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, &node.desk));
 
         let mut partition = Partition::new(graph);
         laps.end("index");
+        let edges = partition.counts().edges_out * epoch.members.len() as u64;
+        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, edges, &node.desk));
+
         let inbox = exchange.exchange(Outbox::of(Lane::Parcels, parcels)).await?;
         for item in inbox.items::<Parcel>(Lane::Parcels) {
             partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex is in two partitions"))?;
