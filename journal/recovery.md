@@ -79,8 +79,8 @@ keeps clear of that case.
 ## Pacing bases
 
 A base goes up in parts of 2 MiB. After each, a worker rests so that its machine spends a quarter of the time on bases, but for at most
-a second, and not at all while no updates come. This replaced both the workers' turns and the rest between bases. The price is that under a stream a
-full-sized base can take a minute, and a second failure in an epoch's first minute replays more of the log.
+four seconds, and not at all while no updates come. This replaced both the workers' turns and the rest between bases. The price is that under a stream a
+full-sized base can take minutes, and a second failure before an epoch's first one replays more of the log.
 
 Freshness p99 in milliseconds, with 800,000 subscribers on 4 workers behind two links of 100 Mbit/s, and one base in each run:
 
@@ -89,7 +89,18 @@ Freshness p99 in milliseconds, with 800,000 subscribers on 4 workers behind two 
 | In one piece | 483 | 505 | 66 | 130 |
 | Paced | 382 | 415 | 93 | 63 |
 
-Network namespaces did not reproduce the stalls of seconds that separate machines had, so this does not show that pacing cures them.
+Network namespaces did not reproduce the stalls of seconds that separate machines had, and on those pacing only eases them.
+With 1M subscribers on 15 workers behind five such links, placement built, one run each:
+
+| Freshness p99, ms, at | 75,000 a second | 100,000 |
+|---|---|---|
+| Rests of at most 1 s (seed 711) | 3,789 | 7,090 |
+| At most 4 s (seed 714) | 1,629 | 3,637 |
+| No checkpoints (seed 712) | 277 | 313 |
+
+So checkpoints are the cause, and the rest was raised to 4 s. One machine counted 1,773 TCP time-outs: a part overflows the link's
+queue, and a superstep's small frames are dropped with it. So small a graph also wears out its base every few seconds at these
+rates. The cure would be to pace the bytes within an upload, deltas included, and not only the pauses between uploads.
 
 ## Claiming an epoch
 

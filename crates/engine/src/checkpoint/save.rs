@@ -19,8 +19,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough that
 /// its machine spends only one part in this many of the time on bases, however slow they are to store.
 const TIME_PER_STORING: u32 = 4;
-/// A store that is slow to answer is no reason to take minutes.
-const REST_MAX: Duration = Duration::from_secs(1);
+/// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
+const REST_MAX: Duration = Duration::from_secs(4);
 
 pub(crate) struct Saver {
     host: Host,
