@@ -13,6 +13,7 @@ One file for each decision that shaped Tidewater: the problem, the options with 
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
+| [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |

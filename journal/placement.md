@@ -75,7 +75,8 @@ about two units of load. Mirrors reached 1.76 of the mean, on workers with about
 Counting mirrors beyond 1.2 of the mean as load took the modelled worst time from 1.27 to 1.13 on 64 workers and from 1.36 to 1.22
 on 120, at the same cut. On real clusters, with other seeds, the busiest worker other than worker 0 went from 1.25 to 1.15 and 1.19.
 
-Worker 0 also sequences the updates, and was the busiest of all, at 1.2 to 1.6 of the mean. Placement does not yet allow for that.
+Worker 0 also sequences the updates, and was the busiest of all, at 1.2 to 1.6 of the mean. Allowing for that
+[gains nothing](building.md#the-leads-extra-work-is-not-worth-balancing).
 
 ## Deciding in instalments
 
