@@ -3,6 +3,34 @@
 The aim: a quarter of differential dataflow's CPU and half its latency in less memory, and a full run for at most twice
 the CPU of a plain loop. `benchmarks/peers` has the command and says what each figure includes.
 
+## Where it stands
+
+`db6798e`, 1M subscribers, 7.5M edges, ten rounds, on eight cores of a quiet machine. The median of three runs, seeds 7431 to
+7433. All labels were equal after every phase. [Margins](recomputation.md) and [smaller ties](memory.md) came since the runs below.
+
+| CPU ms / latency ms / MiB | Tidewater | Differential | Differential, hubs split | Plain loop |
+|---|---|---|---|---|
+| From nothing | 37,630 / 5,740 / 1,868 | 37,567 / 5,685 / 1,889 | 37,085 / 5,940 / 1,901 | 2,186 / 277 / 203 |
+| 500 changes | 82 / 17 / 848 | 371 / 58 / 1,892 | 276 / 42 / 1,901 | 2,217 / 279 / 224 |
+| 5,000 | 291 / 59 / 926 | 1,939 / 299 / 2,447 | 1,950 / 299 / 2,475 | 2,161 / 271 / 223 |
+| 50,000 | 1,718 / 291 / 999 | 11,022 / 1,580 / 3,054 | 10,528 / 1,519 / 3,085 | 2,236 / 280 / 221 |
+
+Tidewater's share of the better variant's figure, in each run:
+
+| Changes | CPU: at most 0.25 | Latency: at most 0.5 | Memory |
+|---|---|---|---|
+| 500 | **0.30, 0.30, 0.29** | 0.39, 0.40, 0.40 | 0.45 to 0.46 |
+| 5,000 | 0.15, 0.15, 0.15 | 0.21, 0.20, 0.20 | 0.36 to 0.38 |
+| 50,000 | 0.17, 0.17, 0.16 | 0.21, 0.20, 0.19 | 0.32 to 0.33 |
+
+So the CPU is missed at 500 changes; against the variant that is not told its hubs, it is 0.22, 0.26 and 0.21. Margins halved
+`cdlp`'s computing in a replay, yet this ratio did not improve. I suspect that on idle cores the workers spend it waiting for each
+other, but did not profile it.
+
+A full run's rounds took 1.9, 1.4 and 2.0 times the plain loop's CPU, which is at the limit, and a whole restart 3.2, 2.5 and 3.2
+times. Both are worse than on shared cores, and so is the CPU from nothing, which is now level with differential's. At 50,000 changes
+the plain loop, rerun in full, is as quick as Tidewater.
+
 ## First figures
 
 1M subscribers, 7.5M edges, ten rounds, eight cores, seed 22. All labels were equal after every phase. The cores were shared

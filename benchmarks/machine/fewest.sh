@@ -2,8 +2,8 @@
 # The target's graph and rate on fewer workers.
 . "$(dirname "$0")/common.sh"
 
-for workers in ${WORKERS:-12}; do
+for workers in ${WORKERS:-6}; do
     start --workers "$workers" --log kafka
-    run "fewest-$workers" 200000 25 --subscribers 10000000 --reads 20000 --writers 8 --bulk --settle 900 \
+    run "fewest-$workers" 200000 40 --subscribers 10000000 --reads 20000 --writers 8 --bulk --settle 900 \
         --verify sampled
 done
