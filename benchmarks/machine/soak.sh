@@ -19,8 +19,9 @@ rm -f "$RESULTS"/soak.*
 start --workers "${WORKERS:-6}" --log kafka --window "${window}s"
 python3 "$here/soak/attend.py" "$TIDEWATER" "$RESULTS" "$seconds" "$SEED" &
 attendant=$!
+# Only running jobs are signalled: the number of one that has ended may belong to another process by now.
 # Unless the soak passes, the cluster's folder stays as evidence.
-trap 'kill "$attendant" "$supervisor" 2>/dev/null || true; wait; echo "The cluster is kept in $cluster."' EXIT
+trap 'kill $(jobs -pr) 2>/dev/null || true; wait; echo "The cluster is kept in $cluster."' EXIT
 run soak "$rate" "$seconds" --subscribers "$subscribers" --repeats 0.2 --bulk
 [ -e "$RESULTS/soak.json" ]
 wait "$attendant"
