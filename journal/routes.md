@@ -58,6 +58,9 @@ costs about the same whatever is in it, so what counts is how many there are: at
 
 `bytes_sent` counts every leg, so porters raise it by half or more while they lower what crosses the network.
 
+At the full size, 600 workers on 40 machines then took 166 ms a superstep, where 608 had taken 600 ms on the grid with three quarters
+of the graph. Computing had also become cheaper by then.
+
 ## Large exchanges
 
 A full run sends over 100 MB from each worker in each round. Sent at once, that flooded the links until connections timed out, and
