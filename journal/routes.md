@@ -4,7 +4,7 @@
 
 With 300M subscribers on 608 workers and 42 machines, a superstep took 0.6 s and the workers were busy for 5% of it. The rest
 was its twelve exchanges. On a grid, one exchange is 48 frames from each worker, nearly all of them tiny, and about 500 of each
-machine's cross the network. A machine was sending and receiving some 20,000 packets a second to say almost nothing.
+machine's cross the network. By that count, a machine was sending and receiving some 20,000 frames a second to say almost nothing.
 
 ## The options
 
@@ -63,6 +63,6 @@ of the graph. Computing had also become cheaper by then.
 
 ## Large exchanges
 
-A full run sends over 100 MB from each worker in each round. Sent at once, that flooded the links until connections timed out, and
+By my estimate, a full run under hash sends over 100 MB from each worker in each round. Sent at once, that flooded the links until connections timed out, and
 every leg held its own copy, plus one for sending again. Now an outbox goes in instalments of 8 MiB, each a whole exchange, with a
 sum that says whether anybody has more. A small outbox is one instalment, so ordinary supersteps pay nothing.
