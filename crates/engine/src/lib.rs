@@ -27,7 +27,7 @@ mod watched;
 mod worker;
 
 pub use computation::{Catalog, CatalogError};
-pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Steering};
+pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Orders};
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
 pub use exchange::{Route, Traffic};

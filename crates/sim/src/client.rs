@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
-use tidewater_engine::{Answer, Control, ReadError, Reader, Steering, Wanted};
+use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, Wanted};
 use tidewater_host::Host;
 use tidewater_model::{Position, VertexId};
 
@@ -45,10 +45,10 @@ impl Cluster {
     }
 
     /// Gives orders, as an operator does.
-    pub(crate) async fn steer(&self, change: impl Fn(&mut Steering)) {
+    pub(crate) async fn change_orders(&self, change: impl Fn(&mut Orders)) {
         let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
-        let steering = async { Control::connect(&host).await?.steer(change).await };
-        steering.await.expect("the control log is sound");
+        let change = async { Control::connect(&host).await?.change_orders(change).await };
+        change.await.expect("the control log is sound");
     }
 
     /// Asks a gateway. The wait is endless if the gateway dies meanwhile.

@@ -112,15 +112,15 @@ impl Fault {
                 output
             }
             Self::Retirement(node) => {
-                cluster.steer(|orders| _ = orders.retired.insert(name(node))).await;
+                cluster.change_orders(|orders| _ = orders.retired.insert(name(node))).await;
                 let output = meanwhile.await;
-                cluster.steer(|orders| _ = orders.retired.remove(&name(node))).await;
+                cluster.change_orders(|orders| _ = orders.retired.remove(&name(node))).await;
                 output
             }
             Self::MigrationCap(rate) => {
-                cluster.steer(|orders| orders.migration_bytes_per_second = Some(rate)).await;
+                cluster.change_orders(|orders| orders.migration_bytes_per_s = Some(rate)).await;
                 let output = meanwhile.await;
-                cluster.steer(|orders| orders.migration_bytes_per_second = None).await;
+                cluster.change_orders(|orders| orders.migration_bytes_per_s = None).await;
                 output
             }
             Self::NewWorker => {

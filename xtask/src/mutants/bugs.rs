@@ -37,8 +37,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Results are published before all have finished",
         file: "crates/engine/src/worker/superstep.rs",
-        find: "self.node.shelf.stage(Arc::clone(&published));",
-        replace: "self.node.shelf.stage(Arc::clone(&published)); self.node.shelf.complete(published.proof());",
+        find: "self.shared.shelf.stage(Arc::clone(&published));",
+        replace: "self.shared.shelf.stage(Arc::clone(&published)); self.shared.shelf.complete(published.proof());",
     },
     Bug {
         name: "A stale epoch's declaration is accepted",

@@ -10,7 +10,7 @@ use tidewater_host::{Host, Log, LogError};
 use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
-pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Steering};
+pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Orders};
 pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
@@ -110,14 +110,14 @@ impl Control {
     }
 
     /// Changes the operators' orders, and returns them as they then are. Making `change` twice must do no harm.
-    pub async fn steer(&self, change: impl Fn(&mut Steering)) -> Result<Steering, ControlError> {
+    pub async fn change_orders(&self, change: impl Fn(&mut Orders)) -> Result<Orders, ControlError> {
         loop {
-            let mut steering = self.read(|state| state.steering.clone());
-            change(&mut steering);
-            steering.revision += 1;
-            self.propose(&ControlRecord::Steer(steering.clone())).await?;
-            if self.read(|state| state.steering == steering) {
-                return Ok(steering);
+            let mut orders = self.read(|state| state.orders.clone());
+            change(&mut orders);
+            orders.revision += 1;
+            self.propose(&ControlRecord::Orders(orders.clone())).await?;
+            if self.read(|state| state.orders == orders) {
+                return Ok(orders);
             }
         }
     }

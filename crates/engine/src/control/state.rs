@@ -35,7 +35,7 @@ pub enum ControlRecord {
     /// Makes a coordinator the active one. The first record of a term wins.
     TakeOver { term: u64, coordinator: Address },
     /// An operator's orders. The first record of a revision wins.
-    Steer(Steering),
+    Orders(Orders),
     /// The state as of some earlier position. That stays true whoever wrote it, so a new reader can start from it.
     Snapshot(Box<ControlState>),
     /// Nothing. Whoever has read up to their own marker has read everything that came before.
@@ -68,13 +68,13 @@ pub struct Checkpoint {
 
 /// What operators have asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Steering {
+pub struct Orders {
     /// Counts the changes.
     pub revision: u64,
     /// The names of workers that are to be left out.
     pub retired: BTreeSet<String>,
     /// About how many bytes a second each worker may spend on migration. 0 pauses it.
-    pub migration_bytes_per_second: Option<u64>,
+    pub migration_bytes_per_s: Option<u64>,
 }
 
 /// Everything that the control log says, up to a position.
@@ -97,7 +97,7 @@ pub struct ControlState {
     /// The active coordinator.
     pub coordinator: Option<Address>,
     /// The operators' orders.
-    pub steering: Steering,
+    pub orders: Orders,
 }
 
 impl ControlRecord {
@@ -144,8 +144,8 @@ impl ControlState {
                 self.term = term;
                 self.coordinator = Some(coordinator);
             }
-            ControlRecord::Steer(steering) if steering.revision == self.steering.revision + 1 => {
-                self.steering = steering;
+            ControlRecord::Orders(orders) if orders.revision == self.orders.revision + 1 => {
+                self.orders = orders;
             }
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             _ => {}

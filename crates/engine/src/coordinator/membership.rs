@@ -106,7 +106,7 @@ impl Membership {
             self.quarantine.blame(state.epoch_number(), name, Offence::Absence, now);
             return Some(format!("{name} {what}"));
         }
-        if let Some(member) = members.iter().find(|member| state.steering.retired.contains(&member.name)) {
+        if let Some(member) = members.iter().find(|member| state.orders.retired.contains(&member.name)) {
             return Some(format!("{} is retired", member.name));
         }
         let (member, Trouble { reason, suspect, .. }) =
@@ -130,8 +130,7 @@ impl Membership {
 
     /// Every regular worker, and as many spares as make up the number: first those that are at work already.
     fn choose(&self, state: &ControlState, now: Duration) -> Vec<Member> {
-        let willing =
-            self.roll.lively(now).filter(|heartbeat| !state.steering.retired.contains(&heartbeat.member.name));
+        let willing = self.roll.lively(now).filter(|heartbeat| !state.orders.retired.contains(&heartbeat.member.name));
         let (suspects, sound): (Vec<&Heartbeat>, Vec<_>) =
             willing.partition(|heartbeat| self.quarantine.holds(&heartbeat.member.name, now));
         let eligible = if sound.is_empty() { suspects } else { sound };
@@ -171,7 +170,7 @@ impl Membership {
     }
 
     fn wanted(&self, state: &ControlState) -> usize {
-        self.expected_workers.saturating_sub(state.steering.retired.len())
+        self.expected_workers.saturating_sub(state.orders.retired.len())
     }
 }
 

@@ -69,9 +69,9 @@ fn describe(window: Option<Time>) -> String {
 }
 
 /// One coordinator.
-pub struct Coordinator(Arc<Node>);
+pub struct Coordinator(Arc<Shared>);
 
-struct Node {
+struct Shared {
     host: Host,
     config: CoordinatorConfig,
     membership: Mutex<Membership>,
@@ -86,7 +86,7 @@ impl Coordinator {
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
         let (control, summons) = Default::default();
-        Self(Arc::new(Node { host, config, membership: Mutex::new(membership), control, summons }))
+        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, summons }))
     }
 
     /// What to serve at the coordinator's address.
@@ -96,18 +96,18 @@ impl Coordinator {
 
     /// Coordinates until it meets something that only an operator can mend.
     pub async fn run(self) -> Result<Infallible, CoordinatorError> {
-        let node = &*self.0;
-        let control = Control::connect(&node.host).await?;
-        node.check_window(&control)?;
-        check_control_log(&node.host, &control, node.config.failure_timeout).await?;
-        let control = node.control.get_or_init(|| control);
-        let deciding = race(node.decide_epochs(control), node.notice_own_pauses());
-        let assisting = race(node.stand_by(control), node.keep_house(control));
+        let shared = &*self.0;
+        let control = Control::connect(&shared.host).await?;
+        shared.check_window(&control)?;
+        check_control_log(&shared.host, &control, shared.config.failure_timeout).await?;
+        let control = shared.control.get_or_init(|| control);
+        let deciding = race(shared.decide_epochs(control), shared.notice_own_pauses());
+        let assisting = race(shared.stand_by(control), shared.keep_house(control));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
 }
 
-impl Node {
+impl Shared {
     fn is_active(&self, control: &Control) -> bool {
         control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
     }
@@ -224,7 +224,7 @@ impl Node {
 }
 
 #[async_trait]
-impl Service for Node {
+impl Service for Shared {
     fn receive(&self, _message: Bytes) {}
 
     async fn answer(&self, request: Bytes) -> Bytes {

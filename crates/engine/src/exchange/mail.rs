@@ -13,7 +13,7 @@ use tidewater_model::format::{FormatError, append, take};
 /// What a letter is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Lane {
-    Order,
+    Agenda,
     Updates,
     Places,
     Vanished,
@@ -48,7 +48,7 @@ pub enum Traffic {
     Results,
     /// Deciding on moves, and making them.
     Migration,
-    /// Orders, reports, and the frames around everything.
+    /// Agendas, reports, and the frames around everything.
     Control,
 }
 
@@ -71,7 +71,7 @@ impl Lane {
             Self::Offers | Self::Grants | Self::Moves | Self::Parcels | Self::Luggage(_) | Self::Belongings(_) => {
                 Traffic::Migration
             }
-            Self::Order | Self::Reports => Traffic::Control,
+            Self::Agenda | Self::Reports => Traffic::Control,
         }
     }
 }

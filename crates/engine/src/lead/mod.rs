@@ -1,9 +1,9 @@
 //! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
 
+mod agenda;
 mod desk;
 mod flood;
 mod intake;
-mod order;
 mod pacing;
 mod seen;
 mod sequencer;
@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use tidewater_host::Host;
 
+pub(crate) use self::agenda::{Agenda, Wave};
 pub(crate) use self::desk::Desk;
 use self::desk::PinRequest;
 use self::flood::Flood;
 use self::intake::{Intake, Logged};
-pub(crate) use self::order::{Order, Wave};
 use self::pacing::Pacing;
 pub(crate) use self::pacing::Placing;
 pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
@@ -143,7 +143,7 @@ impl Lead {
     }
 
     /// Fixes the cutoff. The declaration is logged while the workers compute.
-    fn declare(&mut self) -> Order {
+    fn declare(&mut self) -> Agenda {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
         self.stage = Stage::Idle;
@@ -157,7 +157,7 @@ impl Lead {
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
             self.control.read(|state| state.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
-        Order {
+        Agenda {
             superstep,
             cutoff,
             has_news,
@@ -176,7 +176,7 @@ impl Lead {
     }
 
     fn migration_cap(&self) -> Option<u64> {
-        self.control.read(|state| state.steering.migration_bytes_per_second)
+        self.control.read(|state| state.orders.migration_bytes_per_s)
     }
 
     fn propose_in_background(&self, record: ControlRecord) -> Task {

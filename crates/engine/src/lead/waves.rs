@@ -64,11 +64,11 @@ impl Lead {
             let now = self.host.runtime.now();
             match self.flood.as_mut().and_then(|flood| flood.ask_for_more(self.helping_updates, &self.epoch, now)) {
                 Some(until) => self.stage = Stage::Gathering(until),
-                None => wave.order = Some(self.declare()),
+                None => wave.agenda = Some(self.declare()),
             }
         }
         let mut outbox = Outbox::of(Lane::Updates, updates);
-        outbox.broadcast(Lane::Order, &wave);
+        outbox.broadcast(Lane::Agenda, &wave);
         Ok(outbox)
     }
 
@@ -143,7 +143,7 @@ impl Lead {
                 Record::Advance(time) => self.sequencer.clock.advance(time),
             }
         }
-        Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), order: None })
+        Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), agenda: None })
     }
 }
 

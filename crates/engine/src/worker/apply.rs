@@ -13,12 +13,12 @@ use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{AdmittedChunk, Order, Sequenced, Wave, address, ends};
+use crate::lead::{AdmittedChunk, Agenda, Sequenced, Wave, address, ends};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
     /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
-    pub(super) async fn apply_updates(&mut self) -> Result<Order, EpochError> {
+    pub(super) async fn apply_updates(&mut self) -> Result<Agenda, EpochError> {
         let mut is_first = true;
         loop {
             let outbox = match &mut self.lead {
@@ -26,11 +26,11 @@ impl Run {
                 None => Outbox::default(),
             };
             let mut inbox = self.exchange.exchange(outbox).await?;
-            let wave = inbox.items::<Wave>(Lane::Order).next();
-            let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no order"))??;
+            let wave = inbox.items::<Wave>(Lane::Agenda).next();
+            let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no agenda"))??;
             if std::mem::take(&mut is_first) {
-                self.laps = Laps::start(&self.node.host.runtime);
-                self.node.note_pace(Pace::begin);
+                self.laps = Laps::start(&self.shared.host.runtime);
+                self.shared.note_pace(Pace::begin);
                 if wave.is_afresh {
                     // Or it would have to be told of a whole import, change by change.
                     self.finish_renumbering().await?;
@@ -38,8 +38,8 @@ impl Run {
                 }
             }
 
-            if let Some(order) = wave.order.take_if(|order| !order.has_news) {
-                return Ok(order);
+            if let Some(agenda) = wave.agenda.take_if(|agenda| !agenda.has_news) {
+                return Ok(agenda);
             }
             let mut updates = Drafts::default();
             self.place_callees(inbox, &mut updates)?;
@@ -56,11 +56,11 @@ impl Run {
             if let Some(horizon) = wave.horizon {
                 self.partition.expire_until(horizon);
             }
-            if let Some(order) = wave.order {
+            if let Some(agenda) = wave.agenda {
                 if wave.is_afresh {
                     self.review_all_hubs().await?;
                 }
-                return Ok(order);
+                return Ok(agenda);
             }
         }
     }
@@ -68,7 +68,7 @@ impl Run {
     async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<Drafts, EpochError> {
         let mut updates = Drafts::default();
         if let Some(admitted) = assignment {
-            let edges = fetch_chunk(&self.node.host, &admitted.chunk).await?;
+            let edges = fetch_chunk(&self.shared.host, &admitted.chunk).await?;
             admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.members.len()));
         }
         Ok(updates)

@@ -5,7 +5,7 @@ use tidewater_placement::Standing;
 use super::run::Run;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Lane, Outbox, Sum};
-use crate::lead::Order;
+use crate::lead::Agenda;
 use crate::{Stamp, Summary, Traffic, WorkerReport};
 
 /// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
@@ -14,7 +14,7 @@ const MEMORY_FULL_PERCENT: u64 = 80;
 
 impl Run {
     pub(super) fn report(&mut self, outbox: &mut Outbox) {
-        let (counts, runtime) = (self.partition.counts(), &self.node.host.runtime);
+        let (counts, runtime) = (self.partition.counts(), &self.shared.host.runtime);
         let standing = Standing {
             vertices: counts.vertices,
             load: counts.load(),
@@ -37,13 +37,13 @@ impl Run {
         outbox.add(Sum::OwnersByHomes, self.directory.checksum());
         outbox.add(Sum::Moves, self.moves);
         Traffic::ALL.into_iter().for_each(|kind| outbox.add(Sum::Bytes(kind), self.exchange.bytes_sent(kind)));
-        let limit = self.node.config.memory_limit;
+        let limit = self.shared.config.memory_limit;
         outbox.add(Sum::FullWorkers, limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT));
         self.saver.report(self.partition.journal(), outbox);
     }
 
     /// Checks that every edge is held once at each end, and every vertex once, where its home says. Then sums up.
-    pub(super) fn balance_books(&mut self, order: &Order, inbox: &Inbox) -> Result<Summary, EpochError> {
+    pub(super) fn balance_books(&mut self, agenda: &Agenda, inbox: &Inbox) -> Result<Summary, EpochError> {
         if inbox.sum(Sum::EdgesOut) != inbox.sum(Sum::EdgesIn) {
             return Err(EpochError::Inconsistent("the two ends of some edge differ"));
         }
@@ -55,7 +55,7 @@ impl Run {
         self.directory.allot_vacancies(&workers);
         let vertices = workers.iter().map(|worker| worker.standing.vertices).sum();
         Ok(Summary {
-            stamp: Stamp { superstep: order.superstep, cutoff: order.cutoff, vertices },
+            stamp: Stamp { superstep: agenda.superstep, cutoff: agenda.cutoff, vertices },
             edge_checksum: inbox.sum(Sum::EdgesOut),
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),

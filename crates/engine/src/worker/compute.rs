@@ -65,7 +65,7 @@ impl Run {
     /// Makes this superstep a full run: new computations, for which every vertex is new, and a whole new table.
     pub(super) fn forget_results(&mut self) -> Result<(), EpochError> {
         self.computations =
-            self.node.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.members.len())?;
+            self.shared.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.members.len())?;
         self.table = Table::new(&Arc::clone(self.table.layout()), self.partition.rank());
         self.partition.regard_all_as_created();
         self.is_placement_undecided = true;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 
-use super::{Node, Status};
+use super::{Shared, Status};
 use crate::Epoch;
 use crate::protocol::{ToWorker, ask};
 
@@ -18,7 +18,7 @@ const LOG_LIMIT: Duration = Duration::from_secs(3);
 /// Longer than the logs' clients take to get over the loss of a server.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-impl Node {
+impl Shared {
     pub(super) async fn keep_lookout(self: Arc<Self>) {
         loop {
             self.until_stranded().await;

@@ -13,17 +13,17 @@ use crate::Summary;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox, Sum};
-use crate::lead::{Order, Placing};
+use crate::lead::{Agenda, Placing};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
 
 impl Run {
-    pub(super) async fn migrate(&mut self, order: &Order, summary: &Summary) -> Result<Placing, EpochError> {
+    pub(super) async fn migrate(&mut self, agenda: &Agenda, summary: &Summary) -> Result<Placing, EpochError> {
         if self.renumbering.is_some() {
             return Ok(Placing::Renumbering);
         }
-        if order.load_allowance == 0 {
+        if agenda.load_allowance == 0 {
             return Ok(Placing::PutOff);
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
@@ -31,7 +31,7 @@ impl Run {
         self.is_placing = self.policy.wants_round(&standings);
         let mut granted_anywhere = 0;
         if self.is_placing {
-            let Order { load_allowance, effort, .. } = *order;
+            let Agenda { load_allowance, effort, .. } = *agenda;
             let round = Round { rank: self.partition.rank(), standings: &standings, load_allowance, effort };
             let moves;
             (moves, granted_anywhere) = self.negotiate(round).await?;

@@ -59,10 +59,10 @@ pub struct WorkerConfig {
 }
 
 /// One worker.
-pub struct Worker(Arc<Node>);
+pub struct Worker(Arc<Shared>);
 
 /// What the computing thread shares with the network's. All of it outlives epochs.
-struct Node {
+struct Shared {
     host: Host,
     config: WorkerConfig,
     status: Watched<Status>,
@@ -87,7 +87,7 @@ impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let (status, mailbox, desk, shelf, pins) = Default::default();
-        Self(Arc::new(Node { host, config, status, mailbox, desk, shelf, pins }))
+        Self(Arc::new(Shared { host, config, status, mailbox, desk, shelf, pins }))
     }
 
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
@@ -97,26 +97,27 @@ impl Worker {
 
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
     pub async fn run(self) -> Infallible {
-        let node = self.0;
-        let heartbeats = node.config.coordinators.iter().map(|to| Arc::clone(&node).send_heartbeats(to.clone()));
-        let mut tasks: Vec<Task> = heartbeats.map(|heartbeats| Task::spawn(&*node.host.runtime, heartbeats)).collect();
-        tasks.push(Task::spawn(&*node.host.runtime, Arc::clone(&node).let_pins_lapse()));
-        tasks.push(Task::spawn(&*node.host.runtime, Arc::clone(&node).keep_lookout()));
+        let shared = self.0;
+        let heartbeats = shared.config.coordinators.iter().map(|to| Arc::clone(&shared).send_heartbeats(to.clone()));
+        let mut tasks: Vec<Task> =
+            heartbeats.map(|heartbeats| Task::spawn(&*shared.host.runtime, heartbeats)).collect();
+        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).let_pins_lapse()));
+        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).keep_lookout()));
         let mut control = ControlState::default();
         loop {
             let number = control.epoch_number();
             let newer = |status: &mut Status| (status.control.epoch_number() > number).then(|| status.control.clone());
-            control = race(node.status.until(newer), async {
-                node.take_part(control).await;
+            control = race(shared.status.until(newer), async {
+                shared.take_part(control).await;
                 std::future::pending().await
             })
             .await;
-            node.desk.open_for(None);
+            shared.desk.open_for(None);
         }
     }
 }
 
-impl Node {
+impl Shared {
     /// Runs an epoch, if it names this worker, until something goes wrong.
     async fn take_part(self: &Arc<Self>, control: ControlState) {
         let Some(epoch) = control.epoch.clone() else { return };

@@ -8,7 +8,7 @@ use crate::computation::Publication;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{Lead, Order};
+use crate::lead::{Agenda, Lead};
 use crate::results::Published;
 
 impl Run {
@@ -45,12 +45,12 @@ impl Run {
         self.policy.notice(&self.partition, &changed);
     }
 
-    pub(super) fn save(&mut self, order: &Order) {
-        if let Some(cut) = order.cut {
+    pub(super) fn save(&mut self, agenda: &Agenda) {
+        if let Some(cut) = agenda.cut {
             self.saver.cut(cut, &mut self.partition, self.lead.as_mut().map(Lead::save_sequencer));
         }
-        self.saver.note_unhurried(order.is_unhurried);
-        self.saver.clear_cache_before(order.committed_base);
+        self.saver.note_unhurried(agenda.is_unhurried);
+        self.saver.clear_cache_before(agenda.committed_base);
     }
 
     /// Brings this home's table up to date, and returns a copy for readers.

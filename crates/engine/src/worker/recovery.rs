@@ -11,7 +11,7 @@ use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
-use super::Node;
+use super::Shared;
 use super::directory::Directory;
 use super::laps::Laps;
 use super::run::Run;
@@ -35,24 +35,24 @@ struct Inheritance {
 
 impl Run {
     pub(super) async fn recover(
-        node: &Arc<Node>,
+        shared: &Arc<Shared>,
         epoch: &Arc<Epoch>,
         rank: Rank,
         control: ControlState,
     ) -> Result<Self, EpochError> {
-        let (host, settings) = (&node.host, &epoch.settings);
-        let layout = Layout { epoch: Arc::clone(epoch), schemas: node.config.catalog.schemas(&settings.programs)? };
-        let mut exchange = Exchange::new(host, epoch, rank, &node.mailbox);
+        let (host, settings) = (&shared.host, &epoch.settings);
+        let layout = Layout { epoch: Arc::clone(epoch), schemas: shared.config.catalog.schemas(&settings.programs)? };
+        let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
         let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
 
         let Inheritance { graph, parcels, sequencer } =
-            inherit(node, epoch, rank, &control, &mut exchange, &mut laps).await?;
+            inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
         laps.end("agree");
 
         let mut partition = Partition::new(graph);
         laps.end("index");
         let edges = partition.counts().edges_out * epoch.members.len() as u64;
-        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, edges, &node.desk));
+        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, edges, &shared.desk));
 
         let inbox = exchange.exchange(Outbox::of(Lane::Parcels, parcels)).await?;
         for item in inbox.items::<Parcel>(Lane::Parcels) {
@@ -68,7 +68,7 @@ impl Run {
         laps.log_loading(partition.counts().vertices);
 
         Ok(Self {
-            node: Arc::clone(node),
+            shared: Arc::clone(shared),
             epoch: Arc::clone(epoch),
             exchange,
             lead,
@@ -80,7 +80,7 @@ impl Run {
             published: None,
             recycled: None,
             backups: epoch.backups(),
-            policy: match &node.config.policy {
+            policy: match &shared.config.policy {
                 Some(make) => make(rank, epoch.nonce),
                 None => settings.placement.policy(rank, epoch.nonce),
             },
@@ -98,20 +98,20 @@ impl Run {
 
 /// Reads the newest checkpoint that every worker can read its share of, or else starts from the empty graph.
 async fn inherit(
-    node: &Node,
+    shared: &Shared,
     epoch: &Epoch,
     rank: Rank,
     control: &ControlState,
     exchange: &mut Exchange,
     laps: &mut Laps,
 ) -> Result<Inheritance, EpochError> {
-    let loader = Loader::new(&node.host, &control.checkpoints);
+    let loader = Loader::new(&shared.host, &control.checkpoints);
     for checkpoint in &control.checkpoints {
         let outcome = read_share(&loader, checkpoint, epoch, rank, laps).await;
         let mut outbox = Outbox::default();
         if let Err(error) = &outcome {
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
-            if Control::resume(&node.host, control.clone()).has_epoch_after(epoch.number).await? {
+            if Control::resume(&shared.host, control.clone()).has_epoch_after(epoch.number).await? {
                 return Err(EpochError::Superseded);
             }
             tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");

@@ -13,7 +13,7 @@ use tidewater_graph::{Renumbered, Slot};
 use super::run::Run;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Outbox, Sum};
-use crate::lead::Order;
+use crate::lead::Agenda;
 
 /// So few slots, or so little load, are never worth it.
 const TOLERATED: usize = 64;
@@ -45,23 +45,23 @@ impl Run {
     }
 
     /// Begins or finishes, as all the workers' reports say.
-    pub(super) async fn renumber(&mut self, order: &Order, reports: Inbox) -> Result<(), EpochError> {
+    pub(super) async fn renumber(&mut self, agenda: &Agenda, reports: Inbox) -> Result<(), EpochError> {
         if self.renumbering.is_some() {
             if reports.sum(Sum::RenumberingsBehind) == 0 {
                 self.finish_renumbering().await?;
             }
         } else if reports.sum(Sum::RenumberingsDue) > 0 {
-            self.begin_renumbering(order);
+            self.begin_renumbering(agenda);
         }
         Ok(())
     }
 
-    fn begin_renumbering(&mut self, order: &Order) {
-        if order.is_unhurried {
+    fn begin_renumbering(&mut self, agenda: &Agenda) {
+        if agenda.is_unhurried {
             let old_slots = self.partition.renumber();
             return self.follow_renumbering(&old_slots);
         }
-        let (runtime, work) = (Arc::clone(&self.node.host.runtime), self.partition.begin_renumbering());
+        let (runtime, work) = (Arc::clone(&self.shared.host.runtime), self.partition.begin_renumbering());
         let renumbering = self.renumbering.insert(maybe_done(async move { runtime.offload(work).await }.boxed()));
         // The work starts when it is first polled.
         renumbering.now_or_never();
@@ -76,7 +76,7 @@ impl Run {
         };
         let (old, old_slots) =
             self.partition.adopt(copy).ok_or(EpochError::Inconsistent("a renumbered copy differs"))?;
-        self.node.host.runtime.spawn_blocking(Box::new(move || drop(old)));
+        self.shared.host.runtime.spawn_blocking(Box::new(move || drop(old)));
         self.follow_renumbering(&old_slots);
         Ok(())
     }

@@ -7,7 +7,7 @@ use tidewater_graph::{Partition, Slot};
 use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
-use super::Node;
+use super::Shared;
 use super::directory::Directory;
 use super::laps::Laps;
 use super::renumber::Renumbering;
@@ -20,7 +20,7 @@ use crate::results::{Published, Table};
 
 /// One worker's state in one epoch. None of it survives a failure, and none of it needs to.
 pub(super) struct Run {
-    pub node: Arc<Node>,
+    pub shared: Arc<Shared>,
     pub epoch: Arc<Epoch>,
     pub exchange: Exchange,
     /// Only on worker 0.

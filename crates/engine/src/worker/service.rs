@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidewater_host::Service;
 use tidewater_model::Superstep;
 
-use super::Node;
+use super::Shared;
 use crate::protocol::{ToWorker, respond, serve};
 use crate::results::{News, Proof};
 
@@ -16,7 +16,7 @@ use crate::results::{News, Proof};
 const WATCH_HOLD: Duration = Duration::from_millis(500);
 
 #[async_trait]
-impl Service for Node {
+impl Service for Shared {
     fn receive(&self, message: Bytes) {
         self.mailbox.receive(&message);
     }
@@ -26,7 +26,7 @@ impl Service for Node {
     }
 }
 
-impl Node {
+impl Shared {
     async fn handle(&self, request: ToWorker) -> Bytes {
         match request {
             ToWorker::Progress { asker, rank } => {

@@ -6,49 +6,49 @@ use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Outbox};
-use crate::lead::Order;
+use crate::lead::Agenda;
 
 impl Run {
     pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {
-        let order = self.apply_updates().await?;
+        let agenda = self.apply_updates().await?;
         self.laps.end("apply");
 
-        if order.has_news {
+        if agenda.has_news {
             self.compute_rounds().await?;
         }
         self.laps.end("compute");
 
-        let (summary, inbox) = self.account(&order).await?;
+        let (summary, inbox) = self.account(&agenda).await?;
         self.laps.end("account");
-        self.publish(&order, &summary, &inbox).await?;
+        self.publish(&agenda, &summary, &inbox).await?;
         self.laps.end("publish");
 
-        self.renumber(&order, inbox).await?;
+        self.renumber(&agenda, inbox).await?;
         self.laps.end("renumber");
-        let placing = self.migrate(&order, &summary).await?;
+        let placing = self.migrate(&agenda, &summary).await?;
         self.lead.iter_mut().for_each(|lead| lead.note_placement(placing));
         self.laps.end("migrate");
 
-        self.laps.log(&order);
+        self.laps.log(&agenda);
         Ok(())
     }
 
     /// Sends the changed results to their homes, and with them every worker's books, which must balance.
-    async fn account(&mut self, order: &Order) -> Result<(Arc<Summary>, Inbox), EpochError> {
+    async fn account(&mut self, agenda: &Agenda) -> Result<(Arc<Summary>, Inbox), EpochError> {
         let mut outbox = self.address_results();
         self.tidy();
-        self.save(order);
+        self.save(agenda);
         self.report(&mut outbox);
         self.report_on_renumbering(&mut outbox);
         let inbox = self.exchange.exchange(outbox).await?;
-        Ok((Arc::new(self.balance_books(order, &inbox)?), inbox))
+        Ok((Arc::new(self.balance_books(agenda, &inbox)?), inbox))
     }
 
     /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
-    async fn publish(&mut self, order: &Order, summary: &Arc<Summary>, inbox: &Inbox) -> Result<(), EpochError> {
+    async fn publish(&mut self, agenda: &Agenda, summary: &Arc<Summary>, inbox: &Inbox) -> Result<(), EpochError> {
         let published = self.take_in_results(summary, inbox)?;
-        self.node.shelf.stage(Arc::clone(&published));
-        self.node.pins.add(&order.pins, &published, &self.partition, self.node.host.runtime.now());
+        self.shared.shelf.stage(Arc::clone(&published));
+        self.shared.pins.add(&agenda.pins, &published, &self.partition, self.shared.host.runtime.now());
         if let Some(lead) = &mut self.lead {
             lead.confirm().await?;
         }
@@ -56,7 +56,7 @@ impl Run {
         self.count_rows(&mut barrier);
         let counts = self.exchange.exchange(barrier).await?;
         self.balance_rows(summary, &counts)?;
-        self.node.shelf.complete(published.proof());
+        self.shared.shelf.complete(published.proof());
 
         self.recycle_superseded(published);
         self.lead.iter_mut().for_each(|lead| lead.conclude(summary, inbox));

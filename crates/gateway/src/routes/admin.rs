@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement};
-use tidewater_engine::{ControlState, Pin, Steering, Wanted};
+use tidewater_engine::{self as engine, ControlState, Pin, Wanted};
 
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -17,9 +17,9 @@ use crate::state::Shared;
 
 const ORDER_LIMIT: Duration = Duration::from_secs(8);
 
-pub fn orders(steering: &Steering) -> Orders {
-    let retired = steering.retired.iter().cloned().collect();
-    Orders { retired, migration_bytes_per_s: steering.migration_bytes_per_second }
+pub fn describe(orders: &engine::Orders) -> Orders {
+    let retired = orders.retired.iter().cloned().collect();
+    Orders { retired, migration_bytes_per_s: orders.migration_bytes_per_s }
 }
 
 /// Retire a worker, or let it back in
@@ -39,11 +39,11 @@ pub async fn retire(
         shared.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
     }
     shared.audit.record(&caller, vec![Deed::Retire { worker: &worker, retired }]).await?;
-    steer(&shared, |steering| {
+    change_orders(&shared, |orders| {
         if retired {
-            steering.retired.insert(worker.clone());
+            orders.retired.insert(worker.clone());
         } else {
-            steering.retired.remove(&worker);
+            orders.retired.remove(&worker);
         }
     })
     .await
@@ -52,8 +52,8 @@ pub async fn retire(
 fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     let names = state.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
-    let working: Vec<_> = names.filter(|name| !state.steering.retired.contains(*name)).collect();
-    if state.steering.retired.contains(worker) {
+    let working: Vec<_> = names.filter(|name| !state.orders.retired.contains(*name)).collect();
+    if state.orders.retired.contains(worker) {
         Ok(())
     } else if !working.contains(&worker) {
         refuse(format!("no worker called {worker} is at work; `tidewater status --workers` lists those that are"))
@@ -76,7 +76,7 @@ pub async fn migration(
 ) -> Result<Json<Orders>, Refusal> {
     let MigrationCap { bytes_per_s } = shared.small_bodies.receive_json(&headers, body).await?;
     shared.audit.record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
-    steer(&shared, |steering| steering.migration_bytes_per_second = bytes_per_s).await
+    change_orders(&shared, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
 /// Recompute everything from scratch, and compare
@@ -97,8 +97,9 @@ pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recompu
     Ok(Json(Recomputation { cutoff, incremental_digest, afresh_digest }))
 }
 
-async fn steer(shared: &Shared, change: impl Fn(&mut Steering)) -> Result<Json<Orders>, Refusal> {
-    let steering = tokio::time::timeout(ORDER_LIMIT, shared.reader(ORDER_LIMIT).await?.control().steer(change)).await;
-    let steering = steering.map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?;
-    Ok(Json(orders(&steering.map_err(Refusal::unavailable)?)))
+async fn change_orders(shared: &Shared, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
+    let orders =
+        tokio::time::timeout(ORDER_LIMIT, shared.reader(ORDER_LIMIT).await?.control().change_orders(change)).await;
+    let orders = orders.map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?;
+    Ok(Json(describe(&orders.map_err(Refusal::unavailable)?)))
 }

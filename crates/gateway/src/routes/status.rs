@@ -83,7 +83,7 @@ fn describe(summary: &Summary, layout: &Layout, control: &ControlState) -> Statu
         placement_passes: summary.workers.iter().map(|worker| worker.standing.passes()).min().unwrap_or(0),
         memory_full: summary.is_memory_full,
         halted: control.halted.clone(),
-        orders: super::admin::orders(&control.steering),
+        orders: super::admin::describe(&control.orders),
         window_s: layout.epoch.settings.window,
         programs: programs.collect(),
         workers: Vec::new(),

@@ -46,7 +46,7 @@ struct Awaited {
 }
 
 impl Offering {
-    /// `vertices` are the slots of the sketch's nodes.
+    /// `vertices` are the slots of the sketch's pieces.
     pub(super) fn new(mut plan: Plan, vertices: &[Slot]) -> Self {
         let mut slots = vec![0; vertices.len()];
         let mut places = vec![NOWHERE; vertices.last().map_or(0, |&last| last as usize + 1)];

@@ -10,7 +10,7 @@ use tidewater_model::Rank;
 use super::grouping::{contract, group};
 use super::market::{Bid, Market};
 use super::resumable::Meter;
-use super::sketch::{Node, Sketch};
+use super::sketch::{Piece, Sketch};
 use crate::dice::Dice;
 use crate::tally::Tally;
 
@@ -26,7 +26,7 @@ const RELIEF_OVERSHOOT: f32 = 0.02;
 /// The groups to offer.
 #[derive(Debug, Default)]
 pub(super) struct Plan {
-    /// For each node of the sketch, its place in an order in which every group is a range.
+    /// For each piece of the sketch, its place in an order in which every group is a range.
     pub(super) places: Vec<u32>,
     pub(super) candidates: BinaryHeap<Candidate>,
     /// The edges that they might uncut.
@@ -45,13 +45,13 @@ pub(super) struct Candidate {
     pub(super) setbacks: u8,
 }
 
-/// One node of one level.
+/// One piece of one level.
 #[derive(Clone, Copy, Debug, Default)]
 struct Tree {
     load: u32,
     vertices: u32,
-    /// A node of the next level, if that has one of this number.
-    parent: Node,
+    /// A piece of the next level, if that has one of this number.
+    parent: Piece,
     /// Where it would go, with the gain and the profit.
     bid: Option<(u16, f32, f32)>,
     /// The most that its parts could make separately.
@@ -102,17 +102,17 @@ fn load_limits(mean_load: f32) -> Vec<u32> {
 
 async fn appraise(sketch: &Sketch, level: &mut [Tree], market: &Market, dice: &mut Dice, meter: &Meter) {
     let mut edges_to = Tally::default();
-    for (node, tree) in level.iter_mut().enumerate() {
+    for (piece, tree) in level.iter_mut().enumerate() {
         edges_to.reset(market.workers());
-        sketch.outer.of(node).for_each(|(rank, edges)| edges_to.add(rank, edges));
-        let inner_edges = sketch.inner.of(node).map(|(_, edges)| edges).sum();
+        sketch.outer.of(piece).for_each(|(rank, edges)| edges_to.add(rank, edges));
+        let inner_edges = sketch.inner.of(piece).map(|(_, edges)| edges).sum();
         if inner_edges > 0 {
             edges_to.add(market.rank, inner_edges);
         }
-        tree.load = sketch.loads[node];
+        tree.load = sketch.loads[piece];
         let bid = market.bid(tree.load.into(), &edges_to, dice.roll());
         tree.bid = bid.map(|Bid { to, gain, profit, .. }| (to as u16, gain, profit));
-        meter.spend(sketch.outer.of(node).len() + 4).await;
+        meter.spend(sketch.outer.of(piece).len() + 4).await;
     }
 }
 

@@ -1,22 +1,22 @@
 //! A worker's private, compact picture of its partition, which stays put while the real one changes.
 //!
-//! Its *nodes* are owned vertices or, once the sketch has been contracted, groups of them. A node has *inner* links to
-//! other nodes, by which it is grouped, and *outer* links to workers, by which it is appraised. An outer link to this
-//! worker itself stands for what cannot move with the node, such as a hub.
+//! Its *pieces* are owned vertices or, once the sketch has been contracted, groups of them. A piece has *inner* links to
+//! other pieces, by which it is grouped, and *outer* links to workers, by which it is appraised. An outer link to this
+//! worker itself stands for what cannot move with the piece, such as a hub.
 
 use tidewater_model::Rank;
 
 use super::resumable::Meter;
 use crate::{LocalGraph, Slot};
 
-/// A node's number.
-pub(super) type Node = u32;
+/// A piece's number.
+pub(super) type Piece = u32;
 
 /// A link is one word: where it leads, and under that its edges. More edges take several links.
 const EDGE_BITS: u32 = 8;
 const LINK_EDGES_MAX: u32 = (1 << EDGE_BITS) - 1;
 /// Vertices beyond this many are left where they are.
-const NODES_MAX: usize = 1 << (Node::BITS - EDGE_BITS);
+const PIECES_MAX: usize = 1 << (Piece::BITS - EDGE_BITS);
 
 #[derive(Debug, Default)]
 pub(super) struct Sketch {
@@ -30,8 +30,8 @@ impl Sketch {
         self.loads.len()
     }
 
-    /// Adds a node, which gets the links that have been added since the last.
-    pub(super) fn end_node(&mut self, load: u32) {
+    /// Adds a piece, which gets the links that have been added since the last.
+    pub(super) fn end_piece(&mut self, load: u32) {
         self.loads.push(load);
         for links in [&mut self.inner, &mut self.outer] {
             links.starts.push(links.words.len() as u32);
@@ -39,10 +39,10 @@ impl Sketch {
     }
 }
 
-/// Every node's links of one kind.
+/// Every piece's links of one kind.
 #[derive(Debug)]
 pub(super) struct Links {
-    /// Node `n` has the words from `starts[n]` to `starts[n + 1]`.
+    /// Piece `n` has the words from `starts[n]` to `starts[n + 1]`.
     starts: Vec<u32>,
     words: Vec<u32>,
 }
@@ -54,10 +54,10 @@ impl Default for Links {
 }
 
 impl Links {
-    /// Where each of a node's links leads, and its edges.
+    /// Where each of a piece's links leads, and its edges.
     #[inline]
-    pub(super) fn of(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
-        let words = &self.words[self.starts[node] as usize..self.starts[node + 1] as usize];
+    pub(super) fn of(&self, piece: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
+        let words = &self.words[self.starts[piece] as usize..self.starts[piece + 1] as usize];
         words.iter().map(|word| ((word >> EDGE_BITS) as usize, word & LINK_EDGES_MAX))
     }
 
@@ -77,10 +77,10 @@ impl Links {
 pub(super) struct Drawing {
     rank: Rank,
     workers: usize,
-    /// By slot: the vertex's worker or, counted on from the last of those, its node.
+    /// By slot: the vertex's worker or, counted on from the last of those, its piece.
     targets: Vec<u32>,
     is_numbered: bool,
-    /// The slots of the nodes, in rising order.
+    /// The slots of the pieces, in rising order.
     pub(super) vertices: Vec<Slot>,
     /// The owned hubs, which the sketch counts as part of their worker.
     pub(super) hubs: Vec<Slot>,
@@ -122,7 +122,7 @@ impl Drawing {
                     }
                 });
             }
-            self.sketch.end_node(load);
+            self.sketch.end_piece(load);
             meter.charge(load as usize + 1);
         }
         false
@@ -140,7 +140,7 @@ impl Drawing {
             if graph.is_hub(slot) {
                 self.hubs.push(slot);
                 self.hub_load += graph.load(slot);
-            } else if self.vertices.len() < NODES_MAX {
+            } else if self.vertices.len() < PIECES_MAX {
                 target = self.workers + self.vertices.len();
                 self.vertices.push(slot);
             }

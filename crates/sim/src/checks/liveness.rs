@@ -56,7 +56,7 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
         // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
         if cluster.plan.lock().is_shuffled {
-            cluster.steer(|orders| orders.migration_bytes_per_second = Some(0)).await;
+            cluster.change_orders(|orders| orders.migration_bytes_per_s = Some(0)).await;
         }
     }
 }

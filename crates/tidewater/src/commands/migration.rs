@@ -10,8 +10,8 @@ use crate::output::Output;
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// What to do. Without it, show how things stand
-    #[arg(value_name = "pause|resume|SIZE", value_parser = order, long_help = LONG_HELP)]
-    order: Option<Order>,
+    #[arg(value_name = "pause|resume|SIZE", value_parser = cap, long_help = LONG_HELP)]
+    cap: Option<Cap>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -22,23 +22,23 @@ const LONG_HELP: &str = "`pause` stops all moves, a size such as 2MiB caps what 
                          and `resume` lifts either. Without it, show how things stand";
 
 #[derive(Clone, Copy, Debug)]
-struct Order {
+struct Cap {
     bytes_per_s: Option<u64>,
 }
 
-fn order(text: &str) -> Result<Order, &'static str> {
+fn cap(text: &str) -> Result<Cap, &'static str> {
     let bytes_per_s = match text {
         "pause" => Some(0),
         "resume" => None,
         size => Some(size.parse::<ByteSize>().map_err(|_| "give pause, resume or a size such as 2MiB")?.as_u64()),
     };
-    Ok(Order { bytes_per_s })
+    Ok(Cap { bytes_per_s })
 }
 
-pub async fn run(Arguments { order, output, connection }: Arguments) -> Result<()> {
+pub async fn run(Arguments { cap, output, connection }: Arguments) -> Result<()> {
     let client = connection.client()?;
-    let orders = match order {
-        Some(order) => client.cap_migration(order.bytes_per_s).await?,
+    let orders = match cap {
+        Some(cap) => client.cap_migration(cap.bytes_per_s).await?,
         None => client.status(Wanted::LATEST).await?.value.orders,
     };
     output.print(&orders, |orders| format!("Migration is {}.", describe_cap(orders)))

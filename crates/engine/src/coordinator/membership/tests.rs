@@ -202,7 +202,7 @@ fn a_worker_that_dies_late_in_every_recovery_is_left_out() {
 #[test]
 fn a_retired_worker_is_not_replaced() {
     let mut stage = Stage::running(3, "abcS");
-    stage.state.steering.retired.insert("b".into());
+    stage.state.orders.retired.insert("b".into());
     assert_eq!(stage.run("abcS", 5), ["ac"]);
 }
 

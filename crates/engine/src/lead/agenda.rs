@@ -17,12 +17,12 @@ pub(crate) struct Wave {
     /// Edges whose time is at most this are gone once the wave has been applied.
     pub horizon: Option<Time>,
     /// Comes with the last wave.
-    pub order: Option<Order>,
+    pub agenda: Option<Agenda>,
 }
 
 /// What to do once the updates are applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Order {
+pub(crate) struct Agenda {
     pub superstep: Superstep,
     pub cutoff: Position,
     /// Without any, there is nothing to route or compute, and those exchanges are left out.
