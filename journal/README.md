@@ -1,9 +1,14 @@
 # Journal
 
 One file for each decision that shaped Tidewater: the problem, the options with their numbers, what failed, and why.
+The words are those of [the architecture](../ARCHITECTURE.md#words). A hash names a commit on `main`: `git show HASH` has the change, and
+its parent has what it replaced. Where a losing option has no hash, it was never built, or was a trial that was not kept.
 
 | | |
 |---|---|
+| [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
+| [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
+| [durability](durability.md) | Why Kafka keeps the copies, in one partition, and Tidewater has no consensus of its own |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |
 | [memory](memory.md) | Where a worker's bytes go, and how 122 an edge became 90 |

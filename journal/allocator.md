@@ -3,7 +3,7 @@
 Two things are asked of it. A thousand workers on one machine must stay small. And freed memory must leave the resident
 set, because a worker near its memory limit makes the cluster refuse inserts until that figure falls.
 
-I began with mimalloc, believing that it returns memory within a second. It does so only in the course of further work. A
+I began with mimalloc (`79abe57`), believing that it returns memory within a second. It does so only in the course of further work. A
 throwaway program allocated a 512 MB array and 50,000 blocks of 0.1 to 20 kB, freed them, and then made one small
 allocation every 100 ms, as a worker that only sends heartbeats does. Resident MB, the same within 1 MB in two runs except
 where shown (mimalloc 0.1.52, tikv-jemallocator 0.8.0, transparent huge pages on `madvise`):
@@ -18,7 +18,7 @@ where shown (mimalloc 0.1.52, tikv-jemallocator 0.8.0, transparent huge pages on
 | **jemalloc, background thread, 2 s decay** | 3.3 | 1,029 | 11 | 11 | 85, 96 µs |
 | the same with huge pages | 6.9 | 1,052 | 227, 221 | 14 | 83, 86 µs |
 
-Only jemalloc's background thread returns memory without making every large buffer fault its pages in again. It costs a
+Only jemalloc's background thread (`bbed61c`) returns memory without making every large buffer fault its pages in again. It costs a
 sleeping thread in each process, and a C build.
 
 Huge pages are off, as they double an empty process. They may pay on large workers: a dependent random read in the array took
@@ -34,7 +34,7 @@ not leak, and `MALLOC_ARENA_MAX=1` nearly ended the growth, so it was freed memo
 |---|---|---|---|---|---|
 | glibc | 43 | 78 | 90 | 110 | 120 |
 | glibc with one arena, on an earlier commit | 39 | 49 | 50 | 51 | 55 |
-| **jemalloc as `malloc`** | 43 | 57 | 59 | 61 | 62 |
+| **jemalloc as `malloc`** (`c19b76d`) | 43 | 57 | 59 | 61 | 62 |
 
 One arena would have all of librdkafka's threads share a lock. With jemalloc, two gateways together hold about 3 MiB more under
 load. Six pairs of runs on two cores of a very busy machine could not tell the two apart in CPU time or freshness.

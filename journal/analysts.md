@@ -20,7 +20,7 @@ by unpacking every row and collecting every candidate. The guess was that work o
 not: with ten simulated analysts, each asking for an explanation, a ring and the suspects once a second, median freshness
 tripled. The computing threads used no more time than before, which points at the scans' taking their cores.
 
-Now a scan reads two columns and keeps only the best so far, requests that share a pin share one scan for suspects, and
+Now (`72d7748`) a scan reads two columns and keeps only the best so far, requests that share a pin share one scan for suspects, and
 a pin goes with its last user. Both versions ran side by side with `--placement hash`, for four spells of 8 s with the
 analysts and four without. The three changes were not measured apart.
 

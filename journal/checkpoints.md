@@ -42,5 +42,5 @@ cluster is quick is noticed as soon as ever. No worker was taken for dead in the
 Two more things showed. PageRank under hash placement kept those links full for 25 s at a time, and twice a frame was lost and the
 epoch ended; presumably a starved connection reached its 8 s limit. I left that for later, and was wrong to: among 608
 workers on 38 machines, an import lost seven epochs in three minutes the same way, and the kernels counted about a hundred
-connections each that had timed out. Workers now keep their last two hops' frames, and send one again when asked. A base's upload seemed to be what stalled results for 7 to 11 s on such a link,
+connections each that had timed out. Workers now keep their last two hops' frames, and send one again when asked (`9f96b0b`). A base's upload seemed to be what stalled results for 7 to 11 s on such a link,
 and [is now paced](recovery.md#pacing-bases).

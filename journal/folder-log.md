@@ -36,5 +36,5 @@ and is rarer in proportion as a writer is idle. A power cut *and* damage to the 
 the newest segment is noticed only by someone who remembers a later position.
 
 That limit turned out to matter: a test froze a gateway just as a write reached it, and the other could not write for three
-minutes. `up` now ends a node of its own that is stopped while others wait for its lock, within two seconds, and restarts it.
+minutes. `up` now ends a node of its own that is stopped while others wait for its lock, within two seconds, and restarts it (`77e9f44`).
 Nodes that are started by hand on a shared folder still wait.

@@ -59,8 +59,8 @@ three copies from the log to the store. So the log is the default, and bulk is f
 
 - A file is read twice, so that a bad line stops the import before anything applies. The same pass fingerprints the
   parsed rows, not the bytes, so CSV, gzip and Parquet of the same rows get the same ids.
-- A chunk has one id and a plain import has one for each row, so a file imported both ways counts twice. Giving a chunk
-  the id of its first row would be worse: after an interrupted plain import it would be skipped whole, and rows lost.
+- At first a chunk had one id, so a file imported both ways counted twice. It now [covers its rows' ids](ids.md). Giving it
+  the id of its first row would have been worse: after an interrupted plain import it would be skipped whole, and rows lost.
 - The gateway works out a chunk's record from the stored object, and takes nothing from the client but its name. A record
   that named a missing object would stop every later superstep.
 

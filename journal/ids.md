@@ -12,7 +12,7 @@ make a wrong weight right, and changing method is just what someone does when a 
 |---|---|
 | Refuse the second method for a source | The refusal has to come from the sequencer, long after the write was acknowledged |
 | The lead reads each chunk and checks its rows | One machine would read the whole import, which is what chunks exist to avoid |
-| A chunk covers a range of ids | Chosen |
+| **A chunk covers a range of ids** | Chosen (`4431f95`) |
 
 The sequencer intersects the range with the ids that it has seen, and hands what they share to the worker that reads the
 chunk. Both sets are runs in a Roaring bitmap. A unit test admits 5,000 chunks of a million rows, and then all of them again,
@@ -20,7 +20,7 @@ in 0.04 s, and the saved state stays under 2 MiB.
 
 That was too short a test. A Roaring bitmap has an entry for every 65,536 ids, so 200,000 updates a second add eight million
 a month, and the lead saves them all within a superstep at every cut. Now a block that has filled up is kept only as its
-number, in a second bitmap, and a week at that rate saves in under a kilobyte. A source with gaps in its ids still grows.
+number, in a second bitmap (`283998b`), and a week at that rate saves in under a kilobyte. A source with gaps in its ids still grows.
 
 One thing is given up. The lead must know stream time without reading the chunk, so it advances to the chunk's latest time
 even if that row was a repeat. For an import this is exact: the source is a hash of the rows, so a repeat has already had

@@ -25,7 +25,7 @@ medians were never 0.7 ms apart. There is nothing left to win on the reading sid
 A new producer's first append took 514 and 548 ms at the median in two runs, and a new lead pays that during a recovery.
 Turning idempotence off would avoid it, but then a retry inside the library could put a batch in the log before the
 position that its sender is told. The wait turned out to be a timer: the producer asks for its id only when metadata
-arrives from a broker that it already knows. Asking for metadata twice at the start brought it to 30 and 43 ms.
+arrives from a broker that it already knows. Asking for metadata twice at the start brought it to 30 and 43 ms (`6f07fed`).
 
 In the fault tests, writes and reads resumed 3.8 and 4.7 s after the leader was killed, 4.2 s after it was frozen, and
 2.6 s after its disk was wiped.
@@ -36,7 +36,8 @@ One request to Kafka takes about 10 ms when all its brokers share a disk, and an
 
 **In the library.** With eight writers, the log's batches held one or two records each. librdkafka seals its next request while
 the last is still out, so a record waited for both of those before its own. And while five records are out it spins, which took
-0.8 of a core in two gateways. No setting mends either, so records now leave in convoys: `crates/storage/src/kafka/producer.rs`.
+0.8 of a core in two gateways. No setting mends either, so records now leave in *convoys* (`343c2a7`):
+all that are waiting go together, as soon as the last request is answered.
 
 **In the benchmark.** A writer waited for each acknowledgement before it sent more, so an update also waited for the batch before
 its own. Now only a batch that touches an edge again waits. That changes the measurement and not the cluster, and
@@ -92,7 +93,7 @@ The options were tried with `cargo test -p tidewater --test faults stale_leader`
 | As it was | Over 180 s, when the test gave up |
 | Connect to every broker (`enable.sparse.connections=false`) | The same: the leader is still the one spoken to last |
 | That, and fetches that wait a second, which makes the library ask around them | 10.3 s; it does nothing for producers |
-| **After a second of silence, speak to every broker** | 4.4, 4.1 and 5.4 s, of which about three are Kafka's |
+| **After a second of silence, speak to every broker** (`7acf80f`) | 4.4, 4.1 and 5.4 s, of which about three are Kafka's |
 
 A second client as a witness was not built. The Rust binding does not show leader epochs, so it could not say which of two
 brokers is right, and every stuck client would have to be replaced, with whatever it had queued.
@@ -117,7 +118,7 @@ to rule that out, and it has a hole. When a record runs out of time, librdkafka 
 records of the same batch as new, though Kafka may have them. A test that makes two records share a batch showed it at the first
 try: the younger was at positions 3 and 4, and its writer was told 4. Its updates apply only once, but they applied early.
 
-`enable.gapless.guarantee` leaves out time-outs, by its own description. So the library now has no time limit at all. Ours ends
+`enable.gapless.guarantee` leaves out time-outs, by its own description. So the library now has no time limit at all (`2154a7a`). Ours ends
 the append after six seconds and discards the producer, whose other records go on under their old numbers. The writer is told 3.
 
 ## Knowing that a disk is not what it was

@@ -24,8 +24,8 @@ round to the last superstep while updates come (`fcdb036`). With 2M subscribers 
 
 ## Bases
 
-All workers wrote their bases at once, 1.6 GB in a second, and acknowledgements took up to 567 ms. They now take turns
-(`c71c27b`): a base goes out at 160 to 340 MB a second. The worst acknowledgement during one was 131 ms in one run and 273
+All workers wrote their bases at once, 1.6 GB in a second, and acknowledgements took up to 567 ms. So they took turns
+(`c71c27b`), until [pacing](recovery.md#pacing-bases) replaced that: a base went out at 160 to 340 MB a second. The worst acknowledgement during one was 131 ms in one run and 273
 in another, so this helps and does not cure. The log should have disks of its own.
 
 ## Acknowledgements: a wrong guess

@@ -8,7 +8,8 @@ can run between supersteps. [The runs on real clusters](placement-runs.md) are l
 The figures here are from `examples/replay.rs` and its drafts, one run each, as a ratio to KaMinPar, with moves a vertex in
 brackets. Two seeds of one setting differed by 0.02, so smaller differences mean nothing. The graphs are `tidewater simulate`'s,
 of 200,000 subscribers on 64 workers unless it says otherwise. *Draft* marks 300,000 from a throwaway generator of the same model.
-The variants that lost were changes of a line or two, and were not kept.
+The variants that lost were changes of a line or two, and were not kept. xDGP's and Spinner's rules are still there, as `--placement xdgp`
+and `spinner`.
 
 ## Why the sparse graph failed
 
@@ -62,7 +63,7 @@ Upkeep's margin, after every edge was replaced at 1M subscribers:
 | Margin | Cut on 600 workers | Moves an update | Undone | Cut on 64 | Moves an update | Undone |
 |---|---|---|---|---|---|---|
 | 2 | 1.10 | 0.0069 | 0.4% | 0.232 | 0.0029 | 1.3% |
-| **3** | 1.12 | 0.0048 | 0.3% | 0.236 | 0.0024 | 1.4% |
+| **3** (`de5e471`) | 1.12 | 0.0048 | 0.3% | 0.236 | 0.0024 | 1.4% |
 
 I expected a wider margin to bring the undone moves under 1%, and it did not. All 504 of them on 64 workers turned out to reverse
 *building's* last, narrow moves. Of upkeep's own moves, none was undone within ten rounds, on 16 workers or 64. The replay now
@@ -72,7 +73,7 @@ counts only those.
 
 On 64 real workers in churn, busy time fitted 0.82 of a worker's relative load plus 0.18 of its relative mirrors: a mirror costs
 about two units of load. Mirrors reached 1.76 of the mean, on workers with about twice the usual cut edges.
-Counting mirrors beyond 1.2 of the mean as load took the modelled worst time from 1.27 to 1.13 on 64 workers and from 1.36 to 1.22
+Counting mirrors beyond 1.2 of the mean as load (`bafbab8`) took the modelled worst time from 1.27 to 1.13 on 64 workers and from 1.36 to 1.22
 on 120, at the same cut. On real clusters, with other seeds, the busiest worker other than worker 0 went from 1.25 to 1.15 and 1.19.
 
 Worker 0 also sequences the updates, and was the busiest of all, at 1.2 to 1.6 of the mean. Allowing for that

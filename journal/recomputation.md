@@ -62,7 +62,7 @@ Prefetching also skipped the first and last vertices of a batch, which is most o
 | | µs an update | Full run, ms | |
 |---|---|---|---|
 | All of a vertex's rounds in one cache line | 10.0 → 9.9 | 1,100 → 1,209 | I expected a large gain. In a column, neighbours presumably share lines already |
-| A vertex's margins side by side (`476f63f`) | 11.9 → 12.0 | | Columns, like the values, are less code |
+| A vertex's margins side by side (`476f63f`, until `9357f7a`) | 11.9 → 12.0 | | Columns, like the values, are less code |
 | Prefetching into the first cache | 11.7 → 11.7 | | |
 | Counting votes as they are gathered | 10.3 → 9.9 | 1,066 → 1,019 | Nothing for `cdlp`, and it needs tables of two sizes |
 | Pages of 16 lists instead of 32 | applying: 1.67 → 1.45 | | 1% of an update, for twice the pages |

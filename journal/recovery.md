@@ -16,7 +16,7 @@ a third to a half of all reads hung before their first byte, a different set eac
 | The same, with pauses that follow the latest latency | 1.0 s, and 0.7 s more for the other worker |
 
 The first was my wrong guess: a gateway lets every request for an object wait on the one download that it has begun. So
-**hedging helps only if the store is given several endpoints,** and `machine.sh` now names twelve. A repeat waits three times the
+**hedging helps only if the store is given several endpoints,** and `machine.sh` now names twelve. A repeat (`61b3ad5`) waits three times the
 last latency, so that a busy store is not given more to do. Objects are fetched in any order, so a slow one holds up no other.
 
 ## The rest of a recovery
@@ -79,7 +79,7 @@ keeps clear of that case.
 ## Pacing bases
 
 A base goes up in parts of 2 MiB. After each, a worker rests so that its machine spends a quarter of the time on bases, but for at most
-four seconds, and not at all while no updates come. This replaced both the workers' turns and the rest between bases. The price is that under a stream a
+four seconds, and not at all while no updates come. This (`cace60d`) replaced both the workers' turns and the rest between bases. The price is that under a stream a
 full-sized base can take minutes, and a second failure before an epoch's first one replays more of the log.
 
 Freshness p99 in milliseconds, with 800,000 subscribers on 4 workers behind two links of 100 Mbit/s, and one base in each run:
@@ -98,7 +98,7 @@ With 1M subscribers on 15 workers behind five such links, placement built, one r
 | At most 4 s (seed 714) | 1,629 | 3,637 |
 | No checkpoints (seed 712) | 277 | 313 |
 
-So checkpoints are the cause, and the rest was raised to 4 s. One machine counted 1,773 TCP time-outs: a part overflows the link's
+So checkpoints are the cause, and the rest was raised to 4 s (`0890d4f`). One machine counted 1,773 TCP time-outs: a part overflows the link's
 queue, and a superstep's small frames are dropped with it. So small a graph also wears out its base every few seconds at these
 rates. The cure would be to pace the bytes within an upload, deltas included, and not only the pauses between uploads.
 

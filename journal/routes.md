@@ -51,7 +51,7 @@ porters' 39 to 48 ms on 9. Their p99s overlapped.
 
 Direct up to 16 workers. Above that porters, except that the grid serves up to 32 workers which do not share machines in crews.
 All three are lists of *legs* behind one loop (`exchange/route.rs`), and one property test shows for each that there is exactly
-one path between any two workers.
+one path between any two workers. `--route` picks any of them.
 
 I had expected the third leg to make porters a route for very large clusters only, and to be useless on one machine. A frame
 costs about the same whatever is in it, so what counts is how many there are: at 600 workers, about 5,400 against 29,000.

@@ -24,7 +24,7 @@ With 2.5M subscribers on 4 workers at 50,000 updates a second:
 
 | | Freshness p50 | p99 | Load |
 |---|---|---|---|
-| As first written | 483 ms | 1,655 ms | 41 s |
+| As first written (`1bfe66f`) | 483 ms | 1,655 ms | 41 s |
 | Prefetching, slices for ties, votes counted without branches | 37 ms | 1,314 ms | 19 s |
 | The same with huge pages | 27 ms | 672 ms | 16 s |
 | Dense page tables and a recycled results table (`2066f22`), huge pages | 24 ms | 758 ms | 18 s |

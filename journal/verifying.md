@@ -13,7 +13,7 @@ Nothing compares a *score* with the reference at this size, since it depends on 
 
 ## The first way: ask the generator
 
-It cannot say who calls a subscriber without making the whole graph, at 5M edges a second on a core. So the checksum took two
+This is in `7115273`, and `e687ab3` replaced it. The generator cannot say who calls a subscriber without making the whole graph, at 5M edges a second on a core. So the checksum took two
 passes, choosing a sample one, and walking out from it six more: nine passes of 600 core-seconds each at 400M subscribers. It also
 kept every edge of the outermost vertices, only to know their degrees. For 16 subscribers of 40M that was 44M edges, gathered in
 67 s on 12 threads before the reference began. At 21M, on a small machine, it did not finish in the time that there was.
