@@ -27,7 +27,9 @@ pub(crate) struct Agenda {
     pub cutoff: Position,
     /// Without any, there is nothing to route or compute, and those exchanges are left out.
     pub has_news: bool,
-    /// Whether a stall of seconds would go unnoticed, after an import or in a lull.
+    /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.
+    pub has_import: bool,
+    /// Whether no update is likely to be waiting: with such an import, or in a lull.
     pub is_unhurried: bool,
     pub pins: Vec<PinId>,
     pub cut: Option<Cut>,

@@ -60,7 +60,7 @@ impl Run {
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),
             is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
-            is_placing: self.is_placing || self.is_placement_undecided,
+            is_placing: self.is_placing || self.is_placement_undecided || inbox.sum(Sum::RenumberingsDue) > 0,
             duration: self.laps.elapsed(),
             workers,
         })

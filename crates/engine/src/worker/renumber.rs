@@ -1,8 +1,10 @@
 //! When to renumber slots, which frees the memory of vanished mirrors and puts neighbours close together.
 //!
-//! While updates flow, a renumbered copy of the partition is made in the background, and placement waits. Adopting it still
+//! A renumbered copy of the partition is made in the background, and placement waits. Adopting it still
 //! stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own moment
 //! would stop the cluster six hundred times, so they all begin when any of them needs to, and adopt when all are ready.
+//!
+//! Only an import is renumbered on the spot, before its results show. A lull is no such occasion: it may end at any moment.
 
 use std::sync::Arc;
 
@@ -45,7 +47,7 @@ impl Run {
     }
 
     /// Begins or finishes, as all the workers' reports say.
-    pub(super) async fn renumber(&mut self, agenda: &Agenda, reports: Inbox) -> Result<(), EpochError> {
+    pub(super) async fn renumber(&mut self, agenda: &Agenda, reports: &Inbox) -> Result<(), EpochError> {
         if self.renumbering.is_some() {
             if reports.sum(Sum::RenumberingsBehind) == 0 {
                 self.finish_renumbering().await?;
@@ -57,7 +59,9 @@ impl Run {
     }
 
     fn begin_renumbering(&mut self, agenda: &Agenda) {
-        if agenda.is_unhurried {
+        // Readers are told that placement is at work until the stall of adopting is over.
+        self.is_placement_undecided = true;
+        if agenda.has_import {
             let old_slots = self.partition.renumber();
             return self.follow_renumbering(&old_slots);
         }

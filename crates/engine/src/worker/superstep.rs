@@ -20,11 +20,11 @@ impl Run {
 
         let (summary, inbox) = self.account(&agenda).await?;
         self.laps.end("account");
-        self.publish(&agenda, &summary, &inbox).await?;
+        self.renumber(&agenda, &inbox).await?;
+        self.laps.end("renumber");
+        self.publish(&agenda, &summary, inbox).await?;
         self.laps.end("publish");
 
-        self.renumber(&agenda, inbox).await?;
-        self.laps.end("renumber");
         let placing = self.migrate(&agenda, &summary).await?;
         self.lead.iter_mut().for_each(|lead| lead.note_placement(placing));
         self.laps.end("migrate");
@@ -45,8 +45,8 @@ impl Run {
     }
 
     /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
-    async fn publish(&mut self, agenda: &Agenda, summary: &Arc<Summary>, inbox: &Inbox) -> Result<(), EpochError> {
-        let published = self.take_in_results(summary, inbox)?;
+    async fn publish(&mut self, agenda: &Agenda, summary: &Arc<Summary>, inbox: Inbox) -> Result<(), EpochError> {
+        let published = self.take_in_results(summary, &inbox)?;
         self.shared.shelf.stage(Arc::clone(&published));
         self.shared.pins.add(&agenda.pins, &published, &self.partition, self.shared.host.runtime.now());
         if let Some(lead) = &mut self.lead {
@@ -59,7 +59,7 @@ impl Run {
         self.shared.shelf.complete(published.proof());
 
         self.recycle_superseded(published);
-        self.lead.iter_mut().for_each(|lead| lead.conclude(summary, inbox));
+        self.lead.iter_mut().for_each(|lead| lead.conclude(summary, &inbox));
         Ok(())
     }
 }
