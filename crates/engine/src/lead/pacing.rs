@@ -6,8 +6,10 @@ use super::IDLE_TICK;
 
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// A round with an effort of 1 takes about a tenth of this.
+/// A superstep of this length earns a round with an effort of 1, which takes a tenth to a third of a second.
 const EFFORT_UNIT: Duration = Duration::from_secs(1);
+/// A lull earns effort this many times more slowly, since the update that ends it will wait for the whole round.
+const LULL_DISCOUNT: u32 = 4;
 /// With less, a round would be all exchanges and no work.
 const EFFORT_MIN: f32 = 0.1;
 /// With more, rounds would be no fewer, for want of room at the destinations.
@@ -36,7 +38,9 @@ pub(crate) enum Placing {
 pub(super) struct Pacing {
     last: Placing,
     last_round_time: Duration,
+    /// When the last superstep with updates ended, or if it has not, when it was declared.
     last_news_time: Duration,
+    has_news: bool,
     first_unsaved_move_time: Option<Duration>,
     supersteps_to_sit_out: u32,
 }
@@ -48,13 +52,14 @@ impl Pacing {
             last,
             last_round_time: now,
             last_news_time: now,
+            has_news: false,
             first_unsaved_move_time: None,
             supersteps_to_sit_out: 0,
         }
     }
 
     pub(super) fn note_news(&mut self, now: Duration) {
-        self.last_news_time = now;
+        (self.last_news_time, self.has_news) = (now, true);
     }
 
     pub(super) fn note_superstep(&mut self, is_afresh: bool) {
@@ -65,6 +70,10 @@ impl Pacing {
     /// Returns whether there are moves that should now be checkpointed.
     pub(super) fn note(&mut self, placing: Placing, now: Duration) -> bool {
         self.last = placing;
+        // A full run takes long, and is no lull.
+        if std::mem::take(&mut self.has_news) {
+            self.last_news_time = now;
+        }
         if let Placing::Asked { has_moved, .. } = placing {
             self.last_round_time = now;
             self.first_unsaved_move_time = self.first_unsaved_move_time.or(has_moved.then_some(now));
@@ -104,6 +113,22 @@ impl Pacing {
     /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of the
     /// lull when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
-        superstep.max(now - self.last_news_time).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
+        superstep.max((now - self.last_news_time) / LULL_DISCOUNT).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lull_begins_when_a_long_superstep_ends() {
+        let (mut pacing, ended) = (Pacing::new(Duration::ZERO), Duration::from_secs(60));
+        pacing.note_news(Duration::ZERO);
+        pacing.note(Placing::PutOff, ended);
+        assert!(!pacing.is_lull(ended) && pacing.effort(Duration::ZERO, ended) == EFFORT_MIN);
+
+        pacing.note(Placing::PutOff, 2 * ended);
+        assert!(pacing.is_lull(2 * ended) && pacing.effort(Duration::ZERO, 2 * ended) == EFFORT_MAX);
     }
 }
