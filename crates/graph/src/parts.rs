@@ -28,17 +28,11 @@ impl Parts {
 
     #[inline]
     pub(crate) fn append(&mut self, item: &impl Serialize) {
-        append(self.room(), item);
-    }
-
-    /// Where the next item goes.
-    #[inline]
-    pub(crate) fn room(&mut self) -> &mut Vec<u8> {
         if self.open.len() + ITEM_BYTES > self.part_bytes && !self.open.is_empty() {
             self.full_bytes += self.open.len();
             self.full.push(std::mem::replace(&mut self.open, Vec::with_capacity(self.part_bytes)));
         }
-        &mut self.open
+        append(&mut self.open, item);
     }
 
     pub(crate) fn finish(mut self) -> Vec<Vec<u8>> {

@@ -1,12 +1,17 @@
-//! A whole graph as bytes: the base of a checkpoint. Ties refer to slots, so reading one back hashes each id only once.
+//! A whole graph as bytes: the base of a checkpoint.
+//!
+//! Ties refer to slots, so reading one back hashes each id only once. A tie between two owned vertices is written only at
+//! the earlier of them, which after placement spares about two ties in five.
 
-use serde::de::DeserializeOwned;
-use tidewater_model::format::{FormatError, take};
-use tidewater_model::{Calls, Rank};
+mod columns;
 
-use crate::parts::Parts;
+use fixedbitset::FixedBitSet;
+use tidewater_model::format::FormatError;
+use tidewater_model::{Calls, Rank, VertexId};
+
+use self::columns::{Column, Reader, Writer};
 use crate::ties::Ties;
-use crate::{End, Graph, PREFETCH_BATCH, Slot, Tie};
+use crate::{End, Graph, Link, PREFETCH_BATCH, Place, Slot, Tie};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
 const FREE: Slot = Slot::MAX;
@@ -15,46 +20,57 @@ impl Graph {
     /// The graph without its free slots, as bytes in parts of about `part_bytes`.
     ///
     /// While a pinned view is held, each page that the partition changes exists twice. So this lets go of each page once
-    /// it is written, and the two together are never much larger than the parts alone will be.
+    /// it is written.
     pub fn into_parts(self, part_bytes: usize) -> Vec<Vec<u8>> {
-        let Self { rank, index, places, flagged, ties, .. } = self;
-        let (mut parts, mut dense) = (Parts::new(part_bytes), vec![FREE; places.len()]);
-        parts.append(&(rank, index.used_count()));
+        let Self { rank, index, places, owned, flagged, ties } = self;
+        let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
+        writer.put(Column::Other, rank as u32);
+        writer.put(Column::Other, index.used_count() as u32);
         for (slot, number) in index.slots_from(0).zip(0..) {
             dense[slot as usize] = number;
-            parts.append(&End { id: index.id(slot), place: places[slot as usize] });
+            write_vertex(&mut writer, End { id: index.id(slot), place: places[slot as usize] });
         }
         drop((index, places));
-        parts.append(&flagged.count_ones(..));
-        flagged.ones().for_each(|slot| parts.append(&dense[slot]));
+        writer.put(Column::Other, flagged.count_ones(..) as u32);
+        flagged.ones().for_each(|slot| writer.put(Column::Other, dense[slot]));
+        let mut unwritten = Vec::new();
         ties.drain(|slot, ties| {
-            if dense.get(slot as usize).is_some_and(|&number| number != FREE) {
-                parts.append(&ties.len());
-                ties.iter()
-                    .for_each(|tie| Tie { other: dense[tie.other as usize], link: tie.link }.write(parts.room()));
+            if let Some(&number) = dense.get(slot as usize).filter(|&&number| number != FREE) {
+                let new = ties.iter().filter(|tie| tie.other > slot || !owned.contains(tie.other as usize));
+                unwritten.clear();
+                unwritten.extend(new.map(|tie| Tie { other: dense[tie.other as usize], link: tie.link }));
+                write_ties(&mut writer, number, &mut unwritten);
             }
         });
-        parts.finish()
+        writer.finish()
     }
 
-    /// The inverse of [`Graph::into_parts`].
+    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's ties.
     pub fn from_parts(parts: &[&[u8]]) -> Result<Self, FormatError> {
-        let mut source = Source { part: &[], later: parts };
-        let rank = take(source.bytes())?;
-        let (vertices, flagged): (Vec<End>, Vec<Slot>) = (source.take_list()?, source.take_list()?);
-        let slot_count = vertices.len() as Slot;
+        let mut reader = Reader::new(parts);
+        let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
+        let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
+        let flagged =
+            (0..reader.take(Column::Other)?).map(|_| reader.take(Column::Other)).collect::<Result<Vec<_>, _>>()?;
+        let mut owned = FixedBitSet::with_capacity(vertices.len());
+        owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
+
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
-        let mut read_ties = |ties: &mut Vec<Tie>| -> Result<(), FormatError> {
-            for _ in 0..take::<usize>(source.bytes())? {
-                ties.push(Some(Tie::read(source.bytes())?).filter(|tie| tie.other < slot_count).ok_or(MALFORMED)?);
+        let mut from_earlier = vec![Vec::new(); owned.maximum().map_or(0, |last| last + 1)];
+        let ties = Ties::build(slot_count, |slot, ties| {
+            is_sound = is_sound && read_ties(&mut reader, slot, slot_count, ties).is_ok();
+            for tie in ties.iter().filter(|tie| owned.contains(tie.other as usize)) {
+                is_sound &= tie.other > slot;
+                from_earlier[tie.other as usize].push(Tie { other: slot, link: tie.link.reversed() });
             }
-            Ok(())
-        };
-        let ties = Ties::build(slot_count, |_, ties| is_sound = is_sound && read_ties(ties).is_ok());
-        if !is_sound || !source.bytes().is_empty() {
+            ties.extend(from_earlier.get_mut(slot as usize).map(std::mem::take).unwrap_or_default());
+        });
+        if !is_sound || !reader.is_finished() {
             return Err(MALFORMED);
         }
-        let owned = (0..slot_count).filter(|&slot| vertices[slot as usize].place.owner() == rank);
+        drop(from_earlier);
+
+        let owned = owned.ones().map(|slot| slot as Slot);
         let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), ties);
         let are_distinct = vertices.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)).all(|(batch, first)| {
             graph.index.prefetch(batch.iter().map(|vertex| vertex.id), drop);
@@ -78,23 +94,108 @@ impl Graph {
     }
 }
 
-/// The parts that are yet to be read. No item lies across two of them.
-struct Source<'a> {
-    part: &'a [u8],
-    later: &'a [&'a [u8]],
+fn write_vertex(writer: &mut Writer, End { id, place }: End) {
+    writer.put(Column::IdsLow, id as u32);
+    writer.put(Column::IdsHigh, (id >> u32::BITS) as u32);
+    writer.put(Column::Places, place.0.into());
 }
 
-impl<'a> Source<'a> {
-    /// Where the next item is.
-    #[inline]
-    fn bytes(&mut self) -> &mut &'a [u8] {
-        if self.part.is_empty() {
-            self.part = self.later.split_off_first().copied().unwrap_or_default();
+fn read_vertex(reader: &mut Reader<'_>) -> Result<End, FormatError> {
+    let (low, high) = (reader.take(Column::IdsLow)?, reader.take(Column::IdsHigh)?);
+    let place = Place(reader.take(Column::Places)?.try_into().map_err(|_| MALFORMED)?);
+    Ok(End { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
+}
+
+/// Renumbering puts neighbours close together, so each is written as a step from the one before.
+fn write_ties(writer: &mut Writer, slot: Slot, ties: &mut [Tie]) {
+    ties.sort_unstable_by_key(|tie| tie.other.wrapping_sub(slot));
+    writer.put(Column::Degrees, ties.len() as u32);
+    let mut previous = slot;
+    for &Tie { other, link } in &*ties {
+        writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
+        for (weight, time) in [(link.calls.made, link.made_at), (link.calls.received, link.received_at)] {
+            writer.put(Column::Weights, weight);
+            if weight > 0 {
+                writer.put(Column::Times, time);
+            }
         }
-        &mut self.part
+    }
+}
+
+fn read_ties(reader: &mut Reader<'_>, slot: Slot, slot_count: Slot, ties: &mut Vec<Tie>) -> Result<(), FormatError> {
+    let mut other = slot;
+    for _ in 0..reader.take(Column::Degrees)? {
+        other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
+        let ((made, made_at), (received, received_at)) = (read_edge(reader)?, read_edge(reader)?);
+        ties.push(Tie { other, link: Link { calls: Calls { made, received }, made_at, received_at } });
+    }
+    Ok(())
+}
+
+/// A weight and a time.
+#[inline]
+fn read_edge(reader: &mut Reader<'_>) -> Result<(u32, u32), FormatError> {
+    let weight = reader.take(Column::Weights)?;
+    Ok((weight, if weight > 0 { reader.take(Column::Times)? } else { 0 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Partition;
+
+    /// Two vertices in three are owned, and ids use all of their bytes.
+    fn end(number: u8) -> End {
+        End { id: tidewater_model::hash::mix(number.into()), place: Place::new(usize::from(number % 3).min(1), false) }
     }
 
-    fn take_list<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, FormatError> {
-        (0..take::<usize>(self.bytes())?).map(|_| take(self.bytes())).collect()
+    /// It has free slots, flags, long lists, and weights and times of every width.
+    fn graph() -> impl Strategy<Value = Graph> {
+        let weight = prop_oneof![Just(0), 1..300_u32, any::<u32>()];
+        let edge = (prop_oneof![Just(1), any::<u8>()], any::<u8>(), weight, any::<u32>());
+        prop::collection::vec(edge, 0..800).prop_map(|edges| {
+            let mut partition = Partition::new(Graph::new(1));
+            for (src, dst, weight, time) in edges {
+                match weight {
+                    _ if src == dst => partition.set_flag(end(src), true),
+                    0 => partition.edit_edge(end(src), end(dst), Link::without_made),
+                    _ => partition.edit_edge(end(src), end(dst), |link| link.with_calls_made(weight, time, None)),
+                }
+            }
+            partition.tidy();
+            Graph::clone(&partition)
+        })
+    }
+
+    fn contents(graph: &Graph) -> BTreeMap<VertexId, crate::Parcel> {
+        let mut parcels: BTreeMap<_, _> = graph.owned().map(|slot| (graph.id(slot), graph.parcel(slot))).collect();
+        parcels.values_mut().for_each(|parcel| parcel.ties.sort_by_key(|(neighbour, _)| neighbour.id));
+        parcels
+    }
+
+    fn read(parts: &[Vec<u8>]) -> Result<Graph, FormatError> {
+        Graph::from_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())?.checked(1)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(100))]
+        #[test]
+        fn a_graph_reads_back_from_parts_of_any_size(graph in graph(), part_bytes in prop_oneof![0..500_usize, Just(1 << 20)]) {
+            let mut parts = graph.clone().into_parts(part_bytes);
+            prop_assert_eq!(contents(&read(&parts).unwrap()), contents(&graph));
+            parts.pop();
+            prop_assert!(read(&parts).is_err());
+        }
+
+        #[test]
+        fn a_changed_byte_causes_no_panic(graph in graph(), at: prop::sample::Index, byte: u8) {
+            let mut parts = graph.into_parts(1 << 20);
+            *at.get_mut(&mut parts[0]) = byte;
+            drop(read(&parts));
+        }
     }
 }

@@ -8,7 +8,7 @@ use crate::lists::Item;
 
 /// Who owns a vertex, and whether it is treated as a hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place(u16);
+pub struct Place(pub(crate) u16);
 
 impl Place {
     /// The most workers that a cluster can have.

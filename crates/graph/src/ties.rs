@@ -187,9 +187,6 @@ mod tests {
             for (slot, other, link) in steps {
                 prop_assert_eq!(ties.get(slot, other).map(|tie| tie.link), model.remove(&(slot, other)));
                 ties.set(slot, Tie { other, link });
-                let mut bytes = Vec::new();
-                Tie { other, link }.write(&mut bytes);
-                prop_assert_eq!(Tie::read(&mut &*bytes), Ok(Tie { other, link }));
                 model.extend((!link.is_empty()).then_some(((slot, other), link)));
             }
             check(&ties, &model);

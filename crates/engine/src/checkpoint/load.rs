@@ -24,8 +24,8 @@ const FETCHES_AT_ONCE: usize = 32;
 /// One worker's share of a checkpoint, as it was stored.
 pub(crate) struct Stored {
     rank: Rank,
-    base: Vec<Bytes>,
-    deltas: Vec<Bytes>,
+    base: Vec<Vec<u8>>,
+    deltas: Vec<Vec<u8>>,
 }
 
 impl Stored {
@@ -78,14 +78,14 @@ impl<'a> Loader<'a> {
     }
 
     /// They are fetched in any order, so that one which is slow to come holds up no other.
-    async fn fetch_all(&self, keys: impl Iterator<Item = String>) -> Result<Vec<Bytes>, EpochError> {
+    async fn fetch_all(&self, keys: impl Iterator<Item = String>) -> Result<Vec<Vec<u8>>, EpochError> {
         let fetches =
             stream::iter(keys.enumerate()).map(|(number, key)| self.fetch(key).map_ok(move |got| (number, got)));
-        let objects: BTreeMap<usize, Bytes> = fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
+        let objects: BTreeMap<usize, Vec<u8>> = fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
         Ok(objects.into_values().collect())
     }
 
-    async fn fetch(&self, key: String) -> Result<Bytes, EpochError> {
+    async fn fetch(&self, key: String) -> Result<Vec<u8>, EpochError> {
         if let Some(contents) = self.host.cache.get(&key).await.ok().and_then(|object| open(&key, &object).ok()) {
             return Ok(contents);
         }

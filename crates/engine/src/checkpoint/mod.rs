@@ -17,7 +17,9 @@ pub(crate) use self::plan::{Cut, Planner};
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 2 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 3 };
+/// The quickest. Higher ones save little more of a delta.
+const COMPRESSION_LEVEL: i32 = 1;
 
 /// Where checkpoints are, in the store and in a worker's cache.
 pub(crate) const FOLDER: &str = "checkpoints";
@@ -41,21 +43,21 @@ fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
     format!("{FOLDER}/{}-{:016x}/{cut}.{name}", epoch.number, epoch.nonce)
 }
 
-/// An object holds its own name, so that a whole one in the wrong place is noticed too.
+/// An object holds its own name, so that a whole one in the wrong place is noticed too. Its contents are compressed.
 fn seal(key: &str, pieces: Vec<Vec<u8>>) -> Bytes {
-    OBJECT.seal(size_of::<usize>() + key.len() + pieces.iter().map(Vec::len).sum::<usize>(), |bytes| {
+    let compressed = zstd::bulk::compress(&pieces.concat(), COMPRESSION_LEVEL).expect("any bytes can be compressed");
+    OBJECT.seal(size_of::<usize>() + key.len() + compressed.len(), |bytes| {
         append(bytes, &key);
-        pieces.into_iter().for_each(|piece| bytes.extend(piece));
+        bytes.extend(compressed);
     })
 }
 
-fn open(key: &str, object: &Bytes) -> Result<Bytes, FormatError> {
-    let mut contents = OBJECT.open(object)?;
-    if take::<&str>(&mut contents)? == key {
-        Ok(object.slice_ref(contents))
-    } else {
-        Err(FormatError::Malformed(OBJECT.name))
+fn open(key: &str, object: &[u8]) -> Result<Vec<u8>, FormatError> {
+    let mut compressed = OBJECT.open(object)?;
+    if take::<&str>(&mut compressed)? != key {
+        return Err(FormatError::Malformed(OBJECT.name));
     }
+    zstd::decode_all(compressed).map_err(|_| FormatError::Malformed(OBJECT.name))
 }
 
 /// What an object's name says about it.

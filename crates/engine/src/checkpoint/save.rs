@@ -92,10 +92,9 @@ impl Saver {
         outbox.add(Sum::UnsavedDeltas, is_pending(&self.delta));
         outbox.add(Sum::UnsavedBases, is_pending(&self.base));
         outbox.add(Sum::Gaps, self.has_gap);
-        // Replaying a delta costs several times what reading as many bytes of a base does. The next delta counts too, so
-        // that the first cut after placement has been built is a base.
-        let is_fresh =
-            journal.length().is_some_and(|bytes| self.delta_bytes_since_base + bytes <= self.base_bytes() / 2);
+        // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that the
+        // first cut after placement has been built is a base.
+        let is_fresh = journal.length().is_some_and(|bytes| self.delta_bytes_since_base + bytes <= self.base_bytes());
         outbox.add(Sum::WornBases, !is_fresh);
     }
 

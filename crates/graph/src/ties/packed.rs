@@ -4,7 +4,6 @@
 //! gets a byte, the earlier time is kept whole, and the later one as a gap of up to twelve days. A field that is too
 //! narrow is *clipped* to its limit, and a field at its limit says that the whole tie must be looked up.
 
-use tidewater_model::format::{FormatError, append, take};
 use tidewater_model::{Calls, Time};
 
 use crate::index::SLOT_BITS;
@@ -60,28 +59,6 @@ impl Packed {
     #[inline]
     fn weights(self) -> [u32; 2] {
         (self.bits as u16).to_le_bytes().map(u32::from)
-    }
-}
-
-/// A base holds ties as they are packed, which is as small as numbers of varying length and far quicker to read.
-impl Tie {
-    #[inline]
-    pub(crate) fn write(self, bytes: &mut Vec<u8>) {
-        let packed = Packed::new(self);
-        bytes.extend_from_slice(&{ packed.bits }.to_le_bytes());
-        bytes.extend_from_slice(&packed.earlier.to_le_bytes());
-        if packed.is_clipped() {
-            append(bytes, &self);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn read(bytes: &mut &[u8]) -> Result<Self, FormatError> {
-        let (bits, rest) = bytes.split_first_chunk().ok_or(FormatError::Malformed("tie"))?;
-        let (earlier, rest) = rest.split_first_chunk().ok_or(FormatError::Malformed("tie"))?;
-        *bytes = rest;
-        let packed = Packed { bits: u64::from_le_bytes(*bits), earlier: Time::from_le_bytes(*earlier) };
-        packed.unpack().map_or_else(|| take(bytes), Ok)
     }
 }
 
