@@ -156,10 +156,7 @@ impl Shared {
     }
 
     async fn reading(self: &Arc<Self>) -> Result<Reading, Error> {
-        Ok(Reading {
-            status: self.client.with_patience(CATCH_UP_LIMIT).status(Wanted::LATEST).await?,
-            usage: self.usage().await,
-        })
+        Ok(Reading { status: self.client.status(Wanted::LATEST).await?, usage: self.usage().await })
     }
 
     async fn sample_every_second(self: Arc<Self>) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_bench::{Expected, Fault, Fingerprint, Plan, Report, Session, Stage};
-use tidewater_client::{Client, MAIN_PROGRAM, Stamped, Wanted};
+use tidewater_client::{Client, Error as ClientError, MAIN_PROGRAM, Stamped, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
@@ -17,6 +17,9 @@ use crate::connection::Connection;
 use crate::output::Output;
 use crate::supervisor::stop_requested;
 use crate::workload;
+
+/// How long a question may be refused before the benchmark gives up: enough for several recoveries of a large cluster.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -159,6 +162,11 @@ impl Arguments {
 }
 
 async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Option<PathBuf>) -> Result<()> {
+    // A cluster that refuses is at least there, which one at a mistyped address never will be.
+    if let Err(error @ ClientError::Unreachable { .. }) = client.status(Wanted::LATEST).await {
+        return Err(error.into());
+    }
+    let client = client.with_patience(RECOVERY_PATIENCE);
     let status = client.status(Wanted::LATEST).await?.value;
     ensure!(
         status.window_s.is_none() || arguments.verify != Verification::Sampled,
