@@ -216,34 +216,35 @@ impl Inbox {
         &self,
         lane: Lane,
     ) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
-        self.letters(lane).flat_map(|(from, mut body)| {
-            std::iter::from_fn(move || {
-                (!body.is_empty()).then(|| take(&mut body).inspect_err(|_| body = &[]).map(|item| (from, item)))
-            })
-        })
+        self.letters(lane).flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
     }
 
-    /// Hands over a lane's items a few at a time, so that what they refer to can be prefetched.
-    pub(crate) fn for_each_batch<T: DeserializeOwned>(
+    /// A lane's items a few at a time, so that what they refer to can be prefetched. Each batch has one sender.
+    pub(crate) fn batches<T: DeserializeOwned>(
         &self,
         lane: Lane,
-        mut use_batch: impl FnMut(Rank, &[T]),
-    ) -> Result<(), FormatError> {
-        let mut batch = Vec::with_capacity(PREFETCH_BATCH);
-        for (from, mut body) in self.letters(lane) {
-            while !body.is_empty() {
-                batch.push(take(&mut body)?);
-                if batch.len() == PREFETCH_BATCH || body.is_empty() {
-                    use_batch(from, &batch);
-                    batch.clear();
+    ) -> impl Iterator<Item = Result<(Rank, Vec<T>), FormatError>> {
+        self.letters(lane).flat_map(|(from, body)| {
+            pieces(body, move |body| {
+                let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+                while !body.is_empty() && batch.len() < PREFETCH_BATCH {
+                    batch.push(take(body)?);
                 }
-            }
-        }
-        Ok(())
+                Ok((from, batch))
+            })
+        })
     }
 
     /// The items of a lane, a letter at a time. They must be packed, so that any address will do.
     pub(crate) fn plain_items<T: Pod>(&self, lane: Lane) -> impl Iterator<Item = Result<&[T], FormatError>> {
         self.letters(lane).map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("letter")))
     }
+}
+
+/// Reads a letter piece by piece, to its end or its first error.
+fn pieces<T>(
+    mut body: &[u8],
+    read: impl Fn(&mut &[u8]) -> Result<T, FormatError>,
+) -> impl Iterator<Item = Result<T, FormatError>> {
+    std::iter::from_fn(move || (!body.is_empty()).then(|| read(&mut body).inspect_err(|_| body = &[])))
 }

@@ -104,9 +104,10 @@ impl Table {
 
     /// Takes in a superstep's changes. A vertex is in the table for as long as some worker says that it holds it.
     pub(crate) fn absorb(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        inbox.for_each_batch(Lane::Owners, |owner, batch: &[(VertexId, bool)]| {
+        for batch in inbox.batches::<(VertexId, bool)>(Lane::Owners) {
+            let (owner, batch) = batch?;
             self.prefetch(batch.iter().map(|&(id, _)| id));
-            for &(id, is_held) in batch {
+            for (id, is_held) in batch {
                 if is_held {
                     let (slot, _) = self.index.insert(id);
                     self.record_mut(slot)[..OWNER_BYTES].copy_from_slice(&(owner as u16).to_le_bytes());
@@ -114,7 +115,7 @@ impl Table {
                     self.remove(id, slot);
                 }
             }
-        })?;
+        }
         for program in 0..self.fields.len() {
             for (_, body) in inbox.letters(Lane::Rows(program as u8)) {
                 self.absorb_rows(program, body)?;

@@ -75,7 +75,8 @@ impl Run {
     }
 
     fn place_callees(&mut self, inbox: Inbox, updates: &mut Drafts) -> Result<(), FormatError> {
-        inbox.for_each_batch(Lane::Updates, |_, batch: &[Sequenced]| {
+        for batch in inbox.batches::<Sequenced>(Lane::Updates) {
+            let (_, batch) = batch?;
             self.directory.prefetch(batch.iter().map(|update| ends(update.change).1));
             for update in batch {
                 let (src, dst) = ends(update.change);
@@ -83,21 +84,23 @@ impl Run {
                     updates.write(home(src, self.epoch.members.len()), &(update, callee));
                 }
             }
-        })
+        }
+        Ok(())
     }
 
     fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
         let mut updates = Drafts::default();
-        inbox.for_each_batch(Lane::Updates, |_, batch: &[(Sequenced, Place)]| {
+        for batch in inbox.batches::<(Sequenced, Place)>(Lane::Updates) {
+            let (_, batch) = batch?;
             self.directory.prefetch(batch.iter().map(|(update, _)| ends(update.change).0));
-            for &(update, callee) in batch {
+            for (update, callee) in batch {
                 let Some(caller) = self.place(ends(update.change).0, update.change, Some(callee)) else { continue };
                 updates.write(caller.owner(), &(update, caller, callee));
                 if callee.owner() != caller.owner() {
                     updates.write(callee.owner(), &(update, caller, callee));
                 }
             }
-        })?;
+        }
         Ok(updates)
     }
 
@@ -111,9 +114,10 @@ impl Run {
 
     fn change_partition(&mut self, inbox: Inbox) -> Result<(), FormatError> {
         let partition = &mut self.partition;
-        inbox.for_each_batch(Lane::Updates, |_, batch: &[(Sequenced, Place, Place)]| {
+        for batch in inbox.batches::<(Sequenced, Place, Place)>(Lane::Updates) {
+            let (_, batch) = batch?;
             partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(ends(update.change))));
-            for &(Sequenced { change, horizon }, caller, callee) in batch {
+            for (Sequenced { change, horizon }, caller, callee) in batch {
                 let (src, dst) = ends(change);
                 let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
                 match change {
@@ -125,7 +129,8 @@ impl Run {
                     Change::Unflag(_) => partition.set_flag(src, false),
                 }
             }
-        })
+        }
+        Ok(())
     }
 }
 

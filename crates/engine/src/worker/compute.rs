@@ -118,18 +118,18 @@ impl Run {
     /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
     pub(super) fn absorb_places(&mut self, lane: Lane, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
         self.directory.absorb(lane, inbox)?;
-        let (partition, mut slots, mut is_usurped) = (&mut self.partition, Vec::new(), false);
-        inbox.for_each_batch(lane, |from, batch: &[End]| {
+        let (partition, mut slots) = (&mut self.partition, Vec::new());
+        for batch in inbox.batches::<End>(lane) {
+            let (from, batch) = batch?;
             partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
-            for &End { id, place } in batch {
+            for End { id, place } in batch {
                 let Some(slot) = partition.index().slot(id) else { continue };
-                is_usurped |= partition.owns(slot) && from != partition.rank();
+                if partition.owns(slot) && from != partition.rank() {
+                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
+                }
                 partition.set_place(slot, place);
                 slots.push(slot);
             }
-        })?;
-        if is_usurped {
-            return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
         }
         self.check_owners().map(|()| slots)
     }

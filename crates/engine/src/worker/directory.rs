@@ -77,11 +77,12 @@ impl Directory {
     /// Takes in the new places on a lane, which may be meant for mirrors too, and forgets the vertices that vanished.
     pub(super) fn absorb(&mut self, lane: Lane, inbox: &Inbox) -> Result<(), EpochError> {
         let (rank, worker_count) = (self.rank, self.worker_count);
-        inbox.for_each_batch(lane, |_, batch: &[End]| {
+        for batch in inbox.batches::<End>(lane) {
+            let (_, batch) = batch?;
             let homed = batch.iter().filter(|vertex| home(vertex.id, worker_count) == rank);
             self.prefetch(homed.clone().map(|vertex| vertex.id));
             homed.for_each(|vertex| self.set(vertex.id, Some(vertex.place)));
-        })?;
+        }
         for item in inbox.items(Lane::Vanished) {
             self.set(item?.1, None);
         }

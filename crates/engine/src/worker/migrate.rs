@@ -114,17 +114,15 @@ impl Run {
         outbox.post(Lane::Parcels, parcels);
         let inbox = self.exchange.exchange(outbox).await?;
 
-        let mut is_consistent = true;
-        inbox.for_each_batch(Lane::Parcels, |_, parcels: &[Parcel]| {
+        for parcels in inbox.batches::<Parcel>(Lane::Parcels) {
+            let (_, parcels) = parcels?;
             for batch in parcels.chunks(PREFETCH_VERTICES) {
                 self.partition.prefetch_for_arrival(batch);
                 for parcel in batch {
-                    is_consistent &= self.partition.arrive(parcel).map(|slot| self.arrived.push(slot)).is_some();
+                    let slot = self.partition.arrive(parcel);
+                    self.arrived.push(slot.ok_or(EpochError::Inconsistent("a vertex was shipped twice"))?);
                 }
             }
-        })?;
-        if !is_consistent {
-            return Err(EpochError::Inconsistent("a vertex was shipped twice"));
         }
         self.stirred.extend(&self.arrived);
         self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;
