@@ -4,12 +4,14 @@
 //! the earlier of them, which after placement spares about two ties in five.
 
 mod columns;
+mod other_ends;
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Calls, Rank, VertexId};
 
 use self::columns::{Column, Reader, Writer};
+use self::other_ends::OtherEnds;
 use crate::ties::Ties;
 use crate::{End, Graph, Link, PREFETCH_BATCH, Place, Slot, Tie};
 
@@ -56,19 +58,19 @@ impl Graph {
         owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
 
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
-        let mut from_earlier = vec![Vec::new(); owned.maximum().map_or(0, |last| last + 1)];
+        let mut other_ends = OtherEnds::new(slot_count);
         let ties = Ties::build(slot_count, |slot, ties| {
             is_sound = is_sound && read_ties(&mut reader, slot, slot_count, ties).is_ok();
-            for tie in ties.iter().filter(|tie| owned.contains(tie.other as usize)) {
+            other_ends.reach(slot);
+            for &tie in ties.iter().filter(|tie| owned.contains(tie.other as usize)) {
                 is_sound &= tie.other > slot;
-                from_earlier[tie.other as usize].push(Tie { other: slot, link: tie.link.reversed() });
+                other_ends.pass_on(slot, tie);
             }
-            ties.extend(from_earlier.get_mut(slot as usize).map(std::mem::take).unwrap_or_default());
+            ties.append(other_ends.of(slot));
         });
         if !is_sound || !reader.is_finished() {
             return Err(MALFORMED);
         }
-        drop(from_earlier);
 
         let owned = owned.ones().map(|slot| slot as Slot);
         let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), ties);
@@ -149,15 +151,15 @@ mod tests {
     use crate::Partition;
 
     /// Two vertices in three are owned, and ids use all of their bytes.
-    fn end(number: u8) -> End {
+    fn end(number: u16) -> End {
         End { id: tidewater_model::hash::mix(number.into()), place: Place::new(usize::from(number % 3).min(1), false) }
     }
 
     /// It has free slots, flags, long lists, and weights and times of every width.
     fn graph() -> impl Strategy<Value = Graph> {
         let weight = prop_oneof![Just(0), 1..300_u32, any::<u32>()];
-        let edge = (prop_oneof![Just(1), any::<u8>()], any::<u8>(), weight, any::<u32>());
-        prop::collection::vec(edge, 0..800).prop_map(|edges| {
+        let edge = (prop_oneof![Just(1), 0..600_u16], 0..600_u16, weight, any::<u32>());
+        prop::collection::vec(edge, 0..1_500).prop_map(|edges| {
             let mut partition = Partition::new(Graph::new(1));
             for (src, dst, weight, time) in edges {
                 match weight {
