@@ -1,6 +1,7 @@
 //! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
 
 mod agenda;
+mod catch_up;
 mod desk;
 mod flood;
 mod intake;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tidewater_host::Host;
 
 pub(crate) use self::agenda::{Agenda, Wave};
+use self::catch_up::CatchUp;
 pub(crate) use self::desk::Desk;
 use self::desk::PinRequest;
 use self::flood::Flood;
@@ -60,6 +62,7 @@ pub(crate) struct Lead {
     /// How many edges it had, or until then about how many the checkpoint had.
     edges: u64,
     pacing: Pacing,
+    catch_up: CatchUp,
     waited: Duration,
 }
 
@@ -93,6 +96,7 @@ impl Lead {
             previous: None,
             edges,
             pacing: Pacing::new(host.runtime.now()),
+            catch_up: CatchUp::default(),
             waited: Duration::ZERO,
         }
     }
@@ -133,6 +137,7 @@ impl Lead {
         if let Some(record) = self.planner.observe(reports) {
             self.committing = Some(self.propose_in_background(record));
         }
+        self.catch_up.note_superstep(summary.duration);
         (self.previous, self.edges) = (Some(Arc::clone(summary)), summary.edges());
     }
 
@@ -152,7 +157,12 @@ impl Lead {
         if has_news {
             self.pacing.note_news(now);
         }
-        self.pacing.note_superstep(self.flood.is_some());
+        if self.flood.is_some() {
+            self.catch_up = CatchUp::BEGUN;
+        }
+        // Placement and checkpoints wait for the catching up, but floods without end must not put off a checkpoint for ever.
+        let is_behind = self.catch_up.is_under_way();
+        let may_cut = !is_behind || (self.flood.is_some() && self.previous.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
@@ -168,9 +178,9 @@ impl Lead {
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })
                 .collect(),
-            cut: self.planner.cut(cutoff, now),
+            cut: if may_cut { self.planner.cut(cutoff, now) } else { None },
             committed_base: newest.filter(|&(number, _)| number == epoch).map_or(0, |(_, base)| base),
-            load_allowance: self.pacing.load_allowance(self.migration_cap(), now),
+            load_allowance: if is_behind { 0 } else { self.pacing.load_allowance(self.migration_cap(), now) },
             effort: self
                 .pacing
                 .effort(self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration), now),

@@ -20,9 +20,6 @@ const LULL: Duration = Duration::from_secs(5);
 /// So moves alone call for one only when they stop, or have gone on for this long.
 const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 
-/// Updates pile up during a full run. Placement sits out so many supersteps, from that one on, while they are worked off.
-const CATCH_UP_SUPERSTEPS: u32 = 3;
-
 /// What became of placement after a superstep.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Placing {
@@ -42,29 +39,16 @@ pub(super) struct Pacing {
     last_news_time: Duration,
     has_news: bool,
     first_unsaved_move_time: Option<Duration>,
-    supersteps_to_sit_out: u32,
 }
 
 impl Pacing {
     pub(super) fn new(now: Duration) -> Self {
         let last = Placing::Asked { is_at_work: false, has_moved: false };
-        Self {
-            last,
-            last_round_time: now,
-            last_news_time: now,
-            has_news: false,
-            first_unsaved_move_time: None,
-            supersteps_to_sit_out: 0,
-        }
+        Self { last, last_round_time: now, last_news_time: now, has_news: false, first_unsaved_move_time: None }
     }
 
     pub(super) fn note_news(&mut self, now: Duration) {
         (self.last_news_time, self.has_news) = (now, true);
-    }
-
-    pub(super) fn note_superstep(&mut self, is_afresh: bool) {
-        self.supersteps_to_sit_out =
-            if is_afresh { CATCH_UP_SUPERSTEPS } else { self.supersteps_to_sit_out.saturating_sub(1) };
     }
 
     /// Returns whether there are moves that should now be checkpointed.
@@ -84,7 +68,8 @@ impl Pacing {
 
     /// Whether a superstep is due at once, even with no updates.
     pub(super) fn wants_superstep(&self, cap: Option<u64>, now: Duration) -> bool {
-        matches!(self.last, Placing::Asked { is_at_work: true, .. } | Placing::PutOff) && self.saved_up(cap, now) > 0
+        matches!(self.last, Placing::Asked { is_at_work: true, .. } | Placing::PutOff)
+            && self.load_allowance(cap, now) > 0
     }
 
     /// Renumbering ends only in a superstep, but one after another would leave it no time.
@@ -92,12 +77,8 @@ impl Pacing {
         matches!(self.last, Placing::Renumbering)
     }
 
-    pub(super) fn load_allowance(&self, cap: Option<u64>, now: Duration) -> u64 {
-        if self.supersteps_to_sit_out > 0 { 0 } else { self.saved_up(cap, now) }
-    }
-
     /// Under an operator's cap, in bytes a second, allowance builds up between rounds, for at most a second.
-    fn saved_up(&self, cap: Option<u64>, now: Duration) -> u64 {
+    pub(super) fn load_allowance(&self, cap: Option<u64>, now: Duration) -> u64 {
         let elapsed = now - self.last_round_time;
         match cap {
             None => u64::MAX,
@@ -113,7 +94,10 @@ impl Pacing {
     /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of the
     /// lull when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
-        superstep.max((now - self.last_news_time) / LULL_DISCOUNT).div_duration_f32(EFFORT_UNIT).clamp(EFFORT_MIN, EFFORT_MAX)
+        superstep
+            .max((now - self.last_news_time) / LULL_DISCOUNT)
+            .div_duration_f32(EFFORT_UNIT)
+            .clamp(EFFORT_MIN, EFFORT_MAX)
     }
 }
 
