@@ -4,7 +4,7 @@
 //! vertex's old owner. Everyone learns every new place before anything is shipped, which is what lets both ends of an
 //! edge move at once.
 
-use tidewater_graph::{End, PREFETCH_BATCH, Parcel, Place, Slot};
+use tidewater_graph::{End, PREFETCH_BATCH, Parcel, Partition, Place, Slot};
 use tidewater_model::Rank;
 use tidewater_placement::{Offer, Request, Round, Standing};
 
@@ -12,7 +12,7 @@ use super::run::Run;
 use crate::Summary;
 use crate::epoch::home;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Lane, Outbox, Sum};
+use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 use crate::lead::{Agenda, Placing};
 
 /// So many vertices have about a batch of ties.
@@ -114,20 +114,26 @@ impl Run {
         outbox.post(Lane::Parcels, parcels);
         let inbox = self.exchange.exchange(outbox).await?;
 
-        for parcels in inbox.batches::<Parcel>(Lane::Parcels) {
-            let (_, parcels) = parcels?;
-            for batch in parcels.chunks(PREFETCH_VERTICES) {
-                self.partition.prefetch_for_arrival(batch);
-                for parcel in batch {
-                    let slot = self.partition.arrive(parcel);
-                    self.arrived.push(slot.ok_or(EpochError::Inconsistent("a vertex was shipped twice"))?);
-                }
-            }
-        }
+        self.arrived.extend(receive_parcels(&mut self.partition, &inbox)?);
         self.stirred.extend(&self.arrived);
         self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;
         // Mirrors that only the departed needed must go now: their workers no longer send them anything.
         self.partition.tidy();
         Ok(())
     }
+}
+
+/// Takes in the vertices that have been sent here, and returns their slots.
+pub(super) fn receive_parcels(partition: &mut Partition, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
+    let mut slots = Vec::new();
+    for parcels in inbox.batches::<Parcel>(Lane::Parcels) {
+        let (_, parcels) = parcels?;
+        for batch in parcels.chunks(PREFETCH_VERTICES) {
+            partition.prefetch_for_arrival(batch);
+            for parcel in batch {
+                slots.push(partition.arrive(parcel).ok_or(EpochError::Inconsistent("a vertex was shipped twice"))?);
+            }
+        }
+    }
+    Ok(slots)
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_graph::{Graph, Parcel, Partition};
+use tidewater_graph::{Graph, Partition};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
@@ -14,6 +14,7 @@ use tidewater_placement::Strategy;
 use super::Shared;
 use super::directory::Directory;
 use super::laps::Laps;
+use super::migrate::receive_parcels;
 use super::run::Run;
 use crate::checkpoint::{Loader, Saver};
 use crate::epoch::home;
@@ -45,21 +46,7 @@ impl Run {
         let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
         let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
 
-        let Inheritance { graph, parcels, sequencer } =
-            inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
-        laps.end("agree");
-
-        let mut partition = Partition::new(graph);
-        laps.end("index");
-        let edges = partition.counts().edges_out * epoch.members.len() as u64;
-        let lead = (rank == Epoch::LEAD).then(|| Lead::new(host, epoch, control, sequencer, edges, &shared.desk));
-
-        let inbox = exchange.exchange(Outbox::of(Lane::Parcels, parcels)).await?;
-        for item in inbox.items::<Parcel>(Lane::Parcels) {
-            partition.arrive(&item?.1).ok_or(EpochError::Inconsistent("a vertex is in two partitions"))?;
-        }
-        drop(inbox);
-        laps.end("parcels");
+        let (partition, lead) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.members.len());
@@ -96,32 +83,52 @@ impl Run {
     }
 }
 
-/// Reads the newest checkpoint that every worker can read its share of, or else starts from the empty graph.
+/// Takes over the newest checkpoint that every worker can read its share of, or else the empty graph.
+///
+/// Spares are the last to be ready, since nothing is in their caches. So everyone does all that it can before it waits
+/// to hear whether the others could read theirs, and the lead starts on the log.
 async fn inherit(
     shared: &Shared,
-    epoch: &Epoch,
+    epoch: &Arc<Epoch>,
     rank: Rank,
     control: &ControlState,
     exchange: &mut Exchange,
     laps: &mut Laps,
-) -> Result<Inheritance, EpochError> {
+) -> Result<(Partition, Option<Lead>), EpochError> {
+    let take_charge = |graph, sequencer| {
+        let partition = Partition::new(graph);
+        let edges = partition.counts().edges_out * epoch.members.len() as u64;
+        let lead = || Lead::new(&shared.host, epoch, control.clone(), sequencer, edges, &shared.desk);
+        (partition, (rank == Epoch::LEAD).then(lead))
+    };
     let loader = Loader::new(&shared.host, &control.checkpoints);
     for checkpoint in &control.checkpoints {
-        let outcome = read_share(&loader, checkpoint, epoch, rank, laps).await;
-        let mut outbox = Outbox::default();
-        if let Err(error) = &outcome {
+        let (mut outbox, mut prepared) = (Outbox::default(), None);
+        match read_share(&loader, checkpoint, epoch, rank, laps).await {
+            Ok(Inheritance { graph, parcels, sequencer }) => {
+                prepared = Some(take_charge(graph, sequencer));
+                outbox.post(Lane::Parcels, parcels);
+                laps.end("index");
+            }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
-            if Control::resume(&shared.host, control.clone()).has_epoch_after(epoch.number).await? {
+            Err(_) if Control::resume(&shared.host, control.clone()).has_epoch_after(epoch.number).await? => {
                 return Err(EpochError::Superseded);
             }
-            tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
-            outbox.add(Sum::FailedLoads, true);
+            Err(error) => {
+                tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
+                outbox.add(Sum::FailedLoads, true);
+            }
         }
-        if exchange.exchange(outbox).await?.sum(Sum::FailedLoads) == 0 {
-            return outcome;
+        let inbox = exchange.exchange(outbox).await?;
+        laps.end("agree");
+        if let Some((mut partition, lead)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
+            receive_parcels(&mut partition, &inbox)?;
+            laps.end("parcels");
+            return Ok((partition, lead));
         }
     }
-    Ok(Inheritance::nothing(epoch, rank))
+    let Inheritance { graph, sequencer, .. } = Inheritance::nothing(epoch, rank);
+    Ok(take_charge(graph, sequencer))
 }
 
 async fn read_share(
