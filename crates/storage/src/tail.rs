@@ -5,11 +5,11 @@ use tidewater_host::{Entry, LogError, LogReader};
 use tokio::sync::mpsc;
 
 /// How many batches a reader may have fetched but not yet handed out.
-const BATCHES_AHEAD_MAX: usize = 4;
+const BATCHES_AHEAD_MAX: usize = 2;
 
 /// A place in a log, read with blocking calls.
 pub(crate) trait Cursor: Send + 'static {
-    /// The next few megabytes of records. It waits up to a second for some, and may return none.
+    /// The next records, of at most about the size of the largest. It waits up to a second for some, and may return none.
     fn fetch(&mut self) -> Result<Vec<Entry>, LogError>;
 }
 

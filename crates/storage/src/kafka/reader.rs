@@ -16,7 +16,7 @@ use super::roam::{SILENCE_LIMIT, roam};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
 
-const FETCH_BYTES_MAX: usize = 4 << 20;
+const FETCH_BYTES_MAX: usize = 256 << 10;
 /// How long leaders must go on denying a record before it counts as lost. A deposed one is found out sooner.
 const DENIAL_LIMIT: Duration = Duration::from_secs(10);
 

@@ -49,10 +49,12 @@ const CONSUMER: &[(&str, &str)] = &[
     ("group.id", "tidewater"),
     // A waiting fetch is answered as soon as there is a record, so this adds no delay.
     ("fetch.wait.max.ms", "250"),
-    ("fetch.queue.backoff.ms", "10"),
+    ("fetch.queue.backoff.ms", "2"),
     ("fetch.error.backoff.ms", "50"),
-    ("max.partition.fetch.bytes", "4194304"),
-    ("queued.max.messages.kbytes", "16384"),
+    // A reader that is behind holds both of these all the time, and any export of the log is such a reader. A batch of
+    // records that is larger still comes whole.
+    ("max.partition.fetch.bytes", "524288"),
+    ("queued.max.messages.kbytes", "1024"),
     ("check.crcs", "true"),
 ];
 
