@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use reqwest::Response;
 use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp};
-use tidewater_model::{Edge, Record};
 
 use crate::Error;
 
@@ -60,30 +59,17 @@ impl Download {
         Ok(())
     }
 
-    /// The log's next record, with the inserts that it names if it is a bulk chunk, or `None` at the end.
-    pub async fn next_record(&mut self) -> Result<Option<(Record, Vec<Edge>)>, Error> {
-        let malformed = |error: tidewater_model::format::FormatError| Error::Unexpected(error.to_string());
-        let Some(frame) = self.next_frame().await? else { return Ok(None) };
-        let record = Record::decode(&frame).map_err(malformed)?;
-        let edges = match &record {
-            Record::Bulk(chunk) => chunk.unpack(&self.next_frame().await?.unwrap_or_default()).map_err(malformed)?,
-            Record::Batch(_) | Record::Advance(_) => Vec::new(),
-        };
-        Ok(Some((record, edges)))
-    }
-
     /// A frame is its length, as four bytes with the lowest first, and then that many bytes.
-    async fn next_frame(&mut self) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn next_frame(&mut self) -> Result<Bytes, Error> {
         loop {
             let length = self.unread.first_chunk().map(|&length| u32::from_le_bytes(length) as usize);
             if let Some(length) = length.filter(|length| self.unread.len() >= 4 + length) {
                 self.unread.advance(4);
-                return Ok(Some(self.unread.split_to(length).freeze()));
+                return Ok(self.unread.split_to(length).freeze());
             }
             match self.next_bytes().await? {
                 Some(bytes) => self.unread.extend_from_slice(&bytes),
-                None if self.unread.is_empty() => return Ok(None),
-                None => return Err(Error::Unexpected("the log ends within a record".into())),
+                None => return Err(Error::Unexpected("the log ends before its cutoff".into())),
             }
         }
     }

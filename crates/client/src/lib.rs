@@ -18,6 +18,7 @@ mod download;
 mod error;
 mod gateways;
 mod inquiries;
+mod log;
 mod pulse;
 mod reads;
 mod writes;
@@ -29,6 +30,7 @@ use std::time::Duration;
 pub use alerts::Alerts;
 pub use download::Download;
 pub use error::Error;
+pub use log::{Log, LogEntry};
 pub use reads::Pin;
 pub use tidewater_api::*;
 

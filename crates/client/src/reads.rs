@@ -7,7 +7,7 @@ use std::time::Duration;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewater_api::{Export, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Status, Subscriber, Wanted};
-use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_model::{Superstep, VertexId};
 
 use crate::gateways::{ANSWER_LIMIT, Gateways};
 use crate::{Client, Download, Error};
@@ -68,15 +68,6 @@ impl Client {
         let download = download.await?;
         self.saw(download.stamp()?.superstep);
         Ok(download)
-    }
-
-    /// Starts to download the log from its beginning up to `cutoff`. Read it with [`Download::next_record`].
-    pub async fn log(&self, cutoff: Position) -> Result<Download, Error> {
-        self.persist(ANSWER_LIMIT, |gateway| async move {
-            let request = gateway.request(Method::GET, "/v1/log").query(&[("cutoff", cutoff)]);
-            Ok(Download::new(gateway.url(), gateway.send(request).await?))
-        })
-        .await
     }
 
     /// Holds a superstep still, so that several exports agree.

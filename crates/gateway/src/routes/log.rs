@@ -29,13 +29,16 @@ const RECORD_LIMIT: Duration = Duration::from_secs(30);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Extent {
+    /// Leave out the records up to this position, to carry on with a download that broke.
+    #[serde(default)]
+    after: u64,
     /// The last position to include. A superstep must have reached it.
     cutoff: u64,
 }
 
 /// Export the log
 ///
-/// For `tidewater verify`. The records from position 1 on, each as its length (four bytes, the lowest first) and its
+/// For `tidewater verify`. The records in order, each as its length (four bytes, the lowest first) and its
 /// bytes. A bulk record is followed by its chunk, framed the same way.
 #[utoipa::path(get, path = "/v1/log", tag = "Administration", params(Extent),
     responses((status = OK, description = "The records", content_type = "application/vnd.tidewater")),
@@ -43,15 +46,15 @@ pub struct Extent {
 pub async fn log(
     State(shared): State<Arc<Shared>>,
     Extension(caller): Extension<Caller>,
-    Query(Extent { cutoff }): Query<Extent>,
+    Query(Extent { after, cutoff }): Query<Extent>,
     version: Version,
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     let slot = shared.exports.take()?;
-    let mut reader = shared.host.updates.read_after(0);
+    let mut reader = shared.host.updates.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
-    let first = if cutoff > 0 { Some(next(&mut *reader).await?) } else { None };
+    let first = if cutoff > after { Some(next(&mut *reader).await?) } else { None };
     shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
     let body = slot.stream(async move |outlet| match first {
         Some(first) => send_records(&shared, first, reader, cutoff, &outlet).await,

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use tidewater_model::Record;
+
 use super::*;
 
 const OPTIONS: [&str; 4] = ["--workers", "3", "--window", "100s"];
@@ -44,6 +46,28 @@ async fn a_backup_of_a_running_cluster_restores_its_graph_and_the_ids_that_it_ha
     assert_eq!(edges(&new).await, edges(&old).await);
     assert_eq!(get(&new, "/v1/subscribers/2").await.json()["score"], 217);
     run(&new, &["verify"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_download_of_the_log_outlasts_its_gateway() {
+    // Far more than the sockets hold.
+    const RECORDS: u64 = 200;
+    let cluster = start(&["--workers", "1"]).await;
+    let (client, self_calls) = (cluster.client(), vec![insert(u64::MAX, u64::MAX, 1, 0); BATCH_UPDATES_MAX]);
+    let batch = |number| Batch::numbered(Source::new("a").unwrap(), number << 20, self_calls.clone());
+    for position in 1..=RECORDS {
+        assert_eq!(client.write(&batch(position)).await.unwrap(), position);
+    }
+    await_position(&cluster, RECORDS).await;
+
+    let mut log = client.log(RECORDS).await.unwrap();
+    for position in 1..=RECORDS {
+        assert!(log.next_record().await.unwrap().unwrap().0 == Record::Batch(batch(position)), "at {position}");
+        if position == 2 {
+            ["gateway-0", "gateway-1"].into_iter().for_each(|name| cluster.node(name).kill());
+        }
+    }
+    assert!(log.next_record().await.unwrap().is_none());
 }
 
 #[tokio::test]

@@ -23,9 +23,12 @@ pub struct Heading {
 impl Heading {
     /// The file's first frame.
     pub fn frame(&self) -> Vec<u8> {
-        let heading = HEADING.encode(self);
-        [&(heading.len() as u32).to_le_bytes(), &*heading].concat()
+        framed(&HEADING.encode(self))
     }
+}
+
+pub fn framed(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
 }
 
 /// A backup that is being read.

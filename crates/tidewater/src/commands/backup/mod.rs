@@ -8,10 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tempfile::NamedTempFile;
-use tidewater_client::Wanted;
+use tidewater_client::{LogEntry, Wanted};
 use tidewater_model::Position;
 
-use self::file::{Backup, Heading};
+use self::file::{Backup, Heading, framed};
 use crate::connection::Connection;
 
 #[derive(Debug, clap::Args)]
@@ -36,8 +36,8 @@ pub async fn run(Arguments { out, min_cutoff, connection }: Arguments) -> Result
     let mut draft = NamedTempFile::new_in(folder).with_context(cannot)?;
     let heading = Heading { window: status.value.window_s, cutoff: status.cutoff };
     draft.write_all(&heading.frame()).with_context(cannot)?;
-    while let Some(bytes) = log.next_bytes().await.context("cannot read the log")? {
-        draft.write_all(&bytes).with_context(cannot)?;
+    while let Some(LogEntry { bytes, object, .. }) = log.next_entry().await.context("cannot read the log")? {
+        [bytes].iter().chain(&object).try_for_each(|bytes| draft.write_all(&framed(bytes))).with_context(cannot)?;
     }
     draft.as_file().sync_all().with_context(cannot)?;
     Backup::check(draft.path()).context("what was written does not read back")?;

@@ -107,12 +107,10 @@ async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Sn
         }
         graph.snapshot()
     });
-    let (mut log, mut records) = (client.log(cutoff).await.context("cannot read the log")?, 0);
+    let mut log = client.log(cutoff).await.context("cannot read the log")?;
     while let Some(record) = log.next_record().await.context("cannot read the log")? {
         sender.send(record).await?;
-        records += 1;
     }
-    ensure!(records == cutoff, "the log ended after {records} records, before the cutoff {cutoff}");
     drop(sender);
     Ok(snapshot.await?)
 }
