@@ -9,14 +9,14 @@
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Two seconds is long enough for one superstep's buffers to serve the next. A large block of zeros is to be untouched
-/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. `MALLOC_CONF`
-/// overrides these.
+/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. A thread keeps only small
+/// blocks for itself, since it never gives those back while idle, and a gateway has many threads. `MALLOC_CONF` overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which a reference to its first byte is.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 #[unsafe(export_name = "malloc_conf")]
 static OPTIONS: &u8 =
-    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,calloc_madvise_threshold:262144"
+    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,calloc_madvise_threshold:262144,tcache_max:4096"
         .to_bytes_with_nul()[0];
 
 #[cfg(test)]

@@ -2,10 +2,15 @@
 
 use std::fmt::Write;
 
+use futures::future::try_join_all;
 use tidewater_audit::Plan;
-use tidewater_harness::{Cluster, Node, wait_for};
+use tidewater_client::{Client, Wanted};
+use tidewater_harness::{Cluster, Node, PATIENCE, wait_for};
+use tidewater_model::{Batch, Change, Edge, Source};
 
-use crate::trial::{Trial, agent, get};
+use crate::BINARY;
+use crate::site::Turn;
+use crate::trial::{Trial, agent, get, on_kafka};
 
 const BATCH: u64 = 10_000;
 
@@ -34,6 +39,33 @@ fn full_memory_refuses_inserts_until_expiry_frees_it() {
     wait_for("refusals", || (trial.progress().throttled > before + 50).then_some(()));
     trial.crash(&["--workers=3", "--window=1h"]);
     assert!(trial.acquit().service.throttled_writes > 0);
+}
+
+#[tokio::test]
+async fn downloads_of_the_log_cost_a_gateway_little_memory() {
+    const RECORDS: u64 = 400;
+    const DOWNLOADS: u64 = 8;
+    let (_turn, cluster) = (Turn::take(), Cluster::start(BINARY, &on_kafka(&["--workers=1"])));
+    let [writer, reader] = [0, 1].map(|at| Client::new([&cluster.gateways()[at]]).unwrap().with_patience(PATIENCE));
+    let self_calls = [Change::Insert(Edge { src: u64::MAX, dst: u64::MAX, weight: 1, time: 0 }); 4000];
+    for number in 0..RECORDS {
+        writer.write(&Batch::numbered(Source::new("a").unwrap(), number << 20, self_calls)).await.unwrap();
+    }
+    reader.status(Wanted::including(RECORDS)).await.unwrap();
+    let peak_mebibytes = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("gateway-1").pid)).unwrap();
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        kibibytes.unwrap().trim().parse::<u64>().unwrap() >> 10
+    };
+
+    // Each is read to its end in turn, while the others wait with all that the gateway has read ahead.
+    let before = peak_mebibytes();
+    for mut log in try_join_all((0..DOWNLOADS).map(|_| reader.log(RECORDS))).await.unwrap() {
+        while log.next_entry().await.unwrap().is_some() {}
+    }
+    let each = (peak_mebibytes() - before) / DOWNLOADS;
+    println!("each took {each} MiB");
+    assert!(each < 20);
 }
 
 /// The audit's writers never give up on an insert, so they cannot show that expiries get past one.
