@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: There have been over five recoveries in fifteen minutes.
 
+      - alert: TidewaterCheckpointsFailing
+        expr: max(tidewater_checkpoints_failing) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The store is refusing checkpoints. It may be full.
+
       - alert: TidewaterCheckpointsOld
         expr: max(tidewater_checkpoint_age_seconds) > 600
         labels: { severity: warning }

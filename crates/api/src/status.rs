@@ -36,12 +36,14 @@ pub struct Status {
     pub busy_ms: u64,
     /// How long this superstep took.
     pub superstep_ms: f64,
-    /// Whether placement is still moving vertices.
+    /// Whether placement is still moving vertices. It is not while migration is paused.
     pub placing: bool,
     /// How many times, in this epoch, it has given every vertex a chance to move.
     pub placement_passes: u64,
     /// Whether inserts are being refused for lack of memory.
     pub memory_full: bool,
+    /// Whether the store is refusing checkpoints. Results stay fresh, but a recovery would take ever longer.
+    pub checkpoints_failing: bool,
     /// Why the cluster has stopped for good, if it has.
     pub halted: Option<String>,
     /// What operators have asked for.

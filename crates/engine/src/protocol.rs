@@ -14,7 +14,7 @@ use crate::exchange::Hop;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 
 const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 2 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 2 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 3 };
 
 /// What can be asked of a coordinator. Each variant names its response.
 #[derive(Debug, Serialize, Deserialize)]

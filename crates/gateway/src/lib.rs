@@ -5,6 +5,7 @@
 
 mod admission;
 mod http;
+mod imports;
 mod inquiry;
 mod limits;
 mod metrics;

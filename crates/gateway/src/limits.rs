@@ -52,8 +52,11 @@ pub const LAG_MAX: Duration = Duration::from_secs(30);
 /// or once this many updates are waiting.
 pub const LAG_UPDATES_MAX: u64 = 16_000_000;
 /// Chunks wait in the store, and are best applied all at once. They are refused only once this many rows for each worker
-/// are waiting, because a worker must have the memory for whatever was acknowledged.
+/// are waiting,
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
+/// or once those of all gateways would fill the workers' memory, if each took this much of it. That is what a row with two new
+/// vertices takes at the peak. A call graph's rows take a quarter of it, which the next superstep shows.
+pub const ROW_BYTES: u64 = 1024;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);

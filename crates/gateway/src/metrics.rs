@@ -102,6 +102,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
         ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
         ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
         ("memory_full", "1 while inserts are refused for lack of memory", summary.is_memory_full.into()),
+        ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

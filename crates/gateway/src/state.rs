@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
 use crate::http::Intake;
+use crate::imports::Unapplied;
 use crate::inquiry::SharedPins;
 use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, FEEDS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
 use crate::metrics::Metrics;
@@ -39,6 +40,8 @@ pub struct Shared {
     /// Half the cores, so that parsing leaves room for reads.
     pub parsers: Semaphore,
     pub chunk_checks: Semaphore,
+    /// Held until a chunk is in the log, where the next will find it.
+    pub unapplied: tokio::sync::Mutex<Unapplied>,
     pub exports: Slots,
     pub feeds: Arc<Semaphore>,
     pub timeline: Timeline,
@@ -60,6 +63,7 @@ impl Shared {
             small_bodies: Intake::new(SMALL_BODY),
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
+            unapplied: tokio::sync::Mutex::default(),
             exports: Slots::default(),
             feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
             timeline: Timeline::new(metrics.freshness.clone()),
@@ -88,6 +92,9 @@ impl Shared {
         loop {
             sleep(SWEEP_EVERY).await;
             self.pins.release_idle(Instant::now());
+            if let (Ok(mut unapplied), Some(latest)) = (self.unapplied.try_lock(), reader.latest()) {
+                unapplied.forget_until(latest.stamp.cutoff);
+            }
             reader.control().read(|state| self.metrics.note_checkpoints(state));
         }
     }
@@ -113,6 +120,12 @@ impl Shared {
     /// The newest figures at hand. They are for gauges and back-pressure, never for an answer.
     pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
         self.reader.get()?.latest()
+    }
+
+    /// The same, waiting for a cluster that is just starting.
+    pub async fn figures(&self) -> Result<Arc<Summary>, Refusal> {
+        let wanted = engine::Wanted { min_superstep: 0, min_cutoff: 0, wait: START_WAIT };
+        Ok(self.reader(START_WAIT).await?.summary(wanted).await?.value)
     }
 
     pub fn halted(&self) -> Option<String> {

@@ -29,6 +29,15 @@ impl Record {
         RECORD.encode(self)
     }
 
+    /// How many updates it brings.
+    pub fn updates(&self) -> u64 {
+        match self {
+            Self::Batch(batch) => batch.updates.len() as u64,
+            Self::Bulk(chunk) => chunk.rows,
+            Self::Advance(_) => 0,
+        }
+    }
+
     /// Reads and checks a logged record.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match RECORD.decode(bytes)? {

@@ -23,6 +23,7 @@ class Status(Stamp, frozen=True):
     worker_count: int
     resident_bytes: int
     memory_full: bool
+    checkpoints_failing: bool
     halted: str | None
     window_s: int | None
 

@@ -43,6 +43,7 @@ struct Upload {
 struct Progress {
     bytes: AtomicUsize,
     is_done: AtomicBool,
+    is_failing: AtomicBool,
     is_unhurried: AtomicBool,
 }
 
@@ -69,9 +70,9 @@ impl Saver {
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
         let sequencer = sequencer.map(|state| vec![state]);
         let (depot, small) = (self.depot(cut), [(Kind::Delta(rank), journal), (Kind::Sequencer, sequencer)]);
-        self.delta = Some(self.upload(async move |_| {
+        self.delta = Some(self.upload(async move |progress| {
             let objects = small.into_iter().filter_map(|(kind, contents)| Some((kind, contents?)));
-            join_all(objects.map(|(kind, contents)| depot.save(kind, contents))).await;
+            join_all(objects.map(|(kind, contents)| depot.save(kind, contents, &progress))).await;
         }));
         if cut.with_base {
             let (depot, graph) = (self.depot(cut), Graph::clone(partition));
@@ -91,6 +92,9 @@ impl Saver {
         };
         outbox.add(Sum::UnsavedDeltas, is_pending(&self.delta));
         outbox.add(Sum::UnsavedBases, is_pending(&self.base));
+        for upload in self.delta.iter().chain(&self.base) {
+            outbox.add(Sum::FailingSaves, upload.progress.is_failing.load(Ordering::Relaxed));
+        }
         outbox.add(Sum::Gaps, self.has_gap);
         // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that the
         // first cut after placement has been built is a base.
@@ -157,13 +161,13 @@ impl Depot {
             }
             let mut heading = Vec::new();
             append(&mut heading, &(count, part.len()));
-            let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
+            let took = self.save(Kind::Base(rank, number), vec![heading, part], progress).await;
             rest = REST_MAX.min(took * (TIME_PER_STORING * neighbours - 1));
         }
     }
 
     /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.
-    async fn save(&self, kind: Kind, pieces: Vec<Vec<u8>>) -> Duration {
+    async fn save(&self, kind: Kind, pieces: Vec<Vec<u8>>, progress: &Progress) -> Duration {
         let (Self { host, epoch, cut }, name) = (self, key(&self.epoch, self.cut, kind));
         let (key, object) = (&key(epoch, *cut, kind), host.runtime.offload(move || seal(&name, pieces)).await);
         if let Err(error) = host.cache.put(key, object.clone()).await {
@@ -179,9 +183,11 @@ impl Depot {
         let (began, mut pause) = (host.runtime.now(), RETRY_PAUSE);
         while let Err(error) = attempt().await {
             tracing::warn!("could not save a checkpoint, and will try again: {error}");
+            progress.is_failing.store(true, Ordering::Relaxed);
             host.runtime.sleep(pause).await;
             pause = RETRY_PAUSE_MAX.min(pause * 2);
         }
+        progress.is_failing.store(false, Ordering::Relaxed);
         host.runtime.now() - began
     }
 }

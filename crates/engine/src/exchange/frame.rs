@@ -7,7 +7,7 @@ use tidewater_model::format::{Format, FormatError, append, take};
 
 use super::mail::{Lane, Letter, Sums, add};
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 2 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 3 };
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
 /// round a frame belongs to.

@@ -96,6 +96,7 @@ pub(crate) enum Sum {
     RenumberingsBehind,
     UnsavedDeltas,
     UnsavedBases,
+    FailingSaves,
     Gaps,
     WornBases,
     /// The bytes that are left for later instalments of an exchange.

@@ -21,16 +21,6 @@ pub(super) struct Logged {
     pub record: Record,
 }
 
-impl Logged {
-    pub(super) fn updates(&self) -> u64 {
-        match &self.record {
-            Record::Batch(batch) => batch.updates.len() as u64,
-            Record::Bulk(chunk) => chunk.rows,
-            Record::Advance(_) => 0,
-        }
-    }
-}
-
 /// A bounded queue of records, and the task that fills it.
 pub(super) struct Intake {
     queue: Arc<Watched<Queue>>,

@@ -108,7 +108,7 @@ impl Lead {
     /// Adds all that has been read of the log to the backlog.
     fn take_helping(&mut self) {
         self.intake.take(&mut self.backlog);
-        self.helping_updates = self.backlog.iter().map(Logged::updates).sum();
+        self.helping_updates = self.backlog.iter().map(|logged| logged.record.updates()).sum();
     }
 
     fn should_start_afresh(&self) -> bool {

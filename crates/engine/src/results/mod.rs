@@ -67,6 +67,8 @@ pub struct WorkerReport {
     pub standing: Standing,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
+    /// How far that is from its limit, if it has one.
+    pub room_mebibytes: Option<u64>,
     /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
     pub busy_milliseconds: u64,
 }
@@ -84,6 +86,8 @@ pub struct Summary {
     pub bytes_sent: [u64; Traffic::ALL.len()],
     /// Whether some worker is near its memory limit, so that inserts must be refused.
     pub is_memory_full: bool,
+    /// Whether the store refused some worker's last attempt to save a checkpoint.
+    pub are_checkpoints_failing: bool,
     /// Whether placement was still at work after the superstep before, or had yet to look at an import or a recovery.
     pub is_placing: bool,
     /// How long it took, on the worker that made this summary.
@@ -109,6 +113,12 @@ impl Summary {
             None | Some(0) => 1.0,
             Some(heaviest) => heaviest as f64 * self.workers.len() as f64 / self.total(|standing| standing.load) as f64,
         }
+    }
+
+    /// How much memory a load that falls evenly on all workers may take before one is at its limit, if any has one.
+    pub fn room_bytes(&self) -> Option<u64> {
+        let least = self.workers.iter().filter_map(|worker| worker.room_mebibytes).min()?;
+        Some(least.saturating_mul((self.workers.len() as u64) << 20))
     }
 
     fn total(&self, figure: impl Fn(&Standing) -> u64) -> u64 {

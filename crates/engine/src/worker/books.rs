@@ -24,11 +24,13 @@ impl Run {
             signal: self.policy.signal(),
         };
         let resident_bytes = runtime.resident_bytes();
+        let limit = self.shared.config.memory_limit;
+        let room_mebibytes = limit.map(|limit| limit.saturating_sub(resident_bytes) >> 20);
         let waited = self.exchange.waited() + self.lead.as_ref().map(|lead| lead.waited()).unwrap_or_default();
         let busy_milliseconds = (runtime.now() - self.epoch_began).saturating_sub(waited).as_millis() as u64;
         outbox.broadcast(
             Lane::Reports,
-            &WorkerReport { standing, resident_mebibytes: resident_bytes >> 20, busy_milliseconds },
+            &WorkerReport { standing, resident_mebibytes: resident_bytes >> 20, room_mebibytes, busy_milliseconds },
         );
 
         outbox.add(Sum::EdgesOut, counts.checksum_out);
@@ -37,7 +39,6 @@ impl Run {
         outbox.add(Sum::OwnersByHomes, self.directory.checksum());
         outbox.add(Sum::Moves, self.moves);
         Traffic::ALL.into_iter().for_each(|kind| outbox.add(Sum::Bytes(kind), self.exchange.bytes_sent(kind)));
-        let limit = self.shared.config.memory_limit;
         outbox.add(Sum::FullWorkers, limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT));
         self.saver.report(self.partition.journal(), outbox);
     }
@@ -60,6 +61,7 @@ impl Run {
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),
             is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
+            are_checkpoints_failing: inbox.sum(Sum::FailingSaves) > 0,
             is_placing: self.is_placing || self.is_placement_undecided || inbox.sum(Sum::RenumberingsDue) > 0,
             duration: self.laps.elapsed(),
             workers,

@@ -22,7 +22,7 @@ use crate::security::audit::Deed;
 use crate::state::Shared;
 use crate::streaming::{Outlet, ensure_framed};
 
-/// A log's reader waits through any outage, and an export should not.
+/// A log's reader waits through any outage, and a request should not.
 const RECORD_LIMIT: Duration = Duration::from_secs(30);
 
 /// How much of the log.
@@ -54,7 +54,7 @@ pub async fn log(
     let slot = shared.exports.take()?;
     let mut reader = shared.host.updates.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
-    let first = if cutoff > after { Some(next(&mut *reader).await?) } else { None };
+    let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
     shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
     let body = slot.stream(async move |outlet| match first {
         Some(first) => send_records(&shared, first, reader, cutoff, &outlet).await,
@@ -63,7 +63,7 @@ pub async fn log(
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
 }
 
-async fn next(reader: &mut dyn LogReader) -> Result<Entry, Refusal> {
+pub async fn next_entry(reader: &mut dyn LogReader) -> Result<Entry, Refusal> {
     let entry = tokio::time::timeout(RECORD_LIMIT, reader.next()).await;
     Ok(entry.map_err(|_| Refusal::unavailable("the log does not answer"))??)
 }
@@ -84,7 +84,7 @@ async fn send_records(
         if entry.position == cutoff {
             return Ok(());
         }
-        entry = next(&mut *reader).await?;
+        entry = next_entry(&mut *reader).await?;
     }
 }
 

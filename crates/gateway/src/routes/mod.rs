@@ -6,7 +6,7 @@ mod console;
 mod exports;
 mod health;
 mod inquiries;
-mod log;
+pub mod log;
 mod reads;
 mod status;
 mod writes;

@@ -154,6 +154,8 @@ pub async fn log_chunk(
     let clock = shared.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
     admit(&shared, Kind::Chunk, clock, chunk.latest).await?;
+    let mut unapplied = shared.unapplied.lock().await;
+    unapplied.ensure_room(chunk.rows, &*shared.host.updates, &*shared.figures().await?).await?;
     let rows = chunk.rows;
     append(&shared, Kind::Chunk, Record::Bulk(chunk).encode(), rows).await
 }

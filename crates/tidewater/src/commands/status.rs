@@ -34,6 +34,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
     let state = match &status.halted {
         Some(why) => format!("HALTED: {why}"),
         None if status.memory_full => "refusing inserts, because memory is full".into(),
+        None if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
         None => "running".into(),
     };
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");

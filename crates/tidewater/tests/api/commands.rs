@@ -133,7 +133,8 @@ async fn an_idle_cluster_builds_its_placement_once_migration_resumes() {
     run(&cluster, &["migration", "pause"]).unwrap();
     let groups = (0..2000).flat_map(|id| (1..8).map(move |step| insert(id, id / 20 * 20 + (id + step) % 20, 3, 0)));
     apply(&cluster, "a", &Vec::from_iter(groups)).await;
-    assert!(json(&cluster, &["status"])["cut"].as_f64().unwrap() > 0.3);
+    let paused = json(&cluster, &["status"]);
+    assert!(paused["cut"].as_f64().unwrap() > 0.3 && paused["placing"] == false);
 
     run(&cluster, &["migration", "resume"]).unwrap();
     let is_built = |status: &serde_json::Value| status["cut"].as_f64().unwrap() < 0.05 && status["placing"] == false;

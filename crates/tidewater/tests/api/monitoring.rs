@@ -54,9 +54,12 @@ async fn checkpoints_age_while_the_store_refuses_them_and_reads_stay_fresh() {
     swap();
     apply(&cluster, "b", &[insert(20, 21, 1, 50)]).await;
     await_metric(&cluster, "tidewater_checkpoint_age_seconds", |age| age > 3.0).await;
+    await_metric(&cluster, "tidewater_checkpoints_failing", |failing| failing == 1.0).await;
+    assert!(run(&cluster, &["status"]).unwrap().contains("the store is refusing checkpoints"));
     let position = apply(&cluster, "c", &[insert(22, 23, 1, 50)]).await as f64;
 
     swap();
     await_metric(&cluster, "tidewater_checkpoint_cutoff", |cutoff| cutoff == position).await;
     await_metric(&cluster, "tidewater_checkpoint_age_seconds", |age| age < 3.0).await;
+    await_metric(&cluster, "tidewater_checkpoints_failing", |failing| failing == 0.0).await;
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_engine::ControlRecord;
-use tidewater_harness::Process;
+use tidewater_harness::{Node, Process};
 use tidewater_model::{BulkChunk, Record};
 use tidewater_storage::{LogSpec, open_log};
 
@@ -34,6 +34,38 @@ async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
     assert_eq!(refused.number("retry-after"), 1);
     cluster.node("worker-0").thaw();
     client.with_patience(PATIENCE).write(&Batch::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_for() {
+    const ROWS: u64 = 100_000;
+    let cluster = start(&["--workers", "2", "--memory-limit", "256MiB"]).await;
+    let gateways = Vec::from_iter(cluster.client().with_patience(Duration::ZERO).for_each_gateway());
+    let log_chunk = async |number: u64| {
+        let calls =
+            (number * ROWS..).take(ROWS as usize).map(|row| Edge { src: row / 8, dst: row, weight: 1, time: 0 });
+        let (chunk, object) = BulkChunk::pack(Source::new("bulk").unwrap(), number * ROWS, &Vec::from_iter(calls));
+        let stored = cluster.client().store_chunk(&chunk, object).await.unwrap();
+        gateways[number as usize % 2].log_chunk(&stored).await
+    };
+
+    // No superstep completes meanwhile, as in an import that outruns them.
+    let workers = ["worker-0", "worker-1"].map(|name| cluster.node(name));
+    workers.iter().for_each(Node::freeze);
+    let mut taken = 0;
+    while log_chunk(taken).await.is_ok() {
+        taken += 1;
+        // A row may take a kilobyte.
+        assert!(taken <= 5, "the workers cannot hold what was acknowledged");
+    }
+    assert!(taken >= 3, "only {taken} chunks were taken");
+    for number in [taken, taken + 1] {
+        assert!(log_chunk(number).await.unwrap_err().to_string().contains("memory has room for"));
+    }
+
+    workers.iter().for_each(Node::thaw);
+    await_position(&cluster, taken).await;
+    assert_eq!(log_chunk(taken).await.unwrap(), taken + 1);
 }
 
 #[tokio::test]
