@@ -5,6 +5,7 @@
 
 mod folder;
 mod kafka;
+mod reserve;
 mod store;
 mod tail;
 

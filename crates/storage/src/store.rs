@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::OpenError;
+use crate::reserve::{CACHE_MARGIN, Reserve, STORE_MARGIN};
 
 /// How long an endpoint may stay silent.
 const SILENCE_LIMIT: Duration = Duration::from_secs(5);
@@ -73,16 +74,16 @@ impl FromStr for StoreSpec {
 
 /// Opens the store that a cluster shares.
 pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    let endpoints = match spec {
-        StoreSpec::Folder(folder) => vec![local(folder, true)?],
-        StoreSpec::S3 { bucket, prefix, endpoints } => s3(bucket, prefix, endpoints)?,
+    let (endpoints, reserve) = match spec {
+        StoreSpec::Folder(folder) => (vec![local(folder, true)?], Some(Reserve::new(folder, STORE_MARGIN))),
+        StoreSpec::S3 { bucket, prefix, endpoints } => (s3(bucket, prefix, endpoints)?, None),
     };
-    Ok(Objects::over(endpoints, runtime))
+    Ok(Objects::over(endpoints, reserve, runtime))
 }
 
 /// Opens a node's own cache. It is never synced, and goes on working if its folder is deleted.
 pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    Ok(Objects::over(vec![local(folder, false)?], runtime))
+    Ok(Objects::over(vec![local(folder, false)?], Some(Reserve::new(folder, CACHE_MARGIN)), runtime))
 }
 
 type Endpoint = Arc<dyn ObjectStore>;
@@ -126,13 +127,14 @@ struct Objects {
     endpoints: Vec<Endpoint>,
     favourite: AtomicUsize,
     hedger: Arc<Hedger>,
+    reserve: Option<Reserve>,
     runtime: Handle,
 }
 
 impl Objects {
-    fn over(endpoints: Vec<Endpoint>, runtime: &Handle) -> Arc<dyn Store> {
+    fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Arc<dyn Store> {
         let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
-        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), hedger, runtime: runtime.clone() })
+        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), hedger, reserve, runtime: runtime.clone() })
     }
 
     /// Tries the endpoints in turn. Some stores tell each other of new objects late, so a miss moves on as well.
@@ -162,8 +164,15 @@ impl Objects {
 impl Store for Objects {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         let put = |store: Endpoint, key: Key| {
-            let object = object.clone();
-            async move { in_time(object.len() as u64, store.put(&key, object.into())).await.map(drop) }
+            let (object, reserve) = (object.clone(), self.reserve.clone());
+            let bytes = object.len() as u64;
+            let put = async move {
+                if let Some(reserve) = reserve {
+                    reserve.ensure_room(bytes).await?;
+                }
+                store.put(&key, object.into()).await.map(drop)
+            };
+            in_time(bytes, put)
         };
         self.in_turn(key, put).await.map_err(no_such_bucket)
     }

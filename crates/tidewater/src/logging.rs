@@ -1,6 +1,6 @@
 //! Diagnostics go to standard error, for people or for a collector. `RUST_LOG` chooses how much.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tracing::level_filters::LevelFilter;
@@ -24,7 +24,8 @@ impl Options {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
         // It would complain of a gateway's certificate at every retry, in the words that the last error has anyway.
         let filter = filter.add_directive("rustls_platform_verifier=off".parse().expect("a valid directive"));
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        // It would report a line that a full disk refuses to that same disk, and end the process when that fails too.
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
         if self.json_logs {
             logger.json().flatten_event(true).init();
         } else {
@@ -43,6 +44,7 @@ pub fn last_words(error: &anyhow::Error) {
     if is_json() {
         tracing::error!("{error:#}");
     } else {
-        eprintln!("error: {error:#}");
+        // The exit code must get through even if the words do not.
+        drop(writeln!(stderr(), "error: {error:#}"));
     }
 }

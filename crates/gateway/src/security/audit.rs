@@ -61,9 +61,17 @@ impl Audit {
         }
         // Opened afresh each time, so that the file can be rotated by renaming it.
         let path = self.path.clone();
-        let written = offload(move || open_private(&path)?.write_all(&lines)).await?;
+        let written = offload(move || append_whole(&path, &lines)).await?;
         written.map_err(|why| Refusal::unavailable(format!("this gateway cannot write its audit trail: {why}")))
     }
+}
+
+/// A full disk may take half a line, which would spoil the next one too, so that is taken back.
+fn append_whole(path: &Path, lines: &[u8]) -> io::Result<()> {
+    let mut file = open_private(path)?;
+    file.lock()?;
+    let length = file.metadata()?.len();
+    file.write_all(lines).inspect_err(|_| drop(file.set_len(length)))
 }
 
 /// Opens a file for appending, creating it for its owner's eyes only.

@@ -1,14 +1,19 @@
-//! Disks fill up: the workers', the store's, and a broker's.
+//! Disks fill up: the workers', the store's, a broker's, and the one that every node prints to.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use tidewater_audit::Plan;
-use tidewater_harness::Node;
+use tidewater_harness::{Cluster, Node, Ports, Process, wait_for};
+use tidewater_host::Store;
+use tidewater_storage::{StoreSpec, open_cache, open_store};
+use tokio::runtime::Runtime;
 
+use crate::BINARY;
 use crate::site::{copy_folder, in_namespaces, shell};
-use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, on_kafka};
+use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent, get, on_kafka};
 
 const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
 
@@ -47,6 +52,83 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
             broker.free();
         }
         trial.acquit();
+    });
+}
+
+#[test]
+fn nodes_go_on_when_they_cannot_print() {
+    in_namespaces(|| {
+        let mut disks = Vec::new();
+        let trial = Trial::start_with(&OPTIONS, |cluster| {
+            cluster.supervisor().stop();
+            disks.extend(["logs", "data/store"].map(|folder| SmallDisk::under(&cluster.dir().join(folder))));
+            cluster.resume(&on_kafka(&OPTIONS));
+            Plan::new(cluster.gateways())
+        });
+        trial.carry_on("the start");
+        // Emptied, or the last page of each would have room for a while.
+        for file in fs::read_dir(&disks[0].0).unwrap() {
+            File::create(file.unwrap().path()).unwrap();
+        }
+        let spared = || ["worker-1", "worker-2", "coordinator-1", "gateway-1"].map(|name| trial.node(name).pid);
+        let pids = spared();
+        disks.iter().for_each(SmallDisk::fill);
+        await_checkpoints_failing(&trial, true);
+        for name in ["worker-0", "coordinator-0", "gateway-0"] {
+            trial.end(name, Node::kill);
+            trial.carry_on(&format!("killing {name}"));
+        }
+        trial.await_workers(3);
+        assert_eq!(spared(), pids, "a node died of a full disk");
+        disks.iter().for_each(SmallDisk::free);
+        await_checkpoints_failing(&trial, false);
+        trial.acquit();
+    });
+}
+
+fn await_checkpoints_failing(trial: &Trial, are_failing: bool) {
+    let url = format!("{}/v1/status", trial.cluster.gateways()[1]);
+    wait_for("the status to tell", || get(&url).ok().filter(|status| status["checkpoints_failing"] == are_failing));
+}
+
+#[test]
+fn the_cache_and_then_the_store_leave_the_last_of_a_shared_disk_to_others() {
+    in_namespaces(|| {
+        let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let disk = SmallDisk::under(folder.path());
+        let cache = open_cache(&disk.0.join("cache"), runtime.handle()).unwrap();
+        let store = open_store(&StoreSpec::Folder(disk.0.join("store")), runtime.handle()).unwrap();
+        let mebibytes_taken = |store: &dyn Store| {
+            let put = |number: &u32| runtime.block_on(store.put(&number.to_string(), vec![1; 1 << 20].into()));
+            (0..).take_while(|number| put(number).is_ok()).count()
+        };
+        assert_eq!([&*cache, &*store, &*cache].map(mebibytes_taken), [180, 10, 0]);
+    });
+}
+
+#[test]
+fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_trail_whole() {
+    in_namespaces(|| {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, cluster) = (SmallDisk::under(folder.path()), Cluster::start(BINARY, &["--workers=1"]));
+        let (ports, trail) = (Ports::reserve(), disk.0.join("trail"));
+        let address = format!("127.0.0.1:{}", ports.at(0));
+        let arguments = ["gateway", "--config", "tidewater.toml", "--listen", &address, "--audit"];
+        let _gateway = Process::spawn(Command::new(BINARY).args(arguments).arg(&trail).current_dir(cluster.dir()));
+        let send = |rows: &str| {
+            let request = agent().post(format!("http://{address}/v1/updates")).content_type("text/csv");
+            request.send(format!("source,seq,op,src,dst,weight,time\n{rows}")).ok().map(|answer| answer.status())
+        };
+        let flags = String::from_iter((0..1000).map(|seq| format!("a,{seq},flag,{seq},,,\n")));
+
+        wait_for("a first flag", || send("b,0,flag,1,,,").filter(|&status| status == 200));
+        disk.fill();
+        assert_eq!([&*flags, "b,1,insert,1,2,,"].map(|rows| send(rows).unwrap()), [503, 200]);
+        disk.free();
+        assert_eq!(send(&flags).unwrap(), 200);
+        for line in fs::read_to_string(trail).unwrap().lines() {
+            assert!(serde_json::from_str::<serde_json::Value>(line).is_ok(), "{line}");
+        }
     });
 }
 

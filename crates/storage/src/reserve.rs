@@ -1,0 +1,45 @@
+//! A folder's disk is seldom its own. Checkpoints can wait or be done without, so they leave the last of it to those who
+//! cannot: logs, brokers, audit trails.
+
+use std::path::{Path, PathBuf};
+
+use tokio::task::spawn_blocking;
+
+/// How much of a disk is to stay free: a share of it, but no more than so many bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Margin {
+    percent: u64,
+    bytes_max: u64,
+}
+
+/// A cache is only a convenience, so it gives way first.
+pub(crate) const CACHE_MARGIN: Margin = Margin { percent: 10, bytes_max: 2 << 30 };
+pub(crate) const STORE_MARGIN: Margin = Margin { percent: 5, bytes_max: 256 << 20 };
+
+#[derive(Clone)]
+pub(crate) struct Reserve {
+    folder: PathBuf,
+    margin: Margin,
+}
+
+impl Reserve {
+    pub fn new(folder: &Path, margin: Margin) -> Self {
+        Self { folder: folder.into(), margin }
+    }
+
+    /// Refuses an object that would eat into the margin.
+    pub async fn ensure_room(&self, object_bytes: u64) -> object_store::Result<()> {
+        let folder = self.folder.clone();
+        // If the disk cannot be asked, the write itself will tell.
+        let Ok(Ok(disk)) = spawn_blocking(move || rustix::fs::statvfs(folder)).await else { return Ok(()) };
+        let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        let margin = self.margin.bytes_max.min(size / 100 * self.margin.percent);
+        // Some file systems do not know their size, and give none.
+        if size == 0 || free >= margin + object_bytes {
+            return Ok(());
+        }
+        let (folder, mebibytes) = (self.folder.display(), margin >> 20);
+        let why = format!("the disk of {folder} is full, or all but: its last {mebibytes} MiB are left to others");
+        Err(object_store::Error::Generic { store: "folder", source: why.into() })
+    }
+}
