@@ -24,6 +24,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
+| [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
 

@@ -69,6 +69,7 @@ three copies from the log to the store. So the log is the default, and bulk is f
 A gateway knows what it has acknowledged, and hears of every completed cutoff. The difference is its own lag, in seconds
 and in updates, so refusing writes needs no message and still works when the workers are frozen. The price is that each
 gateway counts only its own writes: the bound on waiting updates is for one gateway, not for the cluster.
+Imports are [also counted in the log](running-out.md#imports-through-many-gateways).
 
 ## `verify`
 
