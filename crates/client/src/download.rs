@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use reqwest::Response;
 use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp};
 
@@ -10,16 +10,15 @@ use crate::Error;
 
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
-/// An export on its way. Read it by one of its methods only.
+/// An export on its way.
 pub struct Download {
     gateway: String,
     response: Response,
-    unread: BytesMut,
 }
 
 impl Download {
     pub(crate) fn new(gateway: &str, response: Response) -> Self {
-        Self { gateway: gateway.into(), response, unread: BytesMut::new() }
+        Self { gateway: gateway.into(), response }
     }
 
     /// The superstep that a table comes from.
@@ -57,20 +56,5 @@ impl Download {
             }
         }
         Ok(())
-    }
-
-    /// A frame is its length, as four bytes with the lowest first, and then that many bytes.
-    pub(crate) async fn next_frame(&mut self) -> Result<Bytes, Error> {
-        loop {
-            let length = self.unread.first_chunk().map(|&length| u32::from_le_bytes(length) as usize);
-            if let Some(length) = length.filter(|length| self.unread.len() >= 4 + length) {
-                self.unread.advance(4);
-                return Ok(self.unread.split_to(length).freeze());
-            }
-            match self.next_bytes().await? {
-                Some(bytes) => self.unread.extend_from_slice(&bytes),
-                None => return Err(Error::Unexpected("the log ends before its cutoff".into())),
-            }
-        }
     }
 }

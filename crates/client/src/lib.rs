@@ -30,7 +30,7 @@ use std::time::Duration;
 pub use alerts::Alerts;
 pub use download::Download;
 pub use error::Error;
-pub use log::{Log, LogEntry};
+pub use log::Log;
 pub use reads::Pin;
 pub use tidewater_api::*;
 

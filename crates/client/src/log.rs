@@ -1,7 +1,7 @@
 //! The update log, record by record. A long download outlasts gateways, so it carries on wherever it was broken off.
 
-use bytes::Bytes;
 use reqwest::Method;
+use tidewater_model::export::{Decoder, LogEntry};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Edge, Position, Record};
 
@@ -15,22 +15,14 @@ pub struct Log {
     /// The last position that was handed out.
     position: Position,
     download: Download,
-}
-
-/// One position of the log.
-pub struct LogEntry {
-    /// What it says.
-    pub record: Record,
-    /// The record as it was logged.
-    pub bytes: Bytes,
-    /// The object that it names, if it is a bulk chunk.
-    pub object: Option<Bytes>,
+    decoder: Decoder,
 }
 
 impl Client {
     /// Starts to download the log from its beginning up to `cutoff`.
     pub async fn log(&self, cutoff: Position) -> Result<Log, Error> {
-        Ok(Log { client: self.clone(), cutoff, position: 0, download: self.download_log(0, cutoff).await? })
+        let download = self.download_log(0, cutoff).await?;
+        Ok(Log { client: self.clone(), cutoff, position: 0, download, decoder: Decoder::default() })
     }
 
     async fn download_log(&self, after: Position, cutoff: Position) -> Result<Download, Error> {
@@ -45,12 +37,9 @@ impl Client {
 impl Log {
     /// The next record, with the inserts that it names if it is a bulk chunk, or `None` after the cutoff.
     pub async fn next_record(&mut self) -> Result<Option<(Record, Vec<Edge>)>, Error> {
-        let Some(LogEntry { record, object, .. }) = self.next_entry().await? else { return Ok(None) };
-        let edges = match (&record, object) {
-            (Record::Bulk(chunk), Some(object)) => chunk.unpack(&object).map_err(malformed)?,
-            _ => Vec::new(),
-        };
-        Ok(Some((record, edges)))
+        let Some(entry) = self.next_entry().await? else { return Ok(None) };
+        let edges = entry.edges().map_err(malformed)?;
+        Ok(Some((entry.record, edges)))
     }
 
     /// The next position, or `None` after the cutoff. It fails if the download breaks off twice at the same one.
@@ -61,6 +50,7 @@ impl Log {
         let entry = match self.receive().await {
             Err(error) if error.is_temporary() => {
                 self.download = self.client.download_log(self.position, self.cutoff).await?;
+                self.decoder = Decoder::default();
                 self.receive().await?
             }
             entry => entry?,
@@ -70,10 +60,13 @@ impl Log {
     }
 
     async fn receive(&mut self) -> Result<LogEntry, Error> {
-        let bytes = self.download.next_frame().await?;
-        let record = Record::decode(&bytes).map_err(malformed)?;
-        let object = if let Record::Bulk(_) = record { Some(self.download.next_frame().await?) } else { None };
-        Ok(LogEntry { record, bytes, object })
+        loop {
+            if let Some(entry) = self.decoder.entry().map_err(malformed)? {
+                return Ok(entry);
+            }
+            let bytes = self.download.next_bytes().await?;
+            self.decoder.feed(&bytes.ok_or_else(|| Error::Unexpected("the log ends before its cutoff".into()))?);
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod export;
 pub mod format;
 pub mod hash;
 mod record;

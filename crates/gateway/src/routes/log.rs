@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{BINARY, Wanted};
 use tidewater_host::{Entry, LogReader};
+use tidewater_model::export::frame_length;
 use tidewater_model::{Position, Record};
 use utoipa::IntoParams;
 
@@ -89,7 +90,7 @@ async fn send_records(
 }
 
 async fn send_frame(outlet: &Outlet, bytes: Bytes) -> Result<(), Refusal> {
-    let length = u32::try_from(bytes.len()).map_err(|_| Refusal::unavailable("a chunk is too large to send"))?;
-    outlet.send(Bytes::copy_from_slice(&length.to_le_bytes())).await?;
+    let length = frame_length(&bytes).ok_or_else(|| Refusal::unavailable("a chunk is too large to send"))?;
+    outlet.send(Bytes::copy_from_slice(&length)).await?;
     outlet.send(bytes).await
 }

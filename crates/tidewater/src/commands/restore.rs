@@ -7,9 +7,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tidewater_engine::Control;
 use tidewater_host::Host;
-use tidewater_model::Time;
+use tidewater_model::export::LogEntry;
+use tidewater_model::{Record, Time};
 
-use super::backup::file::{Backup, Heading, Item};
+use super::backup::file::{Backup, Heading};
 use crate::node;
 use crate::settings::{self, Settings};
 
@@ -34,16 +35,16 @@ pub async fn run(Arguments { file, shared }: Arguments) -> Result<()> {
     let (present, mut reader) = (host.updates.end().await?, host.updates.read_after(0));
     let mut backup = Backup::open(&file)?.1;
     for position in 1..=cutoff {
-        let Item { record, import } = backup.next()?;
+        let LogEntry { record, bytes, object } = backup.next()?;
         if position <= present {
-            ensure!(reader.next().await?.payload == record, "this cluster holds other updates; restore to a new one");
+            ensure!(reader.next().await?.payload == bytes, "this cluster holds other updates; restore to a new one");
             continue;
         }
         let interrupted = "the restore stopped part way; run it again";
-        if let Some((key, object)) = import {
-            host.store.put(&key, object).await.context(interrupted)?;
+        if let (Record::Bulk(chunk), Some(object)) = (record, object) {
+            host.store.put(&chunk.key(), object).await.context(interrupted)?;
         }
-        let appended = host.updates.append(record).await.context(interrupted)?;
+        let appended = host.updates.append(bytes).await.context(interrupted)?;
         ensure!(appended == position, "something else is writing to this cluster; stop it, and restore to a new one");
     }
     println!("Restored {} records. Reads with min_cutoff={cutoff} show them.", HumanCount(cutoff));

@@ -1,21 +1,20 @@
-//! A backup's file is a row of frames, each a length (four bytes, the lowest first) and that many bytes: a heading, and
-//! then the log as the gateway exports it. Every frame carries its own checksum.
+//! A backup's file is one frame with a heading, and then the log as a gateway [exports](tidewater_model::export) it.
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::format::Format;
-use tidewater_model::{Position, Record, Time};
+use tidewater_model::export::{Decoder, LogEntry, frame_length};
+use tidewater_model::format::{Format, FormatError};
+use tidewater_model::{Position, Time};
 
 const HEADING: Format = Format { name: "backup", tag: *b"TWbk", version: 1 };
 
 #[derive(Serialize, Deserialize)]
 pub struct Heading {
-    /// It is part of what the log means.
+    /// The same log makes another graph under another window, so a restore must have the same one.
     pub window: Option<Time>,
     pub cutoff: Position,
 }
@@ -27,23 +26,22 @@ impl Heading {
     }
 }
 
+/// Frames a heading, or what came in a frame.
 pub fn framed(bytes: &[u8]) -> Vec<u8> {
-    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
+    [&frame_length(bytes).expect("it fits in a frame"), bytes].concat()
 }
 
 /// A backup that is being read.
-pub struct Backup(BufReader<File>);
-
-/// A record as it was logged, and the key and contents of any object that it names.
-pub struct Item {
-    pub record: Bytes,
-    pub import: Option<(String, Bytes)>,
+pub struct Backup {
+    file: BufReader<File>,
+    decoder: Decoder,
 }
 
 impl Backup {
     pub fn open(path: &Path) -> Result<(Heading, Self)> {
-        let mut backup = Self(BufReader::new(File::open(path)?));
-        Ok((HEADING.decode(&backup.frame()?)?, backup))
+        let mut backup = Self { file: BufReader::new(File::open(path)?), decoder: Decoder::default() };
+        let heading = backup.read(|decoder| Ok(decoder.frame()))?;
+        Ok((HEADING.decode(&heading)?, backup))
     }
 
     /// Reads all of it.
@@ -55,20 +53,23 @@ impl Backup {
         Ok(heading)
     }
 
-    pub fn next(&mut self) -> Result<Item> {
-        let record = self.frame()?;
-        let Record::Bulk(chunk) = Record::decode(&record)? else { return Ok(Item { record, import: None }) };
-        let object = self.frame()?;
-        chunk.unpack(&object)?;
-        Ok(Item { record, import: Some((chunk.key(), object)) })
+    /// The next position, with its checksums found right.
+    pub fn next(&mut self) -> Result<LogEntry> {
+        let entry = self.read(Decoder::entry)?;
+        entry.edges()?;
+        Ok(entry)
     }
 
-    fn frame(&mut self) -> Result<Bytes> {
-        let cut_short = "it is cut short, or is no backup";
-        let (mut length, mut frame) = ([0; 4], Vec::new());
-        self.0.read_exact(&mut length).context(cut_short)?;
-        let length = u32::from_le_bytes(length);
-        ensure!(self.0.by_ref().take(length.into()).read_to_end(&mut frame)? == length as usize, cut_short);
-        Ok(frame.into())
+    /// Reads on until `take` has what it wants.
+    fn read<T>(&mut self, take: impl Fn(&mut Decoder) -> Result<Option<T>, FormatError>) -> Result<T> {
+        loop {
+            if let Some(taken) = take(&mut self.decoder)? {
+                return Ok(taken);
+            }
+            let count = self.file.fill_buf()?.len();
+            ensure!(count > 0, "it is cut short, or is no backup");
+            self.decoder.feed(self.file.buffer());
+            self.file.consume(count);
+        }
     }
 }

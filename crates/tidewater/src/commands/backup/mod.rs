@@ -8,8 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tempfile::NamedTempFile;
-use tidewater_client::{LogEntry, Wanted};
+use tidewater_client::Wanted;
 use tidewater_model::Position;
+use tidewater_model::export::LogEntry;
 
 use self::file::{Backup, Heading, framed};
 use crate::connection::Connection;

@@ -1,0 +1,100 @@
+//! The update log as one stream of bytes, which is how a gateway exports it and how a backup keeps it.
+//!
+//! The stream is a row of *frames*, each a length (four bytes, the lowest first) and that many bytes. A record is one
+//! frame. A bulk record is followed by another, with the chunk that it names. Both carry their own checksums.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::format::FormatError;
+use crate::{Edge, Record};
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// What goes before these bytes to make a frame of them, unless they are too many.
+pub fn frame_length(bytes: &[u8]) -> Option<[u8; LENGTH_BYTES]> {
+    u32::try_from(bytes.len()).ok().map(u32::to_le_bytes)
+}
+
+/// One position of the log.
+#[derive(Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    /// What it says.
+    pub record: Record,
+    /// The record as it was logged.
+    pub bytes: Bytes,
+    /// The object that it names, if it is a bulk chunk.
+    pub object: Option<Bytes>,
+}
+
+impl LogEntry {
+    /// Checks the object, if there is one, and gives its inserts.
+    pub fn edges(&self) -> Result<Vec<Edge>, FormatError> {
+        match (&self.record, &self.object) {
+            (Record::Bulk(chunk), Some(object)) => chunk.unpack(object),
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+/// Takes the stream in pieces of any size, and gives back whole frames or positions.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    unread: BytesMut,
+    /// A record that has been read, and waits for its chunk.
+    begun: Option<(Record, Bytes)>,
+}
+
+impl Decoder {
+    /// Adds the stream's next bytes.
+    pub fn feed(&mut self, bytes: &[u8]) {
+        self.unread.extend_from_slice(bytes);
+    }
+
+    /// The next frame, if all of it has come.
+    pub fn frame(&mut self) -> Option<Bytes> {
+        let length = u32::from_le_bytes(*self.unread.first_chunk()?) as usize;
+        (self.unread.len() - LENGTH_BYTES >= length).then(|| {
+            self.unread.advance(LENGTH_BYTES);
+            self.unread.split_to(length).freeze()
+        })
+    }
+
+    /// The next position, if all of it has come.
+    pub fn entry(&mut self) -> Result<Option<LogEntry>, FormatError> {
+        let (record, bytes) = match self.begun.take() {
+            Some(begun) => begun,
+            None => match self.frame() {
+                Some(bytes) => (Record::decode(&bytes)?, bytes),
+                None => return Ok(None),
+            },
+        };
+        let Record::Bulk(_) = record else { return Ok(Some(LogEntry { record, bytes, object: None })) };
+        let Some(object) = self.frame() else {
+            self.begun = Some((record, bytes));
+            return Ok(None);
+        };
+        Ok(Some(LogEntry { record, bytes, object: Some(object) }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BulkChunk, Source};
+
+    #[test]
+    fn records_come_whole_however_the_stream_is_split() {
+        let edges = [Edge { src: 1, dst: 2, weight: 3, time: 4 }];
+        let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &edges);
+        let (bulk, advance) = (Record::Bulk(chunk), Record::Advance(5));
+        let frames = [bulk.encode(), object, advance.encode()];
+        let stream = frames.iter().flat_map(|frame| [&frame_length(frame).unwrap()[..], frame].concat());
+
+        let (mut decoder, mut records) = (Decoder::default(), Vec::new());
+        for byte in stream {
+            decoder.feed(&[byte]);
+            records.extend(decoder.entry().unwrap().map(|entry| (entry.record.clone(), entry.edges().unwrap())));
+        }
+        assert_eq!(records, [(bulk, edges.into()), (advance, Vec::new())]);
+    }
+}
