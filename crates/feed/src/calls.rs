@@ -72,7 +72,7 @@ impl CallFeed {
         if self.dead_letters == self.topic {
             return Err(Error::Setup("dead letters need a topic of their own".into()));
         }
-        let missing = || Error::Setup(format!("{} has no topic {}", self.kafka.brokers, self.topic));
+        let missing = || Error::Setup(format!("{} has no topic {}", self.kafka.0.brokers, self.topic));
         self.kafka.partitions(&self.topic)?.map(drop).ok_or_else(missing)
     }
 

@@ -1,6 +1,5 @@
 //! The user's Kafka, which need not be the one that holds the cluster's logs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
+use tidewater_storage::kafka::{KafkaSpec, roam};
 use tokio::task::block_in_place;
 
 use crate::Error;
@@ -21,13 +21,8 @@ const ROAMING_PAUSE: Duration = Duration::from_secs(3);
 /// Kafka's way of saying "as the brokers are set up".
 const BROKERS_CHOICE: i32 = -1;
 
-/// Where a Kafka cluster is. Using it needs tokio's multi-threaded runtime.
-pub struct Kafka {
-    /// Some of its brokers, separated by commas.
-    pub brokers: String,
-    /// Further librdkafka properties, for TLS and SASL above all.
-    pub properties: BTreeMap<String, String>,
-}
+/// A Kafka cluster with a feed's topics. Using it needs tokio's multi-threaded runtime.
+pub struct Kafka(pub KafkaSpec);
 
 impl Kafka {
     pub(crate) fn consumer(&self, group: &str) -> Result<Arc<StreamConsumer>, Error> {
@@ -47,7 +42,7 @@ impl Kafka {
     pub(crate) fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
         let admin = self.admin()?;
         let metadata = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT));
-        let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.brokers)))?;
+        let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.0.brokers)))?;
         let Some(found) = metadata.topics().first() else { return Ok(None) };
         match found.error().map(RDKafkaErrorCode::from) {
             None => Ok(Some(found.partitions().len())),
@@ -74,7 +69,6 @@ impl Kafka {
         Ok(self.config(&[], &[]).create()?)
     }
 
-    /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         let common = [
             ("client.id", "tidewater-feed"),
@@ -83,26 +77,16 @@ impl Kafka {
             // Left alone, this would be three of those intervals.
             ("metadata.max.age.ms", "60000"),
         ];
-        let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
-        let mut config = ClientConfig::new();
-        for (key, value) in common.iter().chain(tuned).copied().chain(own).chain(fixed.iter().copied()) {
-            config.set(key, value);
-        }
-        config.set("bootstrap.servers", &self.brokers);
-        config
+        self.0.layered_config(&[&common, tuned].concat(), fixed)
     }
 }
 
-/// Has a client speak to every broker now and then, for as long as it is in use.
-///
-/// The library asks who leads only of the broker that it spoke to last, and one that is cut off from the rest of Kafka
-/// names itself for ever. Listing groups is the one call that goes to them all. The answers do not matter.
+/// Has a client [`roam`] now and then, for as long as it is in use, so that it never trusts one broker for ever.
 fn roaming<T: Send + Sync + 'static, C: ClientContext + 'static>(owner: T, client: fn(&T) -> &Client<C>) -> Arc<T> {
     let owner = Arc::new(owner);
     let watched = Arc::downgrade(&owner);
     std::thread::spawn(move || {
-        let roam = |owner: Arc<T>| drop(client(&owner).fetch_group_list(Some("tidewater-feed"), Duration::ZERO));
-        while watched.upgrade().map(roam).is_some() {
+        while watched.upgrade().map(|owner| roam(client(&owner))).is_some() {
             std::thread::sleep(ROAMING_PAUSE);
         }
     });

@@ -14,6 +14,7 @@ pub use calls::CallFeed;
 pub use kafka::Kafka;
 pub use mapping::{Encoding, Mapping, TimeUnit};
 use rdkafka::error::KafkaError;
+use tidewater_storage::kafka::explain;
 
 /// Why a feed has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -32,8 +33,7 @@ pub enum Error {
 impl From<KafkaError> for Error {
     fn from(error: KafkaError) -> Self {
         match error {
-            // The library's own message repeats the value of a bad property, which may be a password.
-            KafkaError::ClientConfig(_, description, ..) => Self::Setup(description),
+            KafkaError::ClientConfig(..) => Self::Setup(explain(error)),
             other => Self::Kafka(other.to_string()),
         }
     }

@@ -4,7 +4,7 @@
 //! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
 
 mod folder;
-mod kafka;
+pub mod kafka;
 mod reserve;
 mod store;
 mod tail;

@@ -1,4 +1,6 @@
 //! A log as a Kafka topic with one partition. A position is Kafka's offset plus 1.
+//!
+//! What is public here is what any other client of Kafka needs too, such as a feed.
 
 mod producer;
 mod reader;
@@ -25,7 +27,8 @@ use tokio::runtime::Handle;
 use crate::{OpenError, check_size, in_time, on_thread, tail};
 use producer::{Producer, UNANSWERED};
 use reader::KafkaCursor;
-pub use spec::KafkaSpec;
+pub use roam::roam;
+pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
@@ -42,7 +45,7 @@ pub(crate) struct KafkaLog {
 
 impl KafkaLog {
     pub fn open(spec: &KafkaSpec, name: &str, runtime: &Handle) -> Result<Self, OpenError> {
-        spec.producer_config().create_native_config().map_err(|error| OpenError::new(spec, spec::explain(error)))?;
+        spec.producer_config().create_native_config().map_err(|error| OpenError::new(spec, explain(error)))?;
         let (spec, topic, runtime) = (spec.clone(), spec.topic(name), runtime.clone());
         Ok(Self { spec, topic, runtime, producer: Mutex::new(None), end_seen: AtomicU64::new(0) })
     }
@@ -137,5 +140,5 @@ fn unavailable(error: KafkaError) -> LogError {
 }
 
 fn misconfigured(error: KafkaError) -> LogError {
-    LogError::Untrustworthy(spec::explain(error))
+    LogError::Untrustworthy(explain(error))
 }

@@ -15,6 +15,6 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 /// Speaks to every broker, so that for a second any of them may be asked who leads. It does not wait.
 ///
 /// Listing groups is the one call that the library sends to all brokers. The answers do not matter, and may be refusals.
-pub(super) fn roam(client: &Client<impl ClientContext>) {
+pub fn roam(client: &Client<impl ClientContext>) {
     drop(client.fetch_group_list(Some("tidewater"), Duration::ZERO));
 }

@@ -95,11 +95,15 @@ impl KafkaSpec {
         format!("{}-{name}", self.prefix)
     }
 
-    /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+        self.layered_config(&[EVERY_CLIENT, tuned].concat(), fixed)
+    }
+
+    /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
+    pub fn layered_config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
         let mut config = ClientConfig::new();
-        for (key, value) in EVERY_CLIENT.iter().chain(tuned).copied().chain(own).chain(fixed.iter().copied()) {
+        for (key, value) in tuned.iter().copied().chain(own).chain(fixed.iter().copied()) {
             config.set(key, value);
         }
         config.set("bootstrap.servers", &self.brokers);
@@ -149,8 +153,8 @@ impl fmt::Debug for KafkaSpec {
     }
 }
 
-/// The library's own message repeats the value of a bad property, which may be a password.
-pub(super) fn explain(error: KafkaError) -> String {
+/// An error in words that are safe to log. The library's own repeat the value of a bad property, which may be a password.
+pub fn explain(error: KafkaError) -> String {
     match error {
         KafkaError::ClientConfig(_, description, _, _) => description,
         other => other.to_string(),

@@ -71,7 +71,7 @@ struct Ends {
 
 impl Ends {
     fn kafka(&self) -> Kafka {
-        Kafka { brokers: self.kafka.brokers.clone(), properties: self.kafka.properties.clone() }
+        Kafka(self.kafka.clone())
     }
 
     fn group(&self) -> String {
