@@ -1,6 +1,7 @@
 //! The black-box checks, which live outside this repository and know only Tidewater's contract.
 
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -23,13 +24,13 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];
 
-pub fn is_available(shell: &Shell) -> bool {
-    shell.path_exists(ACCEPT)
+pub fn checker(shell: &Shell) -> PathBuf {
+    shell.current_dir().join(ACCEPT)
 }
 
 /// Runs them all, as many side by side as the machine has room for.
 pub fn run(shell: &Shell) -> Result<()> {
-    ensure!(is_available(shell), "there is no {ACCEPT}");
+    ensure!(checker(shell).exists(), "there is no {ACCEPT}");
     cmd!(shell, "cargo build --release --locked --package tidewater").run()?;
     shell.remove_path(CALLS)?;
     let workload = ["--subscribers", "20000", "--seed", "1", "--rate", "2000", "--duration", "60"];

@@ -1,8 +1,10 @@
-//! Every crate that is built must be usable under permissive licences alone, so that nothing copyleft gets in.
+//! Every crate and every package of the console must be usable under permissive licences alone, so that nothing
+//! copyleft gets in.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use spdx::{Expression, ParseMode};
 use xshell::{Shell, cmd};
 
@@ -25,11 +27,20 @@ const PERMISSIVE: &[&str] = &[
 pub fn check(shell: &Shell) -> Result<()> {
     let format = "{p}|{l}|";
     let tree = cmd!(shell, "cargo tree --workspace --locked --prefix none --format {format}").read()?;
-    let crates: BTreeSet<_> = tree.lines().filter_map(|line| line.rsplit_once('|')?.0.split_once('|')).collect();
-    ensure!(!crates.is_empty(), "cargo listed no crates");
-    let refused: Vec<_> = crates.iter().filter(|(_, licence)| !is_permissive(licence)).collect();
+    require_permissive("crates", tree.lines().filter_map(|line| line.rsplit_once('|')?.0.split_once('|')).collect())?;
+
+    let lock: Value = shell.read_file("console/package-lock.json")?.parse()?;
+    let packages = lock["packages"].as_object().context("the console's lock file lists no packages")?;
+    let licences = packages.iter().map(|(name, about)| (name.as_str(), about["license"].as_str().unwrap_or_default()));
+    require_permissive("npm packages", licences.collect())
+}
+
+/// Takes each name with its licence.
+fn require_permissive(kind: &str, libraries: BTreeSet<(&str, &str)>) -> Result<()> {
+    ensure!(!libraries.is_empty(), "no {kind} were listed");
+    let refused: Vec<_> = libraries.iter().filter(|(_, licence)| !is_permissive(licence)).collect();
     ensure!(refused.is_empty(), "these licences are not known to be permissive: {refused:#?}");
-    eprintln!("{} crates, all under permissive licences", crates.len());
+    eprintln!("{} {kind}, all under permissive licences", libraries.len());
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 mod acceptance;
 mod architecture;
 mod console;
+mod graphalytics;
 mod install;
 mod licences;
 mod monitoring;
@@ -19,11 +20,11 @@ use xshell::{Shell, cmd};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Install what is missing, then lint, run every test, and run the acceptance checks if they are there
+    /// Install what is missing, then lint, run every test, and run the two outside checks if their files are there
     Test,
     /// Install the tools that the tests need, if they are missing
     Install,
-    /// Check formatting, lints, documentation, the architecture, licences and the monitoring files
+    /// Check formatting, lints, documentation, the architecture, licences, the planted bugs and the monitoring files
     Lint,
     /// Check the web console, and test it in a browser
     Console,
@@ -31,6 +32,8 @@ enum Task {
     Python,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,
+    /// Compare cdlp and pagerank with LDBC Graphalytics' outputs, in the folder that GRAPHALYTICS names
+    Graphalytics,
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
     Mutants,
 }
@@ -44,6 +47,7 @@ fn main() -> Result<()> {
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
         Task::Accept => acceptance::run(&shell),
+        Task::Graphalytics => graphalytics::run(&shell),
         Task::Mutants => mutants::run(&shell),
         Task::Test => {
             stage("install", || install::missing_tools(&shell))?;
@@ -51,10 +55,8 @@ fn main() -> Result<()> {
             stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
             stage("console", || console::test(&shell))?;
             stage("python", || python::check(&shell))?;
-            if acceptance::is_available(&shell) {
-                stage("acceptance", || acceptance::run(&shell))?;
-            }
-            Ok(())
+            outside_stage("graphalytics", &graphalytics::folder(&shell), || graphalytics::run(&shell))?;
+            outside_stage("acceptance", &acceptance::checker(&shell), || acceptance::run(&shell))
         }
     }
 }
@@ -63,8 +65,9 @@ fn lint(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
     architecture::check(shell)?;
     licences::check(shell)?;
+    mutants::check(shell)?;
     monitoring::check(shell)?;
-    cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()?;
+    cmd!(shell, "cargo clippy --workspace --all-targets --test graphalytics --locked -- -D warnings").run()?;
     Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
 }
 
@@ -73,5 +76,14 @@ fn stage(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
     eprintln!("==> {name}");
     work().with_context(|| format!("the {name} stage failed"))?;
     eprintln!("==> {name}: done in {:.0?}", started.elapsed());
+    Ok(())
+}
+
+/// A stage that needs something from outside the repository, which a fresh clone does not have.
+fn outside_stage(name: &str, needed: &Path, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    if needed.exists() {
+        return stage(name, work);
+    }
+    eprintln!("==> {name}: NOT RUN, as there is no {}", needed.display());
     Ok(())
 }

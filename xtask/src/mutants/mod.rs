@@ -15,15 +15,21 @@ const SEEDS_AT_ONCE: u64 = 100;
 const SCENARIOS: [(&str, u64); 6] =
     [("calm", 400), ("hubs", 100), ("lost-machine", 100), ("zombie-epoch", 100), ("late-frames", 100), ("storm", 1000)];
 
+/// Checks that every bug still has its one place in the code.
+pub fn check(shell: &Shell) -> Result<()> {
+    for Bug { name, file, find, .. } in BUGS {
+        ensure!(shell.read_file(file)?.matches(find).count() == 1, "\"{name}\" no longer fits {file}; update it");
+    }
+    Ok(())
+}
+
 pub fn run(shell: &Shell) -> Result<()> {
+    check(shell)?;
     let copy = Shell::new()?;
     shell.remove_path(COPY)?;
     copy.change_dir(shell.create_dir(COPY)?);
     for path in cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?.lines() {
         copy.write_file(path, shell.read_binary_file(path)?)?;
-    }
-    for Bug { name, file, find, .. } in BUGS {
-        ensure!(copy.read_file(file)?.matches(find).count() == 1, "\"{name}\" no longer fits {file}; update it");
     }
     ensure!(hunt(&copy)?.is_none(), "the simulator fails with no bug planted");
 

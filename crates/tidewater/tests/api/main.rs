@@ -5,7 +5,6 @@ mod alerts;
 mod backup;
 mod commands;
 mod feeds;
-mod graphalytics;
 mod inquiries;
 mod monitoring;
 mod pressure;

@@ -1,13 +1,20 @@
 //! CDLP and PageRank against LDBC Graphalytics' own expected outputs, which were made outside this project.
 //!
-//! The files are not in this repository. Put the folder `validation-graphs` of github.com/ldbc/ldbc_graphalytics at
-//! `../shared/data/graphalytics`, or name it in `GRAPHALYTICS`; without it, this test has nothing to check.
+//! The files are not in this repository, so a plain `cargo test` leaves this out. Get the folder `validation-graphs` of
+//! github.com/ldbc/ldbc_graphalytics, and run `GRAPHALYTICS=THAT_FOLDER cargo xtask graphalytics`.
+
+#![cfg(test)]
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::process::Command;
 
-use super::*;
+use tidewater_client::Wanted;
+use tidewater_harness::Cluster;
+use tidewater_model::{Batch, Change, Edge, Source};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 
 /// The program, its input, and its expected output.
 const CASES: [(&str, &str, &str); 8] = [
@@ -23,10 +30,10 @@ const CASES: [(&str, &str, &str); 8] = [
 
 /// Each line is a vertex and then its out-neighbours. A flag makes a vertex of one that has no edges.
 fn graph(text: &str) -> Vec<Change> {
+    let call = |src, dst| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
     let lists = text.lines().map(|line| Vec::from_iter(line.split_whitespace().map(|id| id.parse().unwrap())));
-    let changes = |list: Vec<u64>| {
-        Vec::from_iter(list[1..].iter().map(|&dst| insert(list[0], dst, 1, 0)).chain([Change::Flag(list[0])]))
-    };
+    let changes =
+        |list: Vec<u64>| Vec::from_iter(list[1..].iter().map(|&dst| call(list[0], dst)).chain([Change::Flag(list[0])]));
     lists.filter(|list| !list.is_empty()).flat_map(changes).collect()
 }
 
@@ -38,24 +45,31 @@ fn values<'a>(lines: impl Iterator<Item = &'a str>) -> BTreeMap<u64, f64> {
     lines.filter(|line| !line.is_empty()).map(pair).collect()
 }
 
+/// What a command prints. It must succeed.
+fn run(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = Command::new(BINARY).args(arguments).args(["--url", &cluster.gateways()[0]]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 #[tokio::test]
 async fn cdlp_and_pagerank_give_the_published_outputs() {
-    let beside = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/graphalytics");
-    let folder = std::env::var_os("GRAPHALYTICS").map_or(beside, PathBuf::from);
-    if !folder.exists() {
-        return eprintln!("nothing to check: there is no {}", folder.display());
-    }
+    let folder = PathBuf::from(std::env::var_os("GRAPHALYTICS").expect("GRAPHALYTICS must name the files' folder"));
+    let read =
+        |name| fs::read_to_string(folder.join(name)).unwrap_or_else(|error| panic!("{name} in {folder:?}: {error}"));
     for (program, input, output) in CASES {
-        let [input, expected] = [input, output].map(|name| fs::read_to_string(folder.join(name)).unwrap());
-        let cluster = start(&["--workers", "3", "--programs", program]).await;
-        apply(&cluster, "ldbc", &graph(&input)).await;
-        let found = values(run(&cluster, &["export", "subscribers"]).unwrap().lines().skip(1));
+        let [input, expected] = [input, output].map(read);
+        let cluster = Cluster::start(BINARY, &["--workers", "3", "--programs", program]);
+        let client = cluster.client().for_each_gateway().next().unwrap();
+        let position = client.write(&Batch::numbered(Source::new("ldbc").unwrap(), 0, graph(&input))).await.unwrap();
+        client.status(Wanted::including(position)).await.unwrap();
+        let found = values(run(&cluster, &["export", "subscribers"]).lines().skip(1));
         let expected = values(expected.lines());
         let tolerance = if program.starts_with("cdlp") { 0.0 } else { 1e-4 };
         assert!(found.keys().eq(expected.keys()), "{output}");
         for (id, expected) in expected {
             assert!((found[&id] - expected).abs() <= tolerance * expected, "{output}: {id} is {}", found[&id]);
         }
-        run(&cluster, &["verify"]).unwrap();
+        run(&cluster, &["verify"]);
     }
 }
