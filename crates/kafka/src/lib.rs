@@ -36,7 +36,7 @@ pub enum Error {
     /// The jars are not in the cache, and there is nothing to fetch them with.
     #[error("fetching Kafka needs Maven, and mvn cannot be run ({0}); on Debian: apt-get install maven")]
     Maven(io::Error),
-    /// A helper program ran and failed.
+    /// Maven or one of Kafka's tools ran and failed.
     #[error("{action} failed: {output}")]
     #[allow(missing_docs)]
     Tool { action: &'static str, output: String },
@@ -57,7 +57,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Io { what: path.display().to_string(), cause }
 }
 
-/// Runs a helper program to its end, and makes one line of its complaint.
+/// Runs a tool to its end, and makes one line of its complaint.
 fn run(action: &'static str, command: &mut std::process::Command) -> Result<(), Error> {
     let output = command.output().map_err(at(command.get_program().as_ref()))?;
     if output.status.success() {

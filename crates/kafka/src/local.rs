@@ -28,10 +28,16 @@ pub struct Member {
 #[derive(Default)]
 pub(crate) struct Board {
     pub members: Vec<Member>,
-    pub writable: bool,
-    pub whole: bool,
+    pub health: Health,
     pub failure: Option<Error>,
     pub stopping: bool,
+}
+
+/// See [`LocalKafka::is_writable`] and [`LocalKafka::is_whole`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Health {
+    pub is_writable: bool,
+    pub is_whole: bool,
 }
 
 /// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
@@ -61,12 +67,12 @@ impl LocalKafka {
 
     /// Whether, a moment ago, there were brokers enough for a new topic and every partition took writes.
     pub fn is_writable(&self) -> bool {
-        self.board.lock().writable
+        self.board.lock().health.is_writable
     }
 
     /// Whether, a moment ago, every member was up, every controller had its vote and every replica was in sync.
     pub fn is_whole(&self) -> bool {
-        self.board.lock().whole
+        self.board.lock().health.is_whole
     }
 
     /// Reports, once, that the cluster has stopped because it cannot go on safely.

@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Error, Jars, admin, at, repair, run, sync_tree};
 
-/// Becomes the command in its arguments, leaving behind a shell that kills it when standard input closes. That is how a
-/// node dies with a parent that had no chance to stop it.
+/// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
+/// end of that pipe, so a node dies with its parent even if the parent is killed.
 const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3; kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
 
 /// What a node does.
@@ -69,7 +69,7 @@ pub struct Node {
     pub id: i32,
     /// Where it listens and is reached.
     pub host: String,
-    /// The same.
+    /// The port on which it does.
     pub port: u16,
     /// Its settings, its data and `kafka.log`.
     pub folder: PathBuf,

@@ -1,6 +1,6 @@
 //! The loop behind a local cluster: look at the disks, the processes and Kafka's own view, and mend what is wrong.
 
-mod crew;
+mod staff;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 
 use crate::admin::{Partition, Quorum, Topology};
 use crate::history::{History, safe_leader};
-use crate::local::Board;
+use crate::local::{Board, Health};
 use crate::{Error, Jars, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, at, repair};
-use crew::{Crew, OnDuty};
+use staff::{OnDuty, Staff};
 
 const TICK: Duration = Duration::from_millis(250);
 /// How long Kafka gets to find a leader by itself once every surviving replica is up.
@@ -21,7 +21,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
 const RESCUE_LIMIT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Keeper {
-    crew: Crew,
+    staff: Staff,
     board: Arc<Mutex<Board>>,
     /// The lost brokers that Kafka has been told of.
     unregistered: Vec<i32>,
@@ -31,7 +31,7 @@ pub(crate) struct Keeper {
 impl Keeper {
     pub fn new(folder: &Path, first_port: u16, jars: Jars, board: Arc<Mutex<Board>>) -> Result<Self, Error> {
         Ok(Self {
-            crew: Crew::muster(folder, first_port, jars)?,
+            staff: Staff::muster(folder, first_port, jars)?,
             board,
             unregistered: Vec::new(),
             stranded_since: None,
@@ -39,7 +39,7 @@ impl Keeper {
     }
 
     pub fn brokers(&self) -> Vec<String> {
-        self.crew.nodes(Role::Broker).iter().map(Node::address).collect()
+        self.staff.nodes(Role::Broker).iter().map(Node::address).collect()
     }
 
     pub fn run(mut self) {
@@ -47,8 +47,8 @@ impl Keeper {
         while !self.board.lock().stopping {
             let outcome = self.tend().and_then(|()| self.mend());
             let mut board = self.board.lock();
-            (board.writable, board.whole) = *outcome.as_ref().unwrap_or(&(false, false));
-            has_worked |= board.writable;
+            board.health = outcome.as_ref().copied().unwrap_or_default();
+            has_worked |= board.health.is_writable;
             match outcome {
                 Ok(_) => {}
                 Err(error @ Error::NotReady(_)) => tracing::debug!("{error}"),
@@ -67,25 +67,25 @@ impl Keeper {
     }
 
     fn tend(&mut self) -> Result<(), Error> {
-        let outcome = self.crew.tend();
-        let (members, mut board) = (self.crew.members(), self.board.lock());
-        board.whole &= board.members == members;
+        let outcome = self.staff.tend();
+        let (members, mut board) = (self.staff.members(), self.board.lock());
+        board.health.is_whole &= board.members == members;
         board.members = members;
         outcome
     }
 
-    /// Takes the next step of every repair. Returns whether the cluster is writable, and whether it is whole.
-    fn mend(&mut self) -> Result<(bool, bool), Error> {
-        let quorum = Quorum::find(&self.crew.voters())?;
+    /// Takes the next step of every repair.
+    fn mend(&mut self) -> Result<Health, Error> {
+        let quorum = Quorum::find(&self.staff.voters())?;
         // Brokers that start before the controllers have a leader can fail to register.
-        self.crew.assign(OnDuty::Everyone);
+        self.staff.assign(OnDuty::Everyone);
         let mut seated = true;
-        for controller in self.crew.nodes(Role::Controller) {
+        for controller in self.staff.nodes(Role::Controller) {
             let outcome = repair::seat_controller(&quorum, &controller, controller.id);
             seated &= outcome.inspect_err(|error| tracing::debug!("{error}")).unwrap_or(false);
         }
 
-        let lost = self.crew.lost_brokers();
+        let lost = self.staff.lost_brokers();
         if lost != self.unregistered {
             lost.iter().try_for_each(|&id| quorum.unregister(id))?;
             self.unregistered.clone_from(&lost);
@@ -98,8 +98,8 @@ impl Keeper {
 
         let is_stranded = |partition: &&Partition| {
             let replicas = || partition.replicas.iter().copied();
-            let all_that_will_return_have = replicas().all(|id| is_lost(id) || topology.alive.contains(&id));
-            !partition.has_leader && replicas().any(is_lost) && all_that_will_return_have
+            let are_survivors_up = replicas().all(|id| is_lost(id) || topology.alive.contains(&id));
+            !partition.has_leader && replicas().any(is_lost) && are_survivors_up
         };
         let stranded: Vec<&Partition> = topology.partitions.iter().filter(is_stranded).collect();
         let alive = topology.alive.iter().filter(|&&id| !is_lost(id)).count();
@@ -113,16 +113,16 @@ impl Keeper {
         } else if self.stranded_since.get_or_insert_with(Instant::now).elapsed() > ELECTION_PATIENCE {
             self.stranded_since = None;
             let outcome = stranded.into_iter().try_for_each(|partition| self.rescue(partition));
-            // An order that went unanswered could be carried out later, among the wrong brokers. It dies with the
-            // controllers.
-            self.crew.assign(if outcome.is_ok() { OnDuty::Everyone } else { OnDuty::Nobody });
+            // A forced election that went unanswered could still be held later, among the wrong brokers. Restarting
+            // the controllers cancels it.
+            self.staff.assign(if outcome.is_ok() { OnDuty::Everyone } else { OnDuty::Nobody });
             outcome?;
         }
-        let whole = seated && moved && alive == brokers.len() && all_in_sync(REPLICAS);
-        if whole {
-            self.crew.sweep()?;
+        let is_whole = seated && moved && alive == brokers.len() && all_in_sync(REPLICAS);
+        if is_whole {
+            self.staff.sweep()?;
         }
-        Ok((alive >= REPLICAS && all_in_sync(REPLICAS_SYNCED_MIN), whole))
+        Ok(Health { is_writable: alive >= REPLICAS && all_in_sync(REPLICAS_SYNCED_MIN), is_whole })
     }
 
     /// Finds a leader for a partition whose last one is lost.
@@ -130,9 +130,9 @@ impl Keeper {
     /// Kafka will not choose, since it does not know that every append was synced. Forced to, it takes any live replica.
     /// So all brokers stop, their disks are compared, and the election is held with only the right one running.
     fn rescue(&mut self, partition: &Partition) -> Result<(), Error> {
-        self.crew.assign(OnDuty::Controllers);
-        self.crew.inspect_disks()?;
-        let mut survivors = self.crew.nodes(Role::Broker);
+        self.staff.assign(OnDuty::Controllers);
+        self.staff.inspect_disks()?;
+        let mut survivors = self.staff.nodes(Role::Broker);
         let lost = partition.replicas.iter().filter(|&&id| survivors.iter().all(|broker| broker.id != id)).count();
         let replica = |broker: &Node| broker.data().join(partition.name());
         survivors.retain(|broker| partition.replicas.contains(&broker.id) || replica(broker).exists());
@@ -143,16 +143,16 @@ impl Keeper {
         let leader = &survivors[safe_leader(&histories, lost).ok_or_else(unprovable)?];
         tracing::warn!("{} lost its last leader; broker {} has all of it and will lead", partition.name(), leader.id);
 
-        self.crew.assign(OnDuty::ControllersAnd(leader.id));
+        self.staff.assign(OnDuty::ControllersAnd(leader.id));
         let started = Instant::now();
         while !Topology::ask(&leader.address()).is_ok_and(|topology| topology.alive == [leader.id]) {
-            let replaced = self.crew.lost_brokers().contains(&leader.id);
+            let replaced = self.staff.lost_brokers().contains(&leader.id);
             if self.board.lock().stopping || replaced || started.elapsed() > RESCUE_LIMIT {
                 return Err(Error::NotReady(format!("broker {} did not come back", leader.id)));
             }
             std::thread::sleep(TICK);
             self.tend()?;
         }
-        Quorum::find(&self.crew.voters())?.force_election(partition)
+        Quorum::find(&self.staff.voters())?.force_election(partition)
     }
 }

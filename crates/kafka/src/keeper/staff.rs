@@ -34,7 +34,7 @@ impl OnDuty {
     }
 }
 
-pub(super) struct Crew {
+pub(super) struct Staff {
     folder: PathBuf,
     jars: Jars,
     ledger: Ledger,
@@ -44,20 +44,20 @@ pub(super) struct Crew {
     stamped: Instant,
 }
 
-impl Crew {
+impl Staff {
     pub fn muster(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
         let folder = fs::create_dir_all(folder).and_then(|()| folder.canonicalize()).map_err(at(folder))?;
         let ledger = Ledger::load(&folder.join("ledger.json"), first_port)?;
         let processes = ledger.seats.iter().map(|_| None).collect();
-        let mut crew = Self { folder, jars, ledger, processes, on_duty: OnDuty::Controllers, stamped: Instant::now() };
-        for (index, seat) in crew.ledger.seats.iter().enumerate() {
-            if !crew.ledger_path().exists() && crew.disk(seat).exists() {
-                return Err(Error::Unsafe(format!("{} is missing", crew.ledger_path().display())));
+        let mut staff = Self { folder, jars, ledger, processes, on_duty: OnDuty::Controllers, stamped: Instant::now() };
+        for (index, seat) in staff.ledger.seats.iter().enumerate() {
+            if !staff.ledger_path().exists() && staff.disk(seat).exists() {
+                return Err(Error::Unsafe(format!("{} is missing", staff.ledger_path().display())));
             }
-            await_free_port(&crew.node(index).address())?;
+            await_free_port(&staff.node(index).address())?;
         }
-        crew.inspect_disks()?;
-        Ok(crew)
+        staff.inspect_disks()?;
+        Ok(staff)
     }
 
     pub fn voters(&self) -> Vec<Voter> {
@@ -82,7 +82,7 @@ impl Crew {
         self.ledger.lost_brokers()
     }
 
-    /// Those who are not on duty are dead when this returns. The others start with the next [`Crew::tend`].
+    /// Those who are not on duty are dead when this returns. The others start with the next [`Staff::tend`].
     pub fn assign(&mut self, on_duty: OnDuty) {
         for (seat, process) in self.ledger.seats.iter().zip(&mut self.processes) {
             process.take_if(|_| !on_duty.includes(seat));
