@@ -24,7 +24,7 @@ pub(crate) enum Question {
     Ranking(usize),
     Export,
     /// An export of a superstep that is computed from scratch.
-    Audit,
+    ExportAfresh,
 }
 
 impl Cluster {
@@ -85,7 +85,7 @@ async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answ
             return seen(reader.ranking("fraud", limit, wanted).await?, |rows| Seen::Ranking(limit, rows));
         }
         Question::Export => reader.pin(wanted).await?,
-        Question::Audit => reader.pin_afresh(wanted).await?,
+        Question::ExportAfresh => reader.pin_afresh(wanted).await?,
     };
     let (mut results, mut edges, mut owners) =
         try_join!(pin.results().try_concat(), pin.edges().try_concat(), pin.owners().try_concat())?;

@@ -26,8 +26,9 @@ pub(crate) enum Fault {
     FullMemory(usize),
     Retirement(usize),
     MigrationCap(u64),
-    /// This one and the next are for good.
+    /// It never heals: the worker stays.
     NewWorker,
+    /// A restart on so many workers. It never heals either.
     Resize(usize),
 }
 

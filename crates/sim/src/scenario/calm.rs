@@ -35,7 +35,7 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     }
     for _ in 0..SUPERSTEPS {
         let subscriber = Question::Vertex(Stream::subscriber(plan.shape, &mut dice));
-        let export = if dice.u8(..40) == 0 { Question::Audit } else { Question::Export };
+        let export = if dice.u8(..40) == 0 { Question::ExportAfresh } else { Question::Export };
         let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
         let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];
         step(cluster, &mut position, writes, questions).await?;

@@ -14,7 +14,7 @@ use super::{Parties, World};
 
 /// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
 const FETCH_TIME: Duration = Duration::from_millis(2);
-const GHOST_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
+const LATE_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
 
 /// A record, and when it became durable.
 #[derive(Clone, Debug)]
@@ -54,7 +54,7 @@ impl Ledger {
         }
     }
 
-    /// Does what no log should.
+    /// Changes or removes records that were acknowledged, as no sound log does.
     pub(crate) fn tamper(&self, change: impl FnOnce(&mut Vec<Logged>)) {
         change(&mut self.records.lock());
     }
@@ -86,10 +86,10 @@ impl LogClient {
     }
 
     /// A real client's own retry, which outlives the failure that it reported.
-    fn haunt(&self, payload: Bytes) {
+    fn retry_late(&self, payload: Bytes) {
         let Self { world, party, ledger } = self.clone();
         self.world.spawn(async move {
-            world.sleep_between(GHOST_DELAYS.0, GHOST_DELAYS.1).await;
+            world.sleep_between(LATE_RETRY_DELAYS.0, LATE_RETRY_DELAYS.1).await;
             if world.travel(party, ledger.party).await {
                 world.witness.count("failed appends that landed later", 1_u64);
                 ledger.push(&world, payload);
@@ -104,7 +104,7 @@ impl Log for LogClient {
         let copy = payload.clone();
         let outcome = self.request(move |ledger, world| ledger.push(world, copy)).await;
         if outcome.is_err() && self.world.dice().u8(..3) == 0 {
-            self.haunt(payload);
+            self.retry_late(payload);
         }
         outcome
     }
