@@ -81,6 +81,16 @@ pub(crate) fn group_home(key: u64, worker_count: usize) -> Rank {
 }
 
 #[cfg(test)]
+impl Epoch {
+    /// A first epoch with the default settings, and a nameless worker for each item.
+    pub(crate) fn on_machines(machines: impl IntoIterator<Item = impl ToString>) -> Self {
+        let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
+        let members = machines.into_iter().map(|machine| member(machine.to_string())).collect();
+        Self { number: 1, nonce: 0, members, settings: Settings::default(), reason: String::new() }
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
@@ -94,16 +104,7 @@ mod tests {
     }
 
     fn backups(machines: &str) -> Vec<Option<Rank>> {
-        let member =
-            |machine: char| Member { name: String::new(), machine: machine.into(), address: "".into(), incarnation: 0 };
-        Epoch {
-            number: 1,
-            nonce: 0,
-            members: machines.chars().map(member).collect(),
-            settings: Settings::default(),
-            reason: String::new(),
-        }
-        .backups()
+        Epoch::on_machines(machines.chars()).backups()
     }
 
     #[test]

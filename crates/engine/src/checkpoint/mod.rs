@@ -1,6 +1,6 @@
 //! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
 //!
-//! Every few seconds the lead orders a *cut*. Each worker then seals its journal as a *delta*, and now and then pins its
+//! Every few seconds the lead calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins its
 //! whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint, which
 //! counts only once the control log says so. Deltas go on being added to the old base while a new one is on its way.
 

@@ -8,7 +8,7 @@ use tidewater_model::Position;
 use crate::exchange::{Inbox, Sum};
 use crate::{ControlRecord, Epoch};
 
-/// The order to make a cut at the end of a superstep.
+/// A cut that every worker is to make at the end of a superstep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Cut {
     /// Counted from 1 in each epoch.

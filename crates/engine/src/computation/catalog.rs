@@ -10,7 +10,7 @@ use super::{Computation, Incremental};
 const DEFAULT_ROUNDS: usize = 10;
 const ROUNDS_MAX: usize = u8::MAX as usize;
 
-/// Given the number after the colon, the program's position and the number of workers.
+/// Makes a program's computation from any rounds named after the colon, its position and the number of workers.
 type Maker = dyn Fn(Option<usize>, u8, usize) -> Box<dyn Computation> + Send + Sync;
 
 /// The programs that can be named in the settings, as `name` or `name:rounds`. The default has the three that ship.

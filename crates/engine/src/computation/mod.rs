@@ -85,7 +85,7 @@ struct Incremental<P: Program> {
     values: Vec<Vec<P::Value>>,
     /// By slot; meaningful only for owned vertices.
     outcomes: Vec<P::Outcome>,
-    /// For round 1 and each later one, then by slot; likewise.
+    /// For round 1 and each later one, then by slot; meaningful only for owned vertices.
     margins: Vec<Vec<Margin>>,
     /// By round, over the whole graph.
     totals: Vec<Totals>,

@@ -166,17 +166,9 @@ impl ControlState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Member, Settings};
 
     fn claim(number: u64, nonce: u64) -> ControlRecord {
-        let member = Member { name: "a".into(), machine: "m".into(), address: "a:1".into(), incarnation: 1 };
-        ControlRecord::Claim(Arc::new(Epoch {
-            number,
-            nonce,
-            members: vec![member],
-            settings: Settings::default(),
-            reason: String::new(),
-        }))
+        ControlRecord::Claim(Arc::new(Epoch { number, nonce, ..Epoch::on_machines(["m"]) }))
     }
 
     fn declare(epoch: u64, superstep: Superstep, cutoff: Position) -> ControlRecord {

@@ -116,7 +116,7 @@ mod tests {
 
     fn checkpoint(number: u64, base: u64, head: u64) -> Checkpoint {
         let settings = Settings { trim_after: Some(Duration::ZERO), ..Settings::default() };
-        let epoch = Arc::new(Epoch { number, nonce: 0, members: Vec::new(), settings, reason: String::new() });
+        let epoch = Arc::new(Epoch { number, settings, ..Epoch::on_machines(["m"]) });
         Checkpoint { epoch, base, head, cutoff: number * 100 + head }
     }
 

@@ -28,7 +28,7 @@ use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
 
 const TICK: Duration = Duration::from_millis(50);
-/// An answer to a heartbeat is held back for the failure timeout over this.
+/// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// Epochs and takeovers that follow each other quickly are spaced out, up to this.
@@ -77,7 +77,7 @@ struct Shared {
     membership: Mutex<Membership>,
     /// Set once it has caught up with the control log.
     control: OnceLock<Control>,
-    /// The newest epoch that a worker has been told of, and how.
+    /// The summons to the newest epoch that a worker has been told of, with its number.
     summons: Mutex<Option<(u64, Summons)>>,
 }
 
@@ -112,7 +112,7 @@ impl Shared {
         control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
     }
 
-    /// The time must be read after this, so that it never seems to go back between threads.
+    /// Read the time only once this lock is held, or another thread may have noted a later one.
     fn roll(&self) -> MappedMutexGuard<'_, Roll> {
         MutexGuard::map(self.membership.lock(), |membership| &mut membership.roll)
     }

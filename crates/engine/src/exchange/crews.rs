@@ -71,16 +71,11 @@ fn machine_sizes(members: &[Member]) -> Vec<usize> {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
+    use crate::Epoch;
 
     /// So many workers on each machine.
     pub(in crate::exchange) fn members(machines: &[usize]) -> Vec<Member> {
-        let member = |machine: usize| Member {
-            name: String::new(),
-            machine: machine.to_string(),
-            address: "".into(),
-            incarnation: 0,
-        };
-        machines.iter().enumerate().flat_map(|(machine, &size)| vec![member(machine); size]).collect()
+        Epoch::on_machines(machines.iter().enumerate().flat_map(|(machine, &size)| vec![machine; size])).members
     }
 
     fn sizes(machines: &[usize]) -> Vec<usize> {

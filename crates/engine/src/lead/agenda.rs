@@ -25,7 +25,7 @@ pub(crate) struct Wave {
 pub(crate) struct Agenda {
     pub superstep: Superstep,
     pub cutoff: Position,
-    /// Without any, there is nothing to route or compute, and those exchanges are left out.
+    /// Whether there is anything to apply or compute. If not, the exchanges for that are left out.
     pub has_news: bool,
     /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,

@@ -24,8 +24,9 @@ const PINNING_LIMIT: Duration = Duration::from_secs(120);
 /// On billions of edges, a superstep from scratch takes minutes.
 const AFRESH_LIMIT: Duration = Duration::from_secs(900);
 const QUERY_LIMIT: Duration = Duration::from_secs(10);
-/// An export asks a few workers at once, and in a large cluster one in so many, lest round trips be all that it does.
+/// An export asks at least this many workers at once, so that it does not spend its time on round trips.
 const WORKERS_AT_ONCE_MIN: usize = 4;
+/// In a large cluster it asks one in this many.
 const WORKERS_PER_ASKED: usize = 16;
 
 /// Items in pages, in no particular order. After an error the rest are missing.

@@ -167,13 +167,12 @@ mod tests {
     use tidewater_programs::Column;
 
     use super::*;
-    use crate::{Epoch, Member, Settings};
+    use crate::{Epoch, Settings};
 
     /// In superstep 1 the table is made. In each later one, so many vertices rise, and many more change only their label.
     fn history(risers: &[u64], limits: Limits) -> History {
-        let member = Member { name: "a".into(), machine: "m".into(), address: "a:1".into(), incarnation: 1 };
         let settings = Settings { limits, ..Settings::default() };
-        let epoch = Arc::new(Epoch { number: 1, nonce: 0, members: vec![member], settings, reason: String::new() });
+        let epoch = Arc::new(Epoch { settings, ..Epoch::on_machines(["m"]) });
         let columns = vec![Column::new("level", Meaning::Number, 1), Column::new("label", Meaning::Id, 1)];
         let schemas = vec![Schema { name: "levels".into(), rounds: 1, columns, group_columns: Vec::new() }];
         let mut history = History::new(&Arc::new(Layout { epoch, schemas }), 0);
