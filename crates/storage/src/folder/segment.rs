@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use bytes::{Buf, BufMut, Bytes};
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use tidewater_model::hash::checksum;
 
 use crate::RECORD_BYTES_MAX;
 
@@ -165,7 +165,7 @@ impl Segment {
             }
             for (payload, position) in payloads.iter().zip(before.position + 1..) {
                 frames.put_u32_le(payload.len() as u32);
-                frames.put_u64_le(xxh3_64_with_seed(payload, position));
+                frames.put_u64_le(checksum(position, payload));
                 frames.put_slice(payload);
             }
             self.file.write_all_at(&frames, before.offset).map_err(|error| self.unavailable(&error))?;
@@ -226,11 +226,11 @@ impl Segment {
         let mut header = [0; HEADER_BYTES];
         self.read_exactly(&mut header, 0)?;
         let mut words = &header[..];
-        let [magic, version, full_at, offset, position, checksum] = std::array::from_fn(|_| words.get_u64_le());
+        let [magic, version, full_at, offset, position, sum] = std::array::from_fn(|_| words.get_u64_le());
         if magic == MAGIC && version != VERSION {
             return Err(self.untrustworthy(&format!("it has format version {version}, and this build reads {VERSION}")));
         }
-        if magic != MAGIC || checksum != xxh3_64(&header[..HEADER_BYTES - 8]) {
+        if magic != MAGIC || sum != checksum(0, &header[..HEADER_BYTES - 8]) {
             return Err(self.untrustworthy("its header is damaged"));
         }
         Ok((full_at, Place { offset, position }))
@@ -269,12 +269,12 @@ fn unavailable(path: &Path, error: &io::Error) -> LogError {
 
 fn encode_header(full_at: u64, mark: Place) -> Vec<u8> {
     let mut header = [MAGIC, VERSION, full_at, mark.offset, mark.position].map(u64::to_le_bytes).concat();
-    header.put_u64_le(xxh3_64(&header));
+    header.put_u64_le(checksum(0, &header));
     header
 }
 
 fn take_record(bytes: &mut Bytes, position: Position) -> Option<Bytes> {
-    let (length, checksum) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u64_le().ok()?);
+    let (length, sum) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u64_le().ok()?);
     let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-    (xxh3_64_with_seed(&payload, position) == checksum).then_some(payload)
+    (checksum(position, &payload) == sum).then_some(payload)
 }

@@ -1,8 +1,8 @@
 //! Keeps a client from trusting one broker for ever.
 //!
 //! A leader that is cut off from the rest of Kafka never hears that it has been replaced. It answers fetches with nothing,
-//! and says that it leads to anyone who asks. The library does ask, twice a second, but only the broker that it spoke to
-//! last, which is that same leader. It would know newer news by its epoch, so all it lacks is a reason to ask elsewhere.
+//! and says that it leads to anyone who asks. The library does ask who leads, but only the broker that it spoke to last,
+//! which is that same leader. It believes the answer with the highest epoch, so it is enough to make it ask elsewhere.
 
 use std::time::Duration;
 
