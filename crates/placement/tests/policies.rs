@@ -102,15 +102,22 @@ fn hubs_that_share_a_worker_are_parted() {
 
 #[test]
 fn pairs_meet_instead_of_changing_places() {
+    let cluster = built(8, &(0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect());
+    let (cut, moves, returns) = (cluster.cut(), cluster.moves, cluster.returns);
+    // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
+    assert!(cut < 0.001 && moves < 12_000 && returns < 100, "{cut}, {moves}, {returns}");
+}
+
+#[test]
+fn pairs_meet_on_other_seeds_too() {
     const SEEDS: u64 = 20;
     let (pairs, mut returns) = ((0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect(), 0);
     for seed in 1..=SEEDS {
         let cluster = built_with_seed(8, seed, &pairs);
-        // Hashing parts 8,750 pairs. If both ends moved at once, it would take twice that many moves or more.
         assert!(cluster.cut() < 0.001 && cluster.moves < 12_000, "{}, {}", cluster.cut(), cluster.moves);
         returns += cluster.returns;
     }
-    // Some return by chance, when a united pair makes way for others. That varies too much to judge by one seed.
+    // Some return by chance, when a united pair makes way for others.
     assert!(returns < 100 * SEEDS, "{returns}");
 }
 
@@ -210,14 +217,14 @@ fn a_cap_on_migration_only_slows_building() {
     assert!(cluster.cut() < 0.06 && cluster.offered_max <= 300, "{} {}", cluster.cut(), cluster.offered_max);
 }
 
-#[test]
-fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hands() {
+/// Builds two large partitions, while visitors come and go in every superstep.
+fn built_among_visitors(effort: f32) -> Cluster {
     let edges = towns(&[20_000; 16]);
     let mut cluster = Cluster::new(Strategy::Adaptive, 2, 1, &edges);
-    cluster.effort = 0.4;
+    cluster.effort = effort;
     let mut visitors = (1_000_000..).step_by(500);
     while cluster.step() {
-        let first = visitors.next().unwrap();
+        let first = visitors.next().expect("there is no end of them");
         for visitor in first..first + 500 {
             let host = |visitor| pick(0, 320_000, [visitor, 0, 3]);
             cluster.set_edge(visitor - 500, host(visitor - 500), false);
@@ -226,8 +233,23 @@ fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hand
         assert!(cluster.rounds < 2_000 && cluster.imbalance() <= 1.15);
     }
     assert!(cluster.standings.iter().all(|standing| standing.load > 1_400_000));
-    assert!(cluster.ties_read_max <= 2_100_000 && cluster.offered_max <= 51_200);
     assert!(cluster.cut() < 0.05, "{}", cluster.cut());
+    cluster
+}
+
+#[test]
+fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hands() {
+    let Cluster { ties_read_max, offered_max, .. } = built_among_visitors(1.0);
+    assert!(ties_read_max <= 2_100_000 && offered_max <= 128_000, "{ties_read_max}, {offered_max}");
+}
+
+/// A partition has about 1,350,000 ties, so only at the lesser effort is it too large to be read in one round.
+#[test]
+fn less_effort_makes_smaller_instalments() {
+    for (effort, ties_limit, load_limit) in [(0.4, 2_100_000, 51_200), (0.2, 1_050_000, 25_600)] {
+        let Cluster { ties_read_max, offered_max, .. } = built_among_visitors(effort);
+        assert!(ties_read_max <= ties_limit && offered_max <= load_limit, "{effort}: {ties_read_max}, {offered_max}");
+    }
 }
 
 #[test]

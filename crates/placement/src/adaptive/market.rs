@@ -114,19 +114,25 @@ impl Market {
     }
 
     /// The best worker with room for `load`, among those that `edges_to` names and one taker, chosen by `luck`.
+    ///
+    /// Vertices with no neighbour here, and some on a worker that is full, wait: they do not move for balance alone unless
+    /// this worker is overfull. Those neighbours may be on their way here, and the vertices would have to come back.
     #[inline]
     pub(super) fn bid(&self, load: u64, edges_to: &Tally, luck: u64) -> Option<Bid> {
         let staying = edges_to.get(self.rank) as f32;
         let taker = self.takers.get(below(luck, self.takers.len())).map(|&taker| (taker, edges_to.get(taker)));
-        let mut best: Option<Bid> = None;
+        let (mut best, mut is_waiting) = (None::<Bid>, false);
         for (to, edges) in edges_to.iter().chain(taker) {
             let gain = edges as f32 - staying;
             let profit = gain - self.fare(load) - load as f32 * (self.prices[to] - self.prices[self.rank]);
-            if best.is_none_or(|best| profit > best.profit) && to != self.rank && load <= self.rooms[to] {
-                best = Some(Bid { to, load, gain, profit });
+            let bid = Bid { to, load, gain, profit };
+            if load > self.rooms[to] {
+                is_waiting |= staying == 0.0 && self.pays(bid);
+            } else if best.is_none_or(|best| profit > best.profit) && to != self.rank {
+                best = Some(bid);
             }
         }
-        best
+        best.filter(|&bid| !is_waiting || self.pays(bid) || self.excess > 0)
     }
 
     fn fare(&self, load: u64) -> f32 {
