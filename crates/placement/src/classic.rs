@@ -59,12 +59,7 @@ impl Classic {
     }
 
     fn destination(&mut self, graph: &impl LocalGraph, slot: Slot, round: Round<'_>, capacity: f64) -> Option<Rank> {
-        self.edges_to.reset(round.standings.len());
-        graph.for_each_tie(slot, |neighbour, edges| {
-            if let Some(owner) = graph.owner(neighbour) {
-                self.edges_to.add(owner, edges);
-            }
-        });
+        self.edges_to.count_edges(graph, slot, round.standings.len());
         let degree = graph.load(slot).saturating_sub(1).max(1) as f64;
         let appeal = |rank: Rank| match self.rule {
             Rule::Xdgp => f64::from(self.edges_to.get(rank)),
@@ -77,7 +72,7 @@ impl Classic {
 }
 
 fn capacity(standings: &[Standing]) -> f64 {
-    CAPACITY * standings.iter().map(|standing| standing.load).sum::<u64>() as f64 / standings.len() as f64
+    CAPACITY * Standing::total(standings, |standing| standing.load) as f64 / standings.len() as f64
 }
 
 impl<Graph: LocalGraph> Policy<Graph> for Classic {
@@ -98,7 +93,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
     }
 
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
-        let total = |field: fn(&Standing) -> u64| standings.iter().map(field).sum::<u64>();
+        let total = |figure| Standing::total(standings, figure);
         let (load, edges) = (total(|standing| standing.load), total(|standing| standing.edges));
         if standings.len() < 2 || edges == 0 {
             return false;
@@ -123,7 +118,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         while self.pass_left > 0 {
             self.pass_left -= 1;
             let Some(slot) = self.pending.pop() else { break };
-            if slot >= graph.slot_count() || graph.owner(slot) != Some(round.rank) || graph.is_hub(slot) {
+            if slot >= graph.slot_count() || !graph.is_movable(slot, round.rank) {
                 continue;
             }
             let load = graph.load(slot);

@@ -1,10 +1,8 @@
 //! The seam between the engine and a placement policy.
 
 use serde::{Deserialize, Serialize};
+pub use tidewater_graph::Slot;
 use tidewater_model::{Rank, VertexId};
-
-/// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
-pub type Slot = u32;
 
 /// One worker's partition, as a policy sees it.
 pub trait LocalGraph {
@@ -20,6 +18,12 @@ pub trait LocalGraph {
     fn load(&self, slot: Slot) -> u64;
     /// Calls `visit` with each neighbour of an owned vertex, and the number of directed edges between them: 1 or 2.
     fn for_each_tie(&self, slot: Slot, visit: impl FnMut(Slot, u32));
+
+    /// Whether worker `rank` may offer the vertex in a slot in the ordinary way: it owns it, and it is no hub.
+    #[inline]
+    fn is_movable(&self, slot: Slot, rank: Rank) -> bool {
+        self.owner(slot) == Some(rank) && !self.is_hub(slot)
+    }
 }
 
 /// What every worker knows about one worker, as of the last superstep.
@@ -43,6 +47,11 @@ impl Standing {
     /// How many chances to move its policy has given every vertex in this epoch. Policies put it last in their signal.
     pub fn passes(&self) -> u64 {
         self.signal[3]
+    }
+
+    /// One figure, added up over the cluster.
+    pub(crate) fn total(standings: &[Self], figure: fn(&Self) -> u64) -> u64 {
+        standings.iter().map(figure).sum()
     }
 }
 

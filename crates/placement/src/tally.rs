@@ -1,5 +1,7 @@
 //! Sums by small dense key, cleared in time proportional to what was added.
 
+use crate::{LocalGraph, Slot};
+
 /// How many edges lead to each worker, or to each group.
 #[derive(Debug, Default)]
 pub(crate) struct Tally {
@@ -27,6 +29,16 @@ impl Tally {
         self.keys[self.count] = key as u32;
         self.count += usize::from(self.sums[key] == 0);
         self.sums[key] += amount;
+    }
+
+    /// Starts afresh, with the edges from one vertex to each of so many workers.
+    pub(crate) fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
+        self.reset(workers);
+        graph.for_each_tie(slot, |neighbour, edges| {
+            if let Some(owner) = graph.owner(neighbour) {
+                self.add(owner, edges);
+            }
+        });
     }
 
     #[inline]

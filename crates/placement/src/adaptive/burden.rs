@@ -15,7 +15,7 @@ const SURCHARGE_MAX: f32 = 0.15;
 
 /// The mean load, and each worker's burden over it, with up to `leeway` of the surcharge forgiven.
 pub(super) fn shares(standings: &[Standing], leeway: f32) -> (f32, Vec<f32>) {
-    let mean = |field: fn(&Standing) -> u64| standings.iter().map(field).sum::<u64>() as f32 / standings.len() as f32;
+    let mean = |figure| Standing::total(standings, figure) as f32 / standings.len() as f32;
     let (mean_load, mean_mirrors) = (mean(|standing| standing.load).max(1.0), mean(|standing| standing.mirrors));
     let share = |standing: &Standing| {
         let surcharge = MIRROR_LOAD * (standing.mirrors as f32 - USUAL_MIRRORS * mean_mirrors) / mean_load;

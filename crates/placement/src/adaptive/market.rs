@@ -10,11 +10,11 @@ use super::burden;
 use crate::Standing;
 use crate::tally::Tally;
 
-/// The price of room on a full worker, in edges for each unit of load. It is zero at the mean, and as low again below.
+/// The price of room on a full worker, in edges for each unit of load. It is zero at the mean, and negative below.
 const FULL_PRICE: f32 = 0.015;
 /// Below this share of the mean load a worker's price falls steeply, so that none is left empty.
 const DISCOUNT_SHARE: f32 = 0.8;
-/// How steeply.
+/// By this much for each whole share.
 const VACANCY_DISCOUNT: f32 = 0.5;
 /// Below this share a worker is *vacant*: the others give it vertices even if that gains nothing.
 pub(super) const VACANT_SHARE: f32 = 0.75;
@@ -22,6 +22,9 @@ pub(super) const VACANT_SHARE: f32 = 0.75;
 const NEARLY_FULL: f32 = 0.7;
 /// It gives up what it has above the mean over this many rounds, since all would overshoot if they did so at once.
 const SPARE_ROUNDS: u64 = 4;
+
+/// What a move that relieves an overfull worker adds to its merit. No gain comes to this much for each unit of load.
+pub(super) const RELIEF_BONUS: f32 = 1.0;
 
 /// The rules of a round, which are the same on every worker.
 #[derive(Clone, Copy, Debug)]
@@ -149,9 +152,9 @@ impl Market {
         self.pays(bid) || (bid.profit > 0.0 && self.spare > 0 && bid.load <= self.spare_group_max) || self.excess > 0
     }
 
-    /// What the destination is told that each unit of the load is worth. Relieving a worker comes before any gain.
+    /// What the destination is told that each unit of the load is worth.
     pub(super) fn merit(&self, bid: Bid) -> f32 {
-        bid.profit / bid.load as f32 + if self.excess > 0 { 1.0 } else { 0.0 }
+        bid.profit / bid.load as f32 + if self.excess > 0 { RELIEF_BONUS } else { 0.0 }
     }
 
     /// Counts a move as made.

@@ -106,8 +106,8 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         let wants_round = self.steering.observe(standings);
         if self.steering.passes() > passes {
             let stage = self.steering.stage();
-            let sits_out = self.pass.is_busy() || stage == Stage::Relieving && self.market(standings).excess() == 0;
-            if !sits_out {
+            let is_needed = stage != Stage::Relieving || self.market(standings).excess() > 0;
+            if is_needed && !self.pass.is_busy() {
                 self.pass.begin(stage == Stage::Surveying);
             }
         }

@@ -6,7 +6,7 @@
 use tidewater_model::VertexId;
 
 use super::ROUND_LOAD;
-use super::market::{Bid, Market};
+use super::market::{Bid, Market, RELIEF_BONUS};
 use super::plan::{Candidate, Plan};
 use super::resumable::Meter;
 use crate::dice::Dice;
@@ -17,7 +17,9 @@ use crate::{LocalGraph, Offer, Request, Slot};
 const NOWHERE: u32 = u32::MAX;
 /// The merit of a group that has partly moved.
 const UNDER_WAY: i32 = i32::MAX;
-/// A group gets one round for each direction of travel. The next pass will see it with fresh eyes.
+/// What such a group adds to the merit that its destination is told. It outranks any gain, and relief too.
+const UNDER_WAY_BONUS: f32 = 2.0 * RELIEF_BONUS;
+/// A group gets one round for each direction of travel. After that it waits for the next pass.
 const PATIENCE_ROUNDS: u8 = 2;
 /// One that has partly moved waits longer for its destination, which may be busy with another.
 const UNDER_WAY_PATIENCE_ROUNDS: u8 = 8;
@@ -58,8 +60,8 @@ impl Offering {
 
     /// Whether nothing is left to offer, whatever becomes of the last offers.
     pub(super) fn is_finished(&self) -> bool {
-        let is_last_word = |awaited: &Awaited| awaited.rest.is_none() && !has_patience(awaited.candidate);
-        self.plan.candidates.is_empty() && self.awaited.iter().all(is_last_word)
+        let is_last_try = |awaited: &Awaited| awaited.rest.is_none() && !has_patience(awaited.candidate);
+        self.plan.candidates.is_empty() && self.awaited.iter().all(is_last_try)
     }
 
     /// One round's offers, of at most `allowance` in all.
@@ -129,8 +131,7 @@ impl Offering {
     /// The vertex at a place, if it is still here to be offered.
     fn member(&self, graph: &impl LocalGraph, place: u32, market: &Market) -> Option<Slot> {
         let slot = self.slots[place as usize];
-        (self.places[slot as usize] == place && graph.owner(slot) == Some(market.rank) && !graph.is_hub(slot))
-            .then_some(slot)
+        (self.places[slot as usize] == place && graph.is_movable(slot, market.rank)).then_some(slot)
     }
 
     /// A group too large for one round is judged by a sample of its vertices.
@@ -186,7 +187,7 @@ impl Offering {
         let witness = graph.id(*vertices.first()?);
         self.awaited.push(Awaited { candidate, places, rest, witness });
         // Destinations, too, finish what they have begun.
-        let merit = market.merit(bid) + if candidate.merit == UNDER_WAY { 2.0 } else { 0.0 };
+        let merit = market.merit(bid) + if candidate.merit == UNDER_WAY { UNDER_WAY_BONUS } else { 0.0 };
         Some(Offer { to: bid.to, vertices, request: Request { load, score: merit * load as f32 } })
     }
 }

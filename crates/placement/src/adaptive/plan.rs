@@ -50,7 +50,7 @@ pub(super) struct Candidate {
 struct Tree {
     load: u32,
     vertices: u32,
-    /// A piece of the next level, if that has one of this number.
+    /// Its group, which is a piece of the next level. With nothing left to join it has none, and this is out of range.
     parent: Piece,
     /// Where it would go, with the gain and the profit.
     bid: Option<(u16, f32, f32)>,

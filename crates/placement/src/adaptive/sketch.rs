@@ -77,7 +77,7 @@ impl Links {
 pub(super) struct Drawing {
     rank: Rank,
     workers: usize,
-    /// By slot: the vertex's worker or, counted on from the last of those, its piece.
+    /// By slot: the number of workers plus the vertex's piece or, if it is no piece, its worker's rank.
     targets: Vec<u32>,
     is_numbered: bool,
     /// The slots of the pieces, in rising order.
@@ -111,7 +111,7 @@ impl Drawing {
         while self.is_numbered && !meter.is_spent() {
             let Some(&slot) = self.vertices.get(self.sketch.len()) else { return true };
             let mut load = 0;
-            if graph.owner(slot) == Some(self.rank) && !graph.is_hub(slot) {
+            if graph.is_movable(slot, self.rank) {
                 load = 1;
                 graph.for_each_tie(slot, |neighbour, edges| {
                     load += edges;

@@ -42,12 +42,12 @@ const PROGRESS_PASSES: usize = 3;
 /// No stage has more passes than this, whatever the graph does meanwhile.
 const STAGE_PASSES_MAX: usize = 80;
 
-/// While building, the next pass begins without the last one in so many workers, who are still moving their largest groups.
+/// While building, one worker in this many may still be moving its largest groups when the next pass begins without it.
 const STRAGGLER_RARITY: usize = 10;
 
 /// Restless vertices wait for this many supersteps, unless they are many, since a round costs four exchanges.
 const UPKEEP_PERIOD_SUPERSTEPS: u64 = 16;
-/// Many, as one in so many vertices.
+/// They are many if over one vertex in this many is restless.
 const RESTLESS_RARITY: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,7 +85,7 @@ struct Picture {
 
 impl Picture {
     fn of(standings: &[Standing]) -> Self {
-        let total = |field: fn(&Standing) -> u64| standings.iter().map(field).sum::<u64>();
+        let total = |figure| Standing::total(standings, figure);
         let (load, cut_edges) = (total(|standing| standing.load), total(|standing| standing.cut_edges));
         Self {
             load,
@@ -182,7 +182,7 @@ impl Steering {
         }
 
         let restless: u64 = reports().map(|report| u64::from(report.restless)).sum();
-        let vertices: u64 = standings.iter().map(|standing| standing.vertices).sum();
+        let vertices = Standing::total(standings, |standing| standing.vertices);
         let patience =
             if self.supersteps_since_round < UPKEEP_PERIOD_SUPERSTEPS { vertices / RESTLESS_RARITY } else { 0 };
         let wants_round =

@@ -44,7 +44,7 @@ impl Upkeep {
                 continue;
             }
             ties += load;
-            self.count_edges(graph, slot, market.workers());
+            self.edges_to.count_edges(graph, slot, market.workers());
             if market.bid(load, &self.edges_to, 0).is_some_and(|bid| market.pays(bid)) {
                 self.restless.push(slot);
             }
@@ -61,7 +61,7 @@ impl Upkeep {
             let Some(slot) = self.restless.pop() else { break };
             let Some(load) = movable_load(graph, market.rank, slot) else { continue };
             ties += load;
-            self.count_edges(graph, slot, market.workers());
+            self.edges_to.count_edges(graph, slot, market.workers());
             let Some(bid) = market.bid(load, &self.edges_to, 0).filter(|&bid| market.pays(bid)) else { continue };
             if load <= left && market.is_open_this_round(bid.to) {
                 left -= load;
@@ -73,17 +73,8 @@ impl Upkeep {
         }
         offers
     }
-
-    fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
-        self.edges_to.reset(workers);
-        graph.for_each_tie(slot, |neighbour, edges| {
-            if let Some(owner) = graph.owner(neighbour) {
-                self.edges_to.add(owner, edges);
-            }
-        });
-    }
 }
 
 fn movable_load(graph: &impl LocalGraph, rank: Rank, slot: Slot) -> Option<u64> {
-    (graph.owner(slot) == Some(rank) && !graph.is_hub(slot)).then(|| graph.load(slot))
+    graph.is_movable(slot, rank).then(|| graph.load(slot))
 }
