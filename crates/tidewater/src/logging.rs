@@ -45,6 +45,16 @@ pub fn last_words(error: &anyhow::Error) {
         tracing::error!("{error:#}");
     } else {
         // The exit code must get through even if the words do not.
-        drop(writeln!(stderr(), "error: {error:#}"));
+        drop(writeln!(stderr(), "error: {error:#}{}", hint(error)));
+    }
+}
+
+/// The libraries' words for a wrong URL, such as "invalid HTTP version", say nothing of what to do.
+fn hint(error: &anyhow::Error) -> &'static str {
+    match error.downcast_ref() {
+        Some(tidewater_client::Error::Unreachable { .. }) => {
+            ". Is a cluster up at that --url? One with TLS needs https://, and perhaps --ca"
+        }
+        _ => "",
     }
 }

@@ -3,7 +3,7 @@
 mod screen;
 
 use std::cell::Cell;
-use std::io::{IsTerminal, Write, stdout};
+use std::io::{Write, stdout};
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -104,7 +104,7 @@ impl Stage<'_> {
         let subscriber = self.world.flags(Share::WHOLE).first().copied().unwrap_or_default();
         let commands =
             [format!("curl {gateway}/v1/subscribers/{subscriber}"), format!("curl '{gateway}/v1/rings?limit=3'")];
-        let mut screen = stdout().is_terminal().then(Screen::open).transpose()?;
+        let mut screen = Screen::open()?;
         if screen.is_none() {
             writeln!(stdout(), "The console is at {gateway}/\nTry: {}\nTry: {}", commands[0], commands[1])?;
         }

@@ -1,10 +1,11 @@
 //! The demo on a terminal.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use indicatif::HumanCount;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
+use ratatui::crossterm::terminal;
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::{Layout, Rect};
 use ratatui::style::{Color, Stylize};
@@ -18,13 +19,19 @@ use super::Scene;
 
 /// The charts are at least this many seconds wide, so that the first few do not fill them.
 const SPAN_SECONDS_MIN: f64 = 30.0;
+/// With less room than this, words run together and the panels are empty.
+const COLUMNS_MIN: u16 = 72;
+const ROWS_MIN: u16 = 16;
 
 /// The whole terminal, until this is dropped.
 pub struct Screen(DefaultTerminal);
 
 impl Screen {
-    pub fn open() -> io::Result<Self> {
-        ratatui::try_init().map(Self)
+    /// `None` if the output is no terminal, or too small a one. A container's or a serial line's often has no size at all.
+    pub fn open() -> io::Result<Option<Self>> {
+        let has_room = |(columns, rows)| columns >= COLUMNS_MIN && rows >= ROWS_MIN;
+        let is_usable = io::stdout().is_terminal() && terminal::size().is_ok_and(has_room);
+        is_usable.then(|| ratatui::try_init().map(Self)).transpose()
     }
 
     pub fn is_dismissed() -> io::Result<bool> {
