@@ -133,10 +133,12 @@ impl Drop for Cluster {
         if !std::thread::panicking() {
             return;
         }
-        for file in fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten() {
-            let log = fs::read_to_string(file.path()).unwrap_or_default();
+        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let kafka_members = entries(&self.dir().join("kafka")).flat_map(|disk| entries(&disk));
+        for file in entries(&self.dir().join("logs")).chain(kafka_members.map(|member| member.join("kafka.log"))) {
+            let log = fs::read_to_string(&file).unwrap_or_default();
             let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(TAIL_LINES)).collect();
-            eprintln!("--- {}\n{}", file.file_name().display(), tail.join("\n"));
+            eprintln!("--- {}\n{}", file.display(), tail.join("\n"));
         }
     }
 }
