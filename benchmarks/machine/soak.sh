@@ -9,8 +9,10 @@ seconds=${1:-3600} subscribers=${SUBSCRIBERS:-1000000} rate=${RATE:-25000}
 window=$((15 * subscribers / rate))
 # The window drops the base graph at once, so the graph takes one window to fill, and placement a little longer.
 warm_up=$((window * 3 / 2))
-if ((seconds < 2 * warm_up)); then
-    echo "Warming up takes $warm_up s. Give twice that or more, or fewer SUBSCRIBERS." >&2 && exit 2
+# What follows is judged in thirds, and each needs a minute to have figures of every kind.
+seconds_min=$((warm_up + (warm_up > 180 ? warm_up : 180)))
+if ((seconds < seconds_min)); then
+    echo "Warming up takes $warm_up s. Give $seconds_min s or more, or fewer SUBSCRIBERS." >&2 && exit 2
 fi
 python3 -m venv "$RESULTS/venv"
 "$RESULTS/venv/bin/pip" install --quiet --disable-pip-version-check matplotlib
