@@ -65,6 +65,33 @@ I expected much from keeping a sketch's inner and outer links apart, from leavin
 join, and from tallying without branches (`84e1517`). In replay on 4 workers a pass went from 1.3 s a million vertices to about
 1.2, which is near the noise. It is cache misses, and a renumbering helps far more. The change stayed because the code is plainer.
 
+### What it cost, and the cure
+
+That change also raised the moves that are undone among 10,000 pairs on 8 workers, and the test's one seed went from under its limit
+of 100 to 102. I loosened the test, which was wrong. The cause was leaving lone vertices out of the higher levels: with them put
+back, the mean over 200 seeds fell from 96 to 88. But even then 47 of those seeds broke the limit.
+
+Tracing the moves showed that most of those undone were of a vertex parted from its partner. The partner's worker is full, so the
+vertex goes elsewhere for balance alone, and has to come back to meet it. Such a vertex now waits, and the test has its limit again.
+
+| Who waits for a full worker | Undone among pairs: mean, worst | Cut of 200,000 on 64 workers (24 seeds) |
+|---|---|---|
+| Nobody | 96, 125 | 0.2524 |
+| Nobody, but heavier groups win a draw | 95, 119 | |
+| Any group that would gain there | 51, 65 | 0.2545, with a third more moves undone |
+| **Only a group with no neighbour where it is** | 51, 65 | 0.2517 |
+
+Otherwise it changes little. In replay, before and after, as means over 24 to 60 seeds. Only the last row's differences are beyond chance:
+
+| | Cut | Moves a vertex | Undone | Rounds | CPU seconds |
+|---|---|---|---|---|---|
+| 200,000 on 16 workers | 0.172, 0.172 | 2.74, 2.76 | 18,700, 18,900 | 55, 56 | 9.6, 9.7 |
+| On 64 | 0.253, 0.253 | 3.00, 3.00 | 8,560, 8,590 | 75, 74 | not run in turn |
+| Sparse, on 16 | 0.140, 0.140 | 2.77, 2.77 | 16,200, 16,200 | 79, 80 | 5.3, 5.4 |
+| Enron, on 16 | 0.366, 0.366 | 1.84, 1.84 | 2,500, 2,530 | 45, 44 | 0.7, 0.7 |
+| A grid of 160,000, on 16 | 0.023, 0.023 | 2.83, 2.83 | 11,400, 11,300 | 84, 84 | 4.1, 4.1 |
+| 100,000 pairs, on 16 | 0, 0 | 0.536, 0.530 | 134, **172** | 24, 23 | 1.5, 1.4 |
+
 ## Renumbering off the superstep's path
 
 Doing only the ordering in the background would have left most of the stall. Instead a whole renumbered copy is made from a pinned
