@@ -102,6 +102,19 @@ So checkpoints are the cause, and the rest was raised to 4 s (`0890d4f`). One ma
 queue, and a superstep's small frames are dropped with it. So small a graph also wears out its base every few seconds at these
 rates. The cure would be to pace the bytes within an upload, deltas included, and not only the pauses between uploads.
 
+Namespaces do lose packets once the narrow queue is on a hop of its own; on the sender's own interface, the kernel holds TCP back instead. With
+400,000 subscribers on 6 workers behind two such links (CUBIC, a queue of 10 ms), 40,000 updates a second and compressed checkpoints, one run of 30 s each:
+
+| | Packets dropped | TCP time-outs | Freshness p99, ms |
+|---|--:|--:|--:|
+| As it is | 204 | 5 | 317 |
+| The store's receive buffers held to 32 kB, which bounds what an upload has in flight | 1 | 0 | 138 |
+| No checkpoints | 0 | 0 | 34 |
+
+So a small send buffer would win back about two thirds. It was not built. The store's HTTP client has no such setting, so we would have to bring
+our own, with its TLS and proxies; a distant store would be held to 32 kB a round trip; and it would not have helped the separate machines, where
+a worker uploads over loopback to its machine's S3 gateway, and it is SeaweedFS that then fills the link.
+
 ## Claiming an epoch
 
 The control state lists the members once for the epoch and once for each checkpoint. Each coordinator now compresses it once an epoch:

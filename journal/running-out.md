@@ -40,7 +40,12 @@ I first allowed 330 bytes a row, as the sizing does, and the test's own graph fi
 | At rest | 102 | 349 | 665 |
 
 A gateway cannot know which vertices are new, so it allows the worst. A call graph then gets a quarter of the room in one superstep, and is
-measured before it gets more. Without a `memory_limit` nothing is counted. Batches are counted against a chunk, but are themselves held only by each gateway's own limit.
+measured before it gets more. Without a `memory_limit` nothing is counted.
+
+The price, for 22.6M edges through four gateways onto six workers, on Kafka, one run each: 21 s with no limit, and 26 s with 2 GiB each. With 600 MiB,
+which the graph only just fits, it had been 22 s and a peak of 593 MiB; now a superstep takes about one chunk, and half were in after 45 s.
+
+Batches are counted against a chunk, but are themselves held only by each gateway's own limit.
 
 ## Full disks
 
