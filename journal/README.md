@@ -19,6 +19,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
+| [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |

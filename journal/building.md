@@ -57,7 +57,7 @@ A round lasts as long as its busiest worker, so larger ones waste more of the ot
 
 Rounds already take half of the time, so larger ones buy a fifth more speed with twice the delay. The price is that building under
 a stream is still slow at that size: half a minute or more for each early pass. The first update after a long lull can wait
-for one large round, or a renumbering: two or three seconds.
+for one large round: two or three seconds.
 
 ## Planning: a wrong guess
 
@@ -106,7 +106,7 @@ cut of about 40% (seed 320; not verified):
 | Hash, for 30 s | | 23 / 69 / 138 |
 
 The copy took 16 s to make, as background work gets a tenth of a busy core, and it is a second partition in memory meanwhile. So
-after an import, or five seconds without updates, renumbering is still done on the spot.
+after an import, renumbering is still done on the spot. At first it was in a lull too, which was [a mistake](stalls.md).
 
 Fuzzed frames then found that a garbled letter could countermand a worker's own move and trip an assertion. It now ends the epoch.
 
