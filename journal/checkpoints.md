@@ -2,7 +2,7 @@
 
 ## The problem
 
-At full size the graph is about 65 GB when written out (one worker's base measured 110 MB), which takes minutes to store. With whole checkpoints only, a
+At full size the graph was about 65 GB when written out (one worker's base measured 110 MB; [it is now a third of that](recovery.md#the-48-seconds)), which takes minutes to store. With whole checkpoints only, a
 recovery would replay minutes of the log through the one sequencer, and could not be fresh again in ten seconds.
 
 ## What a delta is

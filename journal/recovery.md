@@ -30,10 +30,10 @@ last latency, so that a busy store is not given more to do. Objects are fetched 
 
 That is a small gain, and the profile is now flat. Computing took 2.3 s in another run after. What changed:
 
-- A base holds ties as they are packed, and is read from its parts. Counting, rehashing and checking prefetch.
+- A base is read from its parts. Counting, rehashing and checking prefetch.
 - Replay prefetches. Alternating on the same deltas (13 MB on one worker), two workers took 0.52 and 0.59 s without, and 0.40
   and 0.31 s with. I had hoped for a third of the time.
-- Placement sits out three supersteps, and the first does not renumber in the foreground. Before that, those three spent 0.8 s
+- Placement sits out the catching up, and the first superstep does not renumber in the foreground. Before that, the first three spent 0.8 s
   on moves, and in one recovery during building the first spent 3.1 s after it had published.
 - The first superstep goes back to the log until what has arrived meanwhile is small.
 - **A recovery just after building lost the placement:** it came back with a cut of 65%. A journal that had overflowed was noticed
@@ -47,6 +47,68 @@ or two workers; they are now scattered by another hash.
 That run also says that ten seconds is out of reach under hash: it costs 10 s of CPU and 400 MB of values for each 5M edges, on only
 24 workers.
 
+## The 48 seconds
+
+On separate machines a loss then took 48 s to be fresh: 2 noticing, 17 fetching, 5 reading, 8 computing, 3 publishing and 13 catching
+up. I took the causes apart on one shared machine (load average 20 to 230), with 2.68M subscribers placed on 4 workers and a spare,
+seed 9101. "Before" is `67ab8bb`. None of these figures is from separate machines, and ten seconds is still out of reach there:
+noticing, computing and publishing alone are 13.
+
+### Bytes (`7d47629`)
+
+| | Before | zstd over the same bytes | Chosen |
+|---|---|---|---|
+| One worker's base, placed | 95 to 101 MB | 75 MB | 29 to 31 MB, or 5.9 bytes an edge |
+| Bases by hash, 9M edges on 24 workers | 26.9 bytes an edge | | 13.4 |
+| A delta of the stream | 652 kB | 290 kB; 279 at level 3 | zstd, level 1 |
+| The deltas of an import | 48 bytes an edge | 35 | the same |
+
+A compressor alone does little for a base, whose fields take turns. So a tie between two vertices of one worker is written once,
+neighbours are steps from each other, and each byte of each kind of number is compressed by itself.
+
+With SeaweedFS behind 100 Mbit/s, which is about what each of those spares got, and 20,000 updates a second, in seconds:
+
+| One run each, both verified by sample | Fetching | Reading the base | Full run | Fresh again after |
+|---|---|---|---|---|
+| Before | 7.9 | 0.33 | 3.8 | 15.5 |
+| After | 2.6 | 0.48 | 2.3 | 8.0 |
+
+The full run's difference is mostly the machine's mood. Reading did get dearer. It first took 0.70 to 0.84 s of CPU, with a list for each
+vertex of the ties that earlier ones pass on, and 0.48 to 0.53 with those kept by blocks (`a7973de`).
+
+A base is now replaced when the deltas, before compression, are as large as it is. By those sizes, that is about 1.6 times as often
+as before, for half of the bytes. I suspected that a base from before placement was kept too long. It stays until three newer ones have replaced it, but the
+peak is the same either way, and keeping fewer would take away what trimming the log relies on.
+
+### Catching up (`448ff5c`)
+
+I expected a fault, and found a geometric series. Each superstep takes in what arrived during the last, and a large one is a sweep that
+costs half a full run. Those 40 workers each had fifteen times the updates that they have at full size. On top of that came the epoch's first
+base, and from the fourth superstep a survey of the placement. Both now wait until supersteps stop getting shorter. Seconds for each superstep, from
+the full run on, at 80,000 updates a second, in the order run:
+
+| Cores for the whole cluster | | | | | | |
+|---|---|---|---|---|---|---|
+| 5 | Before | 3.8 | 1.3 | 0.6 | 0.3 | 0.2 |
+| | After | 3.4 | 0.9 | 0.3 | 0.2 | 0.1 |
+| 2 | Before | 7.0 | 5.2 | 4.1 | 3.4 | 2.9 |
+| | After | 6.7 | 3.3 | 2.2 | 1.4 | 1.1 |
+| | Before | 8.6 | 6.2 | 4.3 | 3.6 | |
+| | After | 8.2 | 3.9 | 2.2 | 1.7 | 1.3 |
+
+Two cores cannot carry that stream and a base too: once it began, supersteps rose to 1.9 s again. The price is that a second failure in
+those seconds replays that much more of the log.
+
+### What gained little or nothing
+
+- Survivors now index their partitions, and the lead starts on the log, before they wait for the spares (`4e48837`). That takes their 0.4 s off the
+  path, which helps only where they are slower than the spares, as with fifteen to a machine.
+- The full run's profile is flat. From a restart to its first result a worker used 3.2 to 4.0 s of CPU, about a quarter of it in the program's own
+  rounds and a tenth in the kernel. Huge pages cut the faults from 170,000 to 20,000, and used 4.2 and 5.3 s and more memory.
+- Parsing parts while others are fetched could hide 0.5 s of the 8. It would make the reader a state machine, so I did not build it.
+- With no spare, one worker reads the lost partition besides its own. That took 1.4 to 2.2 s more, and taking in a third of it 1.0 to 1.4 s,
+  with prefetching or without. Among many workers only the first remains.
+
 ## Why not rebuild only what was lost
 
 The spare must fetch, read and index a partition, compute every round for it, and fill a home's table, on one core. The
@@ -54,9 +116,10 @@ survivors do the same at the same time on theirs. So if they kept their graph or
 traffic, and then wait for the spare. To save *time*, the lost partition would have to be split among many workers, the homes
 would have to stay as they were, and every survivor would have to roll back its values, tallies and groups to the last cut. That is a second
 engine, which would run only when things are going wrong. I built neither it nor the smaller idea of a pinned graph.
+Behind the slow link above, the spare alone was busy for 3.6 s of loading and 2.3 of the full run, which with noticing is all of the 8.
 
 Also left undone: sending ids only in a full run's first round; and keeping groups together when there are too few spares, which needs one more
-exchange to tell mirrors of the new owners. One worker still reads each such partition besides its own; that was not timed.
+exchange to tell mirrors of the new owners.
 
 ## Imports
 
