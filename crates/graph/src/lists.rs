@@ -62,7 +62,7 @@ impl<T: Item> Lists<T> {
     /// Makes room for `slot_count` lists.
     pub(crate) fn grow(&mut self, slot_count: Slot) {
         while self.pages.len() * PAGE_SLOTS < slot_count as usize {
-            self.pages.push(Page::new(&[], [0; PAGE_SLOTS + 1], 0));
+            self.pages.push(Page::empty());
             self.earliest.push(Time::MAX);
         }
     }
@@ -207,15 +207,14 @@ impl<T: Item> Lists<T> {
         due
     }
 
-    /// Hands over every list in order, and lets go of each page as soon as it is done.
-    pub(crate) fn drain(mut self, mut visit: impl FnMut(Slot, &[T])) {
-        for (page, first) in self.pages.into_iter().zip((0..).step_by(PAGE_SLOTS)) {
-            for (offset, slot) in (0..PAGE_SLOTS).zip(first..) {
-                match page.is_long(offset).then(|| self.long.remove(&slot)).flatten() {
-                    Some(long) => visit(slot, &long.to_vec()),
-                    None => visit(slot, page.list(offset)),
-                }
-            }
+    /// Lets go of a list, once all before it have gone. A page goes with its last list.
+    pub(crate) fn release(&mut self, slot: Slot) {
+        let (number, offset) = locate(slot);
+        if self.pages[number].is_long(offset) {
+            self.long.remove(&slot);
+        }
+        if offset == PAGE_SLOTS - 1 {
+            self.pages[number] = Page::empty();
         }
     }
 

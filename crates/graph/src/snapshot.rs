@@ -19,12 +19,13 @@ const MALFORMED: FormatError = FormatError::Malformed("graph");
 const FREE: Slot = Slot::MAX;
 
 impl Graph {
-    /// The graph without its free slots, as bytes in parts of about `part_bytes`.
+    /// The graph without its free slots, as bytes in parts of about `part_bytes`. Most of the work is done as they are
+    /// asked for.
     ///
     /// While a pinned view is held, each page that the partition changes exists twice. So this lets go of each page once
     /// it is written.
-    pub fn into_parts(self, part_bytes: usize) -> Vec<Vec<u8>> {
-        let Self { rank, index, places, owned, flagged, ties } = self;
+    pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+        let Self { rank, index, places, owned, flagged, mut ties } = self;
         let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
@@ -35,16 +36,21 @@ impl Graph {
         drop((index, places));
         writer.put(Column::Other, flagged.count_ones(..) as u32);
         flagged.ones().for_each(|slot| writer.put(Column::Other, dense[slot]));
-        let mut unwritten = Vec::new();
-        ties.drain(|slot, ties| {
-            if let Some(&number) = dense.get(slot as usize).filter(|&&number| number != FREE) {
-                let new = ties.iter().filter(|tie| tie.other > slot || !owned.contains(tie.other as usize));
-                unwritten.clear();
-                unwritten.extend(new.map(|tie| Tie { other: dense[tie.other as usize], link: tie.link }));
-                write_ties(&mut writer, number, &mut unwritten);
+        let (mut slots, mut unwritten) = (0..dense.len() as Slot, Vec::new());
+        std::iter::from_fn(move || {
+            while !writer.has_full_part()
+                && let Some(slot) = slots.next()
+            {
+                if dense[slot as usize] != FREE {
+                    unwritten.clear();
+                    let new = ties.iter(slot).filter(|tie| tie.other > slot || !owned.contains(tie.other as usize));
+                    new.for_each(|tie| unwritten.push(Tie { other: dense[tie.other as usize], link: tie.link }));
+                    write_ties(&mut writer, dense[slot as usize], &mut unwritten);
+                }
+                ties.release(slot);
             }
-        });
-        writer.finish()
+            writer.take_part()
+        })
     }
 
     /// The inverse of [`Graph::into_parts`], but for the order of each vertex's ties.
@@ -187,7 +193,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(100))]
         #[test]
         fn a_graph_reads_back_from_parts_of_any_size(graph in graph(), part_bytes in prop_oneof![0..500_usize, Just(1 << 20)]) {
-            let mut parts = graph.clone().into_parts(part_bytes);
+            let mut parts = Vec::from_iter(graph.clone().into_parts(part_bytes));
             prop_assert_eq!(contents(&read(&parts).unwrap()), contents(&graph));
             parts.pop();
             prop_assert!(read(&parts).is_err());
@@ -195,7 +201,7 @@ mod tests {
 
         #[test]
         fn a_changed_byte_causes_no_panic(graph in graph(), at: prop::sample::Index, byte: u8) {
-            let mut parts = graph.into_parts(1 << 20);
+            let mut parts = Vec::from_iter(graph.into_parts(1 << 20));
             *at.get_mut(&mut parts[0]) = byte;
             drop(read(&parts));
         }

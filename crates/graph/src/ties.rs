@@ -103,14 +103,9 @@ impl Ties {
         self.packed.take_due(horizon).into_iter().map(|(slot, tie)| (slot, tie.key()))
     }
 
-    /// Hands over every slot's ties in order, and lets go of them as it goes.
-    pub(crate) fn drain(self, mut visit: impl FnMut(Slot, &[Tie])) {
-        let mut ties = Vec::new();
-        self.packed.drain(|slot, packed| {
-            ties.clear();
-            ties.extend(packed.iter().map(|&tie| unpack(slot, tie, &self.whole)));
-            visit(slot, &ties);
-        });
+    /// Lets go of a slot's ties, once all before it have gone.
+    pub(crate) fn release(&mut self, slot: Slot) {
+        self.packed.release(slot);
     }
 }
 

@@ -19,6 +19,9 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough that
 /// its machine spends only one part in this many of the time on bases, however slow they are to store.
 const TIME_PER_STORING: u32 = 4;
+/// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting at
+/// each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
+const TIME_PER_ENCODING: u32 = 6;
 /// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
 const REST_MAX: Duration = Duration::from_secs(4);
 
@@ -148,21 +151,39 @@ struct Depot {
 
 impl Depot {
     async fn save_base(&self, graph: Graph, progress: &Progress) {
-        let (rank, members, runtime) = (graph.rank(), &self.epoch.members, &self.host.runtime);
+        let (rank, members) = (graph.rank(), &self.epoch.members);
         let neighbours = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
-        let part_bytes = self.epoch.settings.limits.base_part_bytes;
-        let parts = runtime.offload(move || graph.into_parts(part_bytes)).await;
+        let parts = self.encode(graph, progress).await;
         progress.bytes.store(parts.iter().map(Vec::len).sum(), Ordering::Relaxed);
         let (count, mut rest) = (parts.len(), Duration::ZERO);
         // The first part goes last, so that no base looks whole before it is.
         for (number, part) in parts.into_iter().enumerate().rev() {
-            if !progress.is_unhurried.load(Ordering::Relaxed) {
-                runtime.sleep(rest).await;
-            }
+            self.rest(rest, progress).await;
             let mut heading = Vec::new();
             append(&mut heading, &(count, part.len()));
             let took = self.save(Kind::Base(rank, number), vec![heading, part], progress).await;
-            rest = REST_MAX.min(took * (TIME_PER_STORING * neighbours - 1));
+            rest = took * (TIME_PER_STORING * neighbours - 1);
+        }
+    }
+
+    async fn encode(&self, graph: Graph, progress: &Progress) -> Vec<Vec<u8>> {
+        let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
+        let (mut began, mut parts) = (runtime.now(), Vec::new());
+        let mut encoder = runtime.offload(move || graph.into_parts(part_bytes)).await;
+        loop {
+            self.rest((runtime.now() - began) * (TIME_PER_ENCODING - 1), progress).await;
+            began = runtime.now();
+            let (Some(part), remainder) = runtime.offload(move || (encoder.next(), encoder)).await else {
+                return parts;
+            };
+            parts.push(part);
+            encoder = remainder;
+        }
+    }
+
+    async fn rest(&self, duration: Duration, progress: &Progress) {
+        if !progress.is_unhurried.load(Ordering::Relaxed) {
+            self.host.runtime.sleep(duration.min(REST_MAX)).await;
         }
     }
 

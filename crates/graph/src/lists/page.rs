@@ -25,6 +25,10 @@ impl<T: Copy> Page<T> {
         Self { items: join(&[items]), long, starts }
     }
 
+    pub(super) fn empty() -> Self {
+        Self::new(&[], [0; PAGE_SLOTS + 1], 0)
+    }
+
     #[inline]
     pub(super) fn list(&self, offset: usize) -> &[T] {
         &self.items[self.start(offset)..self.start(offset + 1)]

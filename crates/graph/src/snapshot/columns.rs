@@ -3,6 +3,8 @@
 //! A compressor makes little of records whose fields take turns. So within a part each kind of number has a column, and
 //! each of a column's four bytes is compressed by itself. Numbers must be taken in the order in which they were put.
 
+use std::collections::VecDeque;
+
 use tidewater_model::format::{FormatError, append, take};
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -31,7 +33,7 @@ pub(super) struct Writer {
     columns: [Vec<u32>; COLUMNS],
     count: usize,
     count_max: usize,
-    parts: Vec<Vec<u8>>,
+    parts: VecDeque<Vec<u8>>,
     compressor: Compressor<'static>,
 }
 
@@ -39,7 +41,7 @@ impl Writer {
     pub(super) fn new(part_bytes: usize) -> Self {
         let count_max = (part_bytes / BYTES_PER_NUMBER).clamp(1, PART_NUMBERS_MAX);
         let compressor = Compressor::new(LEVEL).expect("the level exists");
-        Self { columns: Default::default(), count: 0, count_max, parts: Vec::new(), compressor }
+        Self { columns: Default::default(), count: 0, count_max, parts: VecDeque::new(), compressor }
     }
 
     #[inline]
@@ -51,9 +53,16 @@ impl Writer {
         self.count += 1;
     }
 
-    pub(super) fn finish(mut self) -> Vec<Vec<u8>> {
-        self.close_part();
-        self.parts
+    pub(super) fn has_full_part(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// The oldest part, full or not. `None` once every number has been taken.
+    pub(super) fn take_part(&mut self) -> Option<Vec<u8>> {
+        if self.parts.is_empty() && self.count > 0 {
+            self.close_part();
+        }
+        self.parts.pop_front()
     }
 
     #[cold]
@@ -72,7 +81,7 @@ impl Writer {
             column.clear();
         }
         part.shrink_to_fit();
-        self.parts.push(part);
+        self.parts.push_back(part);
         self.count = 0;
     }
 }
