@@ -58,7 +58,8 @@ impl Seen {
             None => self.open_blocks.entry(block).or_default(),
         };
         let outcome = change(offsets);
-        if offsets.len() == BLOCK {
+        // Counting goes through every run, so it waits until the block's last number has come.
+        if offsets.contains(offset(BLOCK - 1)) && offsets.len() == BLOCK {
             self.open_blocks.remove(&block);
             self.full_blocks.insert(block);
         }
