@@ -34,4 +34,8 @@ impl LocalGraph for Partition {
     fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
         self.tie_slice(slot).calls().for_each(|(other, calls)| visit(other, calls.edges()));
     }
+
+    fn prefetching(&self, slots: &[Slot]) -> impl Iterator<Item = Slot> {
+        Graph::prefetching(self, slots, |slot| self.prefetch_place(slot))
+    }
 }

@@ -24,6 +24,11 @@ pub trait LocalGraph {
     fn is_movable(&self, slot: Slot, rank: Rank) -> bool {
         self.owner(slot) == Some(rank) && !self.is_hub(slot)
     }
+
+    /// Goes through some slots whose ties, and whose neighbours' owners, are about to be looked at.
+    fn prefetching(&self, slots: &[Slot]) -> impl Iterator<Item = Slot> {
+        slots.iter().copied()
+    }
 }
 
 /// What every worker knows about one worker, as of the last superstep.

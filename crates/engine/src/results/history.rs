@@ -146,7 +146,7 @@ fn changes_level(schema: &Schema, before: &[u8], after: &[u8]) -> bool {
     schema.columns.iter().any(|column| {
         let start = end;
         end += column.bytes;
-        column.meaning != Meaning::Id && before[start..end] != after[start..end]
+        column.meaning != Meaning::Id && before[start..end].iter().ne(&after[start..end])
     })
 }
 

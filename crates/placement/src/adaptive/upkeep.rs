@@ -1,6 +1,6 @@
 //! Keeps a good placement good, at a cost that follows the changes and not the size of the partition.
 //!
-//! A vertex whose ties have changed is looked at while they are still in the cache. If it has come to belong clearly
+//! A vertex whose ties have changed is looked at in the same superstep. If it has come to belong clearly
 //! elsewhere it is *restless*, and is offered in the next round.
 
 use tidewater_model::Rank;
@@ -15,6 +15,8 @@ use crate::{LocalGraph, Offer, Request, Slot};
 const ATTENTIVE_LOAD: u64 = 32;
 /// The most ties that upkeep looks at in one superstep, and again in one round.
 const TIES_MAX: u64 = 500_000;
+/// Enough vertices for prefetching to get ahead.
+const NOTICED_AT_ONCE: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
@@ -35,18 +37,19 @@ impl Upkeep {
     pub(super) fn notice(&mut self, graph: &impl LocalGraph, market: &Market, changed: &[Slot], dice: &mut Dice) {
         changed.iter().for_each(|&slot| self.changed.push(slot));
         let mut ties = 0;
-        while ties < TIES_MAX
-            && let Some(slot) = self.changed.pop()
-        {
-            ties += 1;
-            let Some(load) = movable_load(graph, market.rank, slot) else { continue };
-            if load > ATTENTIVE_LOAD && dice.below(load as usize) as u64 >= ATTENTIVE_LOAD {
-                continue;
-            }
-            ties += load;
-            self.edges_to.count_edges(graph, slot, market.workers());
-            if market.bid(load, &self.edges_to, 0).is_some_and(|bid| market.pays(bid)) {
-                self.restless.push(slot);
+        while ties < TIES_MAX && self.has_backlog() {
+            let batch = Vec::from_iter(std::iter::from_fn(|| self.changed.pop()).take(NOTICED_AT_ONCE));
+            for slot in graph.prefetching(&batch) {
+                ties += 1;
+                let Some(load) = movable_load(graph, market.rank, slot) else { continue };
+                if load > ATTENTIVE_LOAD && dice.below(load as usize) as u64 >= ATTENTIVE_LOAD {
+                    continue;
+                }
+                ties += load;
+                self.edges_to.count_edges(graph, slot, market.workers());
+                if market.bid(load, &self.edges_to, 0).is_some_and(|bid| market.pays(bid)) {
+                    self.restless.push(slot);
+                }
             }
         }
     }
