@@ -15,7 +15,7 @@ use self::renumbering::{Arrears, Missed};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
-use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Place, Slot, SlotSet, prefetch};
+use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,16 +42,6 @@ pub struct Partition {
     highest_owner: Rank,
     /// Kept while a renumbered copy is being made.
     arrears: Option<Arrears>,
-}
-
-/// One end's share of an edit to an edge.
-#[derive(Clone, Copy)]
-struct Half {
-    slot: Slot,
-    other: Slot,
-    /// The edit's position among the others.
-    edit: u32,
-    is_src: bool,
 }
 
 impl Deref for Partition {
@@ -133,14 +123,24 @@ impl Partition {
         }
     }
 
-    /// Prepares for changes to the ties of a batch of owned vertices, and to the watchers of mirrors.
-    fn prefetch_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        let (ties, watchers) = (self.ties.lists(), &self.watchers);
-        slots
-            .clone()
-            .for_each(|slot| if self.owns(slot) { ties.prefetch_page(slot) } else { watchers.prefetch_page(slot) });
+    /// Prepares for changes to the ties of a batch of vertices.
+    pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
+        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
+        self.index.prefetch(ids, |slot| {
+            self.prefetch_place(slot);
+            if self.owns(slot) {
+                self.ties.lists().prefetch_page(slot)
+            } else {
+                self.watchers.prefetch_page(slot)
+            }
+            slots.push(slot);
+        });
         for slot in slots {
-            if self.owns(slot) { ties.prefetch_for_change(slot) } else { watchers.prefetch_for_change(slot) }
+            if self.owns(slot) {
+                self.ties.lists().prefetch_for_change(slot)
+            } else {
+                self.watchers.prefetch_for_change(slot)
+            }
         }
     }
 
@@ -158,38 +158,14 @@ impl Partition {
         self.changes.is_everything = true;
     }
 
-    /// Changes edges, each at whichever of its ends are owned here. An edit sees the link from its edge's first end.
-    ///
-    /// The ends are changed in the order of their slots, so that a page is fetched once for all of its changes. The
-    /// changes of one tie keep their order.
-    pub fn edit_edges(&mut self, edits: &[(End, End, impl Fn(Link) -> Link)]) {
-        let mut halves = Vec::with_capacity(2 * edits.len());
-        for (batch, first) in edits.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)) {
-            let ids = batch.iter().flat_map(|(src, dst, _)| [src.id, dst.id]);
-            self.index.prefetch(ids, |slot| self.prefetch_place(slot));
-            for (&(src, dst, _), edit) in batch.iter().zip(first..) {
-                let (src, dst) = (self.admit(src), self.admit(dst));
-                let both = [
-                    Half { slot: src, other: dst, edit, is_src: true },
-                    Half { slot: dst, other: src, edit, is_src: false },
-                ];
-                halves.extend(both.into_iter().filter(|half| self.owns(half.slot)));
-            }
+    /// Changes the edge from `src` to `dst`, at whichever of its ends are owned here. `edit` sees the link from `src`.
+    pub fn edit_edge(&mut self, src: End, dst: End, edit: impl Fn(Link) -> Link) {
+        let (src, dst) = (self.admit(src), self.admit(dst));
+        if self.owns(src) {
+            self.edit_link(src, dst, &edit);
         }
-        halves.sort_unstable_by_key(|half| u64::from(half.slot) << u32::BITS | u64::from(half.edit));
-        for batch in halves.chunks(PREFETCH_BATCH) {
-            for half in batch {
-                prefetch(&edits[half.edit as usize].2);
-                self.index.prefetch_id(half.slot);
-                self.index.prefetch_id(half.other);
-                self.prefetch_place(half.other);
-            }
-            let mirrors = batch.iter().map(|half| half.other).filter(|&other| !self.owns(other));
-            self.prefetch_for_change(batch.iter().map(|half| half.slot).chain(mirrors));
-            for &Half { slot, other, edit, is_src } in batch {
-                let edit = &edits[edit as usize].2;
-                self.edit_link(slot, other, |link| if is_src { edit(link) } else { edit(link.reversed()).reversed() });
-            }
+        if self.owns(dst) {
+            self.edit_link(dst, src, |link| edit(link.reversed()).reversed());
         }
     }
 

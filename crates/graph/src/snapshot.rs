@@ -170,9 +170,8 @@ mod tests {
             for (src, dst, weight, time) in edges {
                 match weight {
                     _ if src == dst => partition.set_flag(end(src), true),
-                    0 => partition.edit_edges(&[(end(src), end(dst), Link::without_made)]),
-                    _ => partition
-                        .edit_edges(&[(end(src), end(dst), |link: Link| link.with_calls_made(weight, time, None))]),
+                    0 => partition.edit_edge(end(src), end(dst), Link::without_made),
+                    _ => partition.edit_edge(end(src), end(dst), |link| link.with_calls_made(weight, time, None)),
                 }
             }
             partition.tidy();

@@ -6,7 +6,7 @@
 use tidewater_graph::{End, Link, Place};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
-use tidewater_model::{BulkChunk, Change, Edge, Time};
+use tidewater_model::{BulkChunk, Change, Edge};
 
 use super::laps::{Laps, Pace};
 use super::run::Run;
@@ -15,9 +15,6 @@ use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
 use crate::lead::{AdmittedChunk, Agenda, Sequenced, Wave, address, ends};
 use crate::tasks::RETRY_PAUSE;
-
-/// Enough for each page of a large partition to get several, in a few megabytes.
-const EDITS_AT_ONCE: usize = 1 << 16;
 
 impl Run {
     /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
@@ -116,32 +113,24 @@ impl Run {
     }
 
     fn change_partition(&mut self, inbox: Inbox) -> Result<(), FormatError> {
-        let mut edits = Vec::new();
-        for item in inbox.items::<(Sequenced, Place, Place)>(Lane::Updates) {
-            let (_, (Sequenced { change, horizon }, caller, callee)) = item?;
-            let (src, dst) = ends(change);
-            let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
-            match change {
-                Change::Insert(edge) => edits.push((src, dst, edit(Some((edge.weight, edge.time, horizon))))),
-                Change::Expire { .. } => edits.push((src, dst, edit(None))),
-                Change::Flag(_) => self.partition.set_flag(src, true),
-                Change::Unflag(_) => self.partition.set_flag(src, false),
-            }
-            if edits.len() == EDITS_AT_ONCE {
-                self.partition.edit_edges(&edits);
-                edits.clear();
+        let partition = &mut self.partition;
+        for batch in inbox.batches::<(Sequenced, Place, Place)>(Lane::Updates) {
+            let (_, batch) = batch?;
+            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(ends(update.change))));
+            for (Sequenced { change, horizon }, caller, callee) in batch {
+                let (src, dst) = ends(change);
+                let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
+                match change {
+                    Change::Insert(edge) => {
+                        partition.edit_edge(src, dst, |link| link.with_calls_made(edge.weight, edge.time, horizon));
+                    }
+                    Change::Expire { .. } => partition.edit_edge(src, dst, Link::without_made),
+                    Change::Flag(_) => partition.set_flag(src, true),
+                    Change::Unflag(_) => partition.set_flag(src, false),
+                }
             }
         }
-        self.partition.edit_edges(&edits);
         Ok(())
-    }
-}
-
-/// Adds calls of some weight at some time, which meet a horizon. Given none, it removes the edge.
-fn edit(calls: Option<(u32, Time, Option<Time>)>) -> impl Fn(Link) -> Link {
-    move |link| match calls {
-        Some((weight, time, horizon)) => link.with_calls_made(weight, time, horizon),
-        None => link.without_made(),
     }
 }
 

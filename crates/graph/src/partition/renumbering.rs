@@ -62,9 +62,7 @@ impl Partition {
         let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
         while left > 0 {
             let count = left.min(PREFETCH_BATCH);
-            let (ids, mut slots) = (missed.range(..count).flat_map(Missed::ends).map(|end| end.id), Vec::new());
-            renumbered.copy.index.prefetch(ids, |slot| slots.push(slot));
-            renumbered.copy.prefetch_for_change(slots.into_iter());
+            renumbered.copy.prefetch_for_change(missed.range(..count).flat_map(Missed::ends).map(|end| end.id));
             missed.drain(..count).for_each(|change| renumbered.follow(change));
             left -= count;
         }
@@ -149,11 +147,11 @@ mod tests {
         };
         let (src, dst) = (end(src), end(dst));
         match (kind, partition.index.slot(src.id)) {
-            (0, _) => partition.edit_edges(&[(src, dst, |link: Link| link.with_calls_made(1, 1, None))]),
+            (0, _) => partition.edit_edge(src, dst, |link| link.with_calls_made(1, 1, None)),
             (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
             (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
             (3, _) => drop(partition.tidy()),
-            _ => partition.edit_edges(&[(src, dst, |_| Link::default())]),
+            _ => partition.edit_edge(src, dst, |_| Link::default()),
         }
     }
 
