@@ -33,6 +33,8 @@ impl<P: Program> Incremental<P> {
                 strangers.push((change.slot, place.owner()));
             }
         }
+        // Every round goes through these, so they are put in the order of memory. Each tie's changes stay in theirs.
+        work.ties.sort_by_key(|change| change.slot);
         work.agitated = work.due.take_sorted();
         let vanished = work.agitated.extract_if(.., |slot| !partition.exists(*slot));
         work.vanished = vanished.filter(|&slot| !changes.created.contains(slot)).collect();
