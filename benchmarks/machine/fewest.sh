@@ -4,6 +4,6 @@
 
 for workers in ${WORKERS:-6}; do
     start --workers "$workers" --log kafka
-    run "fewest-$workers" 200000 40 --subscribers 10000000 --reads 20000 --writers 8 --bulk --settle 900 \
+    run "fewest-$workers" 200000 40 --subscribers "${SUBSCRIBERS:-10000000}" --reads 20000 --writers 8 --bulk --settle 900 \
         --verify sampled
 done

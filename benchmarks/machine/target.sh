@@ -2,7 +2,7 @@
 # 10M subscribers on Kafka: the target rate, then higher ones, then the slow cases. One cluster serves for all.
 . "$(dirname "$0")/common.sh"
 
-load=(--subscribers 10000000 --reads 20000 --writers 8)
+load=(--subscribers "${SUBSCRIBERS:-10000000}" --reads 20000 --writers 8)
 start --workers "${WORKERS:-24}" --log kafka
 run target 200000 60 "${load[@]}" --bulk --settle 600
 # The graph's checksum, which the last run checks, covers these too.
