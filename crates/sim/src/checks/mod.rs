@@ -17,7 +17,7 @@ use crate::world::CHECKPOINTS;
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 11] = [
+const EXCUSES: [(&str, &str); 12] = [
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
@@ -28,7 +28,8 @@ const EXCUSES: [(&str, &str); 11] = [
     ("the control log is unavailable", "control appends retried"),
     ("could not save a checkpoint", "checkpoint writes retried"),
     ("could not cache a checkpoint", "checkpoints not cached"),
-    ("could not", "chores put off"),
+    ("could not collect old checkpoints", "collections of checkpoints put off"),
+    ("could not trim the logs", "trims of the logs put off"),
 ];
 
 /// A check that failed.
