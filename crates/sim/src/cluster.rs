@@ -11,8 +11,8 @@ use tidewater_host::{Address, Host};
 
 use crate::echo::Echo;
 use crate::history::History;
-use crate::plan::Plan;
 use crate::poll::Poll;
+use crate::setup::Setup;
 use crate::shuffler::Shuffler;
 use crate::world::{Process, Shelves, World};
 
@@ -45,18 +45,18 @@ pub(crate) struct Node {
 pub(crate) struct Cluster {
     pub world: Arc<World>,
     /// Nodes take it as it is when they start.
-    pub plan: Mutex<Plan>,
+    pub setup: Mutex<Setup>,
     pub history: History,
     nodes: Mutex<Vec<Node>>,
 }
 
 impl Cluster {
-    pub(crate) fn start(world: &Arc<World>, plan: Plan) -> Arc<Self> {
-        tracing::info!("{plan:?}");
+    pub(crate) fn start(world: &Arc<World>, setup: Setup) -> Arc<Self> {
+        tracing::info!("{setup:?}");
         let roles =
-            [(Role::Coordinator, 2), (Role::Gateway, 2), (Role::Worker, plan.workers), (Role::Spare, plan.spares)];
+            [(Role::Coordinator, 2), (Role::Gateway, 2), (Role::Worker, setup.workers), (Role::Spare, setup.spares)];
         let (world, history) = (Arc::clone(world), History::default());
-        let cluster = Arc::new(Self { world, plan: Mutex::new(plan), history, nodes: Mutex::default() });
+        let cluster = Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default() });
         for role in roles.into_iter().flat_map(|(role, count)| vec![role; count]) {
             cluster.boot(cluster.add(role));
         }
@@ -66,7 +66,7 @@ impl Cluster {
     /// Returns the number of a new node, which is not running yet.
     pub(crate) fn add(&self, role: Role) -> usize {
         let mut nodes = self.nodes.lock();
-        let machine = nodes.len() % self.plan.lock().machines;
+        let machine = nodes.len() % self.setup.lock().machines;
         nodes.push(Node { role, machine, disk: Arc::default(), process: None, reader: None });
         nodes.len() - 1
     }
@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
-        let Plan { workers: expected_workers, settings, .. } = self.plan.lock().clone();
+        let Setup { workers: expected_workers, settings, .. } = self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.dice().u64(..));
         let config = CoordinatorConfig { address, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
         let coordinator = Coordinator::new(host, config.clone());
@@ -173,7 +173,7 @@ impl Cluster {
             is_spare: node.role == Role::Spare,
             memory_limit: Some(MEMORY_LIMIT),
             catalog: Catalog::default().with(|_| Echo).with(|_| Poll),
-            policy: self.plan.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
+            policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
         };
         let worker = Worker::new(host, config);
         process.listen(&member.address, worker.service());

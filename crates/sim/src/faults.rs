@@ -8,7 +8,7 @@ use fastrand::Rng;
 use tidewater_engine::{Epoch, Route};
 
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, address, name};
-use crate::plan::pick;
+use crate::setup::pick;
 use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Shelves};
 
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
@@ -198,7 +198,7 @@ fn crash(cluster: &Cluster, node: usize, fate: Disk) {
 fn damage_checkpoints(cluster: &Cluster) {
     let (world, mut dice) = (&cluster.world, cluster.world.dice());
     let is_first = world.witness.coverage.lock()[DAMAGED_CHECKPOINTS] == 1;
-    let count = if cluster.plan.lock().settings.trim_after.is_some() { is_first.into() } else { dice.usize(1..20) };
+    let count = if cluster.setup.lock().settings.trim_after.is_some() { is_first.into() } else { dice.usize(1..20) };
     (0..count).for_each(|_| damage_one(&world.store, &mut dice));
     // Otherwise the workers' own copies would nearly always hide the damage.
     cluster.workers().into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
@@ -234,9 +234,9 @@ fn resize(cluster: &Arc<Cluster>, count: usize) {
     dice.shuffle(&mut workers);
     workers.iter().skip(count).for_each(|&node| cluster.remove(node));
     (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
-    let mut plan = cluster.plan.lock();
-    (plan.workers, plan.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Porters]));
-    dice.shuffle(&mut plan.settings.programs);
-    drop(plan);
+    let mut setup = cluster.setup.lock();
+    (setup.workers, setup.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Porters]));
+    dice.shuffle(&mut setup.settings.programs);
+    drop(setup);
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));
 }

@@ -12,7 +12,7 @@ use tidewater_engine::Wanted;
 
 use crate::client::Question;
 use crate::cluster::{Cluster, GATEWAYS};
-use crate::plan::pick;
+use crate::setup::pick;
 use crate::stream::Stream;
 
 /// Most pauses are short, so clients come in bursts. The long ones let the cluster fall idle, and keep a run cheap.
@@ -27,8 +27,8 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn new(cluster: &Arc<Cluster>) -> Self {
-        let plan = cluster.plan.lock();
-        let stream = Mutex::new(Stream::new(cluster.world.dice(), plan.shape, plan.settings.window));
+        let setup = cluster.setup.lock();
+        let stream = Mutex::new(Stream::new(cluster.world.dice(), setup.shape, setup.settings.window));
         Self { cluster: Arc::clone(cluster), stream }
     }
 
@@ -64,7 +64,7 @@ impl Load {
                 1..5 => Question::Export,
                 5..15 => Question::Summary,
                 15..25 => Question::Ranking(pick(&mut dice, [2, usize::MAX])),
-                _ => Question::Vertex(Stream::subscriber(cluster.plan.lock().shape, &mut dice)),
+                _ => Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut dice)),
             };
             let is_answered =
                 matches!(cluster.world.within(READ_LIMIT, cluster.read(gateway, question, wanted)).await, Some(Ok(_)));

@@ -55,7 +55,7 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         require!("collected", world.now() < deadline || litter.is_none(), "{litter:?}");
         require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
         // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
-        if cluster.plan.lock().is_shuffled {
+        if cluster.setup.lock().is_shuffled {
             cluster.change_orders(|orders| orders.migration_bytes_per_s = Some(0)).await;
         }
     }

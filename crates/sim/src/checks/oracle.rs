@@ -35,7 +35,7 @@ pub(super) struct Results {
 
 impl Oracle {
     pub(crate) fn new(cluster: &Cluster) -> Self {
-        let graph = Graph::new(cluster.plan.lock().settings.window);
+        let graph = Graph::new(cluster.setup.lock().settings.window);
         let (log, objects) = (cluster.world.updates.records(), cluster.history.objects.lock().clone());
         Self { log, objects, truth: Truth::of(&graph), graph, position: 0 }
     }

@@ -14,7 +14,7 @@ use crate::client::Question;
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::history::Seen;
 use crate::load::Load;
-use crate::plan::pick;
+use crate::setup::pick;
 use crate::stream::{Stream, Write};
 
 const SUPERSTEPS: usize = 40;
@@ -24,7 +24,7 @@ const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
 /// Each write of the `opening` gets a superstep to itself, before the random ones begin.
 pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let Load { cluster, stream } = load;
-    let (world, plan) = (&cluster.world, cluster.plan.lock().clone());
+    let (world, setup) = (&cluster.world, cluster.setup.lock().clone());
     let mut dice = world.dice();
     require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
 
@@ -34,7 +34,7 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
         drain(cluster, &mut position).await?;
     }
     for _ in 0..SUPERSTEPS {
-        let subscriber = Question::Vertex(Stream::subscriber(plan.shape, &mut dice));
+        let subscriber = Question::Vertex(Stream::subscriber(setup.shape, &mut dice));
         let export = if dice.u8(..40) == 0 { Question::ExportAfresh } else { Question::Export };
         let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
         let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];

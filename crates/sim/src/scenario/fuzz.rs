@@ -12,10 +12,10 @@ use crate::{Channel, Fuzz, Scenario};
 
 /// Nothing may panic. If the checksums are left to do their work, every promise must hold too.
 pub(crate) async fn run(world: &Arc<World>, fuzz: Fuzz) -> Verdict {
-    let mut plan = Scenario::Storm.plan(&mut world.dice());
+    let mut setup = Scenario::Storm.setup(&mut world.dice());
     // Any number of objects may be garbled, so the log must be able to stand in for all of them.
-    (plan.settings.trim_after, plan.settings.checkpoint_interval) = (None, Duration::from_millis(100));
-    let cluster = Cluster::start(world, plan);
+    (setup.settings.trim_after, setup.settings.checkpoint_interval) = (None, Duration::from_millis(100));
+    let cluster = Cluster::start(world, setup);
     let (load, channel, is_resealed) = (Load::new(&cluster), fuzz.channel, fuzz.is_resealed);
     progress(&load, GATEWAYS[0]).await?;
     *world.garbler.0.lock() = Some(fuzz);

@@ -15,8 +15,8 @@ use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
 use crate::load::Load;
-use crate::plan::{Plan, pick};
 use crate::poll::Poll;
+use crate::setup::{Setup, pick};
 use crate::stream::{Shape, Stream};
 use crate::world::World;
 
@@ -67,7 +67,7 @@ pub enum Scenario {
 
 impl Scenario {
     pub(crate) async fn play(self, world: &Arc<World>) -> Verdict {
-        let cluster = Cluster::start(world, self.plan(&mut world.dice()));
+        let cluster = Cluster::start(world, self.setup(&mut world.dice()));
         let load = &Load::new(&cluster);
         let outcome = match self {
             Self::Calm => calm::run(load, Vec::new()).await,
@@ -97,7 +97,7 @@ impl Scenario {
     }
 
     /// Runs with faults last a minute or more, so they keep to smaller clusters and graphs.
-    fn plan(self, dice: &mut Rng) -> Plan {
+    fn setup(self, dice: &mut Rng) -> Setup {
         let workers = match self {
             Self::Calm if dice.u8(..8) == 0 => dice.usize(9..=30),
             Self::Calm => dice.usize(1..=8),
@@ -105,16 +105,16 @@ impl Scenario {
             _ => dice.usize(2..=6),
         };
         if self == Self::Hubs {
-            let mut plan = Plan::draw(dice, workers, Shape::Hubs);
-            (plan.settings.programs, plan.settings.window) = (vec![Poll::NAME.into()], None);
-            return plan;
+            let mut setup = Setup::draw(dice, workers, Shape::Hubs);
+            (setup.settings.programs, setup.settings.window) = (vec![Poll::NAME.into()], None);
+            return setup;
         }
         let shape = match dice.u8(..if self == Self::Calm { 6 } else { 60 }) {
             0 => Shape::Hubs,
             1 | 2 => Shape::Busy,
             _ => Shape::Circles(pick(dice, [4, 24, 24, 100])),
         };
-        Plan::draw(dice, workers, shape)
+        Setup::draw(dice, workers, shape)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name}
 use crate::faults::{Disk, Fault, any};
 use crate::history::Seen;
 use crate::load::Load;
-use crate::plan::pick;
+use crate::setup::pick;
 use crate::stream::Stream;
 use crate::world::{Condition, Effect, Parties};
 
@@ -57,11 +57,14 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
 
 /// Reads for ever, allowing no wait beyond the reader's own retries.
 async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
-    let (mut dice, plan) = (cluster.world.dice(), cluster.plan.lock().clone());
+    let (mut dice, setup) = (cluster.world.dice(), cluster.setup.lock().clone());
     loop {
-        let is_ranking = dice.u8(..4) == 0 && plan.settings.programs.iter().any(|program| program == "fraud");
-        let question =
-            if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(plan.shape, &mut dice)) };
+        let is_ranking = dice.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program == "fraud");
+        let question = if is_ranking {
+            Question::Ranking(5)
+        } else {
+            Question::Vertex(Stream::subscriber(setup.shape, &mut dice))
+        };
         let outcome = cluster.read(gateway, question, Wanted::default()).await;
         require!("answered", outcome.is_ok(), "{question:?} at {:?}: {outcome:?}", cluster.world.now());
         cluster.world.sleep(Duration::from_millis(dice.u64(..40))).await;

@@ -64,7 +64,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
 pub(crate) async fn only_copy(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
-    cluster.plan.lock().settings.trim_after = Some(Duration::ZERO);
+    cluster.setup.lock().settings.trim_after = Some(Duration::ZERO);
     restart().await;
     load.during(world.sleep(A_WHILE + A_WHILE.mul_f64(world.dice().f64()))).await;
     Fault::DamagedCheckpoints.during(cluster, restart()).await;

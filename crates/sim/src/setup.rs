@@ -11,7 +11,7 @@ use crate::stream::Shape;
 
 /// A cluster's size and settings, and the stream that it gets.
 #[derive(Clone, Debug)]
-pub(crate) struct Plan {
+pub(crate) struct Setup {
     pub workers: usize,
     pub spares: usize,
     /// Nodes are dealt out among them in turn.
@@ -22,7 +22,7 @@ pub(crate) struct Plan {
     pub shape: Shape,
 }
 
-impl Plan {
+impl Setup {
     pub(crate) fn draw(dice: &mut Rng, workers: usize, shape: Shape) -> Self {
         let mut programs = vec![
             "fraud".into(),
