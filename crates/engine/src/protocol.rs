@@ -10,11 +10,18 @@ use tidewater_model::format::Format;
 use tidewater_model::{Superstep, VertexId};
 
 use crate::Member;
-use crate::exchange::Hop;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 
 const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 2 };
 const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 3 };
+
+/// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
+/// round a frame belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Hop {
+    pub epoch: u64,
+    pub number: u64,
+}
 
 /// What can be asked of a coordinator. Each variant names its response.
 #[derive(Debug, Serialize, Deserialize)]

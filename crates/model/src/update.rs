@@ -36,6 +36,18 @@ pub enum Change {
     Unflag(VertexId),
 }
 
+impl Change {
+    /// The caller and the callee. A flag has one vertex for both.
+    #[inline]
+    pub fn ends(self) -> (VertexId, VertexId) {
+        match self {
+            Self::Insert(edge) => (edge.src, edge.dst),
+            Self::Expire { src, dst } => (src, dst),
+            Self::Flag(id) | Self::Unflag(id) => (id, id),
+        }
+    }
+}
+
 /// A change with the id that makes it apply only once: its source and its number there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {

@@ -6,16 +6,9 @@ use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
 use super::mail::{Lane, Letter, Sums, add};
+use crate::protocol::Hop;
 
 const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 3 };
-
-/// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
-/// round a frame belongs to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Hop {
-    pub epoch: u64,
-    pub number: u64,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {

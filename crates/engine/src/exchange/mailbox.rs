@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tidewater_model::Rank;
 
 use super::Route;
-use super::frame::{self, Frame, Hop, Message};
+use super::frame::{self, Frame, Message};
+use crate::protocol::Hop;
 use crate::watched::Watched;
 
 /// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.

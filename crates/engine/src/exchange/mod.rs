@@ -19,7 +19,6 @@ use tidewater_host::Host;
 use tidewater_model::Rank;
 
 use self::frame::Frame;
-pub(crate) use self::frame::Hop;
 pub use self::mail::Traffic;
 pub(crate) use self::mail::{Drafts, Inbox, Lane, Outbox, Sum};
 use self::mail::{Letter, Sums};
@@ -29,7 +28,7 @@ pub use self::route::Route;
 use self::unsent::Unsent;
 use crate::Epoch;
 use crate::error::EpochError;
-use crate::protocol::{ToWorker, ask};
+use crate::protocol::{Hop, ToWorker, ask};
 use crate::tasks::race;
 
 const PROBE_PAUSE: Duration = Duration::from_millis(500);

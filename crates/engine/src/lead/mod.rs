@@ -25,8 +25,8 @@ use self::intake::{Intake, Logged};
 use self::pacing::Pacing;
 pub(crate) use self::pacing::Placing;
 pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
-use self::waves::Stage;
-pub(crate) use self::waves::{address, ends};
+use self::waves::NextWave;
+pub(crate) use self::waves::address;
 use crate::checkpoint::Planner;
 use crate::error::EpochError;
 use crate::exchange::Inbox;
@@ -52,7 +52,7 @@ pub(crate) struct Lead {
     declaring: Option<Task>,
     committing: Option<Task>,
     /// The present superstep. It has a flood if it computes afresh.
-    stage: Stage,
+    next_wave: NextWave,
     flood: Option<Flood>,
     helping_updates: u64,
     pin_requests: Vec<PinRequest>,
@@ -88,7 +88,7 @@ impl Lead {
             planner: Planner::new(epoch),
             declaring: None,
             committing: None,
-            stage: Stage::Idle,
+            next_wave: NextWave::Idle,
             flood: None,
             helping_updates: 0,
             pin_requests: Vec::new(),
@@ -151,7 +151,7 @@ impl Lead {
     fn declare(&mut self) -> Agenda {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
-        self.stage = Stage::Idle;
+        self.next_wave = NextWave::Idle;
         let now = self.host.runtime.now();
         let has_news = self.flood.is_some() || cutoff > self.declared.cutoff;
         if has_news {

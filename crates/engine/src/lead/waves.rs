@@ -17,7 +17,7 @@ use crate::tasks::race;
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
 /// Where a superstep's next wave is to come from.
-pub(super) enum Stage {
+pub(super) enum NextWave {
     /// It is the first, and waits for something to do.
     Idle,
     /// From the backlog.
@@ -40,19 +40,19 @@ impl Lead {
 
     async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
         let began = self.host.runtime.now();
-        match std::mem::replace(&mut self.stage, Stage::Applying) {
-            Stage::Idle => {
+        match std::mem::replace(&mut self.next_wave, NextWave::Applying) {
+            NextWave::Idle => {
                 self.await_work().await?;
                 self.take_helping();
                 self.pin_requests = self.desk.take();
                 self.flood = self.should_start_afresh().then(|| Flood::new(self.edges, self.host.runtime.now()));
             }
-            Stage::Gathering(until) => {
+            NextWave::Gathering(until) => {
                 let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
                 more.await.transpose()?;
                 self.take_helping();
             }
-            Stage::Applying => {}
+            NextWave::Applying => {}
         }
         self.waited += self.host.runtime.now() - began;
 
@@ -63,7 +63,7 @@ impl Lead {
         } else if self.backlog.is_empty() {
             let now = self.host.runtime.now();
             match self.flood.as_mut().and_then(|flood| flood.ask_for_more(self.helping_updates, &self.epoch, now)) {
-                Some(until) => self.stage = Stage::Gathering(until),
+                Some(until) => self.next_wave = NextWave::Gathering(until),
                 None => wave.agenda = Some(self.declare()),
             }
         }
@@ -149,14 +149,5 @@ impl Lead {
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
 pub(crate) fn address(update: Sequenced, updates: &mut Drafts, worker_count: usize) {
-    updates.write(home(ends(update.change).1, worker_count), &update);
-}
-
-/// The caller and the callee. A flag has one vertex for both.
-pub(crate) fn ends(change: Change) -> (u64, u64) {
-    match change {
-        Change::Insert(edge) => (edge.src, edge.dst),
-        Change::Expire { src, dst } => (src, dst),
-        Change::Flag(id) | Change::Unflag(id) => (id, id),
-    }
+    updates.write(home(update.change.ends().1, worker_count), &update);
 }

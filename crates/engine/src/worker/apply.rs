@@ -13,7 +13,7 @@ use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{AdmittedChunk, Agenda, Sequenced, Wave, address, ends};
+use crate::lead::{AdmittedChunk, Agenda, Sequenced, Wave, address};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
@@ -77,9 +77,9 @@ impl Run {
     fn place_callees(&mut self, inbox: Inbox, updates: &mut Drafts) -> Result<(), FormatError> {
         for batch in inbox.batches::<Sequenced>(Lane::Updates) {
             let (_, batch) = batch?;
-            self.directory.prefetch(batch.iter().map(|update| ends(update.change).1));
+            self.directory.prefetch(batch.iter().map(|update| update.change.ends().1));
             for update in batch {
-                let (src, dst) = ends(update.change);
+                let (src, dst) = update.change.ends();
                 if let Some(callee) = self.place(dst, update.change, None) {
                     updates.write(home(src, self.epoch.members.len()), &(update, callee));
                 }
@@ -92,9 +92,9 @@ impl Run {
         let mut updates = Drafts::default();
         for batch in inbox.batches::<(Sequenced, Place)>(Lane::Updates) {
             let (_, batch) = batch?;
-            self.directory.prefetch(batch.iter().map(|(update, _)| ends(update.change).0));
+            self.directory.prefetch(batch.iter().map(|(update, _)| update.change.ends().0));
             for (update, callee) in batch {
-                let Some(caller) = self.place(ends(update.change).0, update.change, Some(callee)) else { continue };
+                let Some(caller) = self.place(update.change.ends().0, update.change, Some(callee)) else { continue };
                 updates.write(caller.owner(), &(update, caller, callee));
                 if callee.owner() != caller.owner() {
                     updates.write(callee.owner(), &(update, caller, callee));
@@ -116,9 +116,9 @@ impl Run {
         let partition = &mut self.partition;
         for batch in inbox.batches::<(Sequenced, Place, Place)>(Lane::Updates) {
             let (_, batch) = batch?;
-            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(ends(update.change))));
+            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(update.change.ends())));
             for (Sequenced { change, horizon }, caller, callee) in batch {
-                let (src, dst) = ends(change);
+                let (src, dst) = change.ends();
                 let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
                 match change {
                     Change::Insert(edge) => {

@@ -41,7 +41,7 @@ impl Partition {
     /// Renumbers a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
     pub fn renumber(&mut self) -> Vec<Slot> {
         self.watchers = Lists::default();
-        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
+        let (graph, old_slots) = std::mem::take(&mut self.graph).renumbered();
         self.succeed_by(Self::with_counts(graph, self.counts));
         old_slots
     }
@@ -51,7 +51,7 @@ impl Partition {
         self.arrears = Some(Arrears::default());
         let (view, counts) = (Graph::clone(self), self.counts);
         move || {
-            let (graph, old_slots) = view.compacted();
+            let (graph, old_slots) = view.renumbered();
             Renumbered { copy: Self::with_counts(graph, counts), old_slots }
         }
     }

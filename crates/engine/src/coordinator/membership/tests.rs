@@ -10,7 +10,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(100);
 
 /// A coordinator, and workers with one-letter names. Capitals are spares.
-struct Stage {
+struct Scene {
     membership: Membership,
     state: ControlState,
     now: Duration,
@@ -19,7 +19,7 @@ struct Stage {
     is_serving: bool,
 }
 
-impl Stage {
+impl Scene {
     fn new(expected: usize) -> Self {
         let membership = Membership::new(expected, TIMEOUT, Duration::ZERO);
         let (state, now, workers) = Default::default();
@@ -27,9 +27,9 @@ impl Stage {
     }
 
     fn running(expected: usize, names: &str) -> Self {
-        let mut stage = Self::new(expected);
-        assert_eq!(stage.run(names, 5).len(), 1);
-        stage
+        let mut scene = Self::new(expected);
+        assert_eq!(scene.run(names, 5).len(), 1);
+        scene
     }
 
     fn worker(&mut self, name: char) -> &mut Heartbeat {
@@ -81,96 +81,96 @@ impl Stage {
 
 #[test]
 fn the_expected_workers_begin_at_once_and_stragglers_cause_one_epoch() {
-    assert_eq!(Stage::new(3).tick("abc").unwrap(), "abc");
-    let mut stage = Stage::running(5, "abc");
-    assert_eq!(stage.tick("abcd"), None);
-    assert_eq!(stage.run("abcde", 5), ["abcde"]);
+    assert_eq!(Scene::new(3).tick("abc").unwrap(), "abc");
+    let mut scene = Scene::running(5, "abc");
+    assert_eq!(scene.tick("abcd"), None);
+    assert_eq!(scene.run("abcde", 5), ["abcde"]);
 }
 
 #[test]
 fn a_spare_takes_a_silent_workers_place_and_keeps_it() {
-    let mut stage = Stage::running(3, "abcS");
-    assert!(stage.run("abS", 1).is_empty());
-    assert_eq!(stage.run("abS", 2), ["Sab"]);
-    assert!(stage.run("abcS", 60).is_empty());
-    assert_eq!(stage.run("bcS", 3), ["Sbc"]);
+    let mut scene = Scene::running(3, "abcS");
+    assert!(scene.run("abS", 1).is_empty());
+    assert_eq!(scene.run("abS", 2), ["Sab"]);
+    assert!(scene.run("abcS", 60).is_empty());
+    assert_eq!(scene.run("bcS", 3), ["Sbc"]);
 }
 
 #[test]
 fn spares_are_drawn_from_different_machines() {
-    let mut stage = Stage::new(5);
-    stage.worker('U').member.machine = "n".into();
-    assert_eq!(stage.run("abcdeSTU", 5), ["abcde"]);
-    assert_eq!(stage.run("abcSTU", 3), ["SabcU"]);
+    let mut scene = Scene::new(5);
+    scene.worker('U').member.machine = "n".into();
+    assert_eq!(scene.run("abcdeSTU", 5), ["abcde"]);
+    assert_eq!(scene.run("abcSTU", 3), ["SabcU"]);
 }
 
 #[test]
 fn a_late_heartbeat_of_a_former_run_costs_no_second_epoch() {
-    let mut stage = Stage::running(2, "ab");
-    let late = stage.worker('b').clone();
-    stage.worker('b').member.incarnation += 1;
-    assert_eq!(stage.tick("ab").unwrap(), "ab");
-    stage.membership.roll.hear(late, stage.now);
-    assert_eq!(stage.tick("a"), None);
+    let mut scene = Scene::running(2, "ab");
+    let late = scene.worker('b').clone();
+    scene.worker('b').member.incarnation += 1;
+    assert_eq!(scene.tick("ab").unwrap(), "ab");
+    scene.membership.roll.hear(late, scene.now);
+    assert_eq!(scene.tick("a"), None);
 }
 
 #[test]
 fn a_coordinator_that_was_frozen_blames_nobody() {
-    let mut stage = Stage::running(3, "abc");
-    stage.now += TIMEOUT * 30;
-    assert!(stage.run("a", 1).is_empty() && stage.run("abc", 30).is_empty());
+    let mut scene = Scene::running(3, "abc");
+    scene.now += TIMEOUT * 30;
+    assert!(scene.run("a", 1).is_empty() && scene.run("abc", 30).is_empty());
 }
 
 #[test]
 fn a_minority_goes_on_only_after_a_long_and_unbroken_wait() {
-    let mut stage = Stage::running(5, "abcde");
+    let mut scene = Scene::running(5, "abcde");
     for _ in 0..5 {
-        assert!(stage.run("ab", 15).is_empty());
-        stage.now += TIMEOUT;
+        assert!(scene.run("ab", 15).is_empty());
+        scene.now += TIMEOUT;
     }
-    assert_eq!(stage.run("ab", 25), ["ab"]);
-    stage.worker('a').member.incarnation += 1;
-    assert_eq!(stage.tick("ab").unwrap(), "ab");
+    assert_eq!(scene.run("ab", 25), ["ab"]);
+    scene.worker('a').member.incarnation += 1;
+    assert_eq!(scene.tick("ab").unwrap(), "ab");
 }
 
 #[test]
 fn half_of_the_workers_are_a_minority_if_the_other_half_has_the_epoch() {
-    let mut stage = Stage::running(4, "ab");
-    stage.now += TIMEOUT;
-    assert!(stage.run("cd", 15).is_empty());
+    let mut scene = Scene::running(4, "ab");
+    scene.now += TIMEOUT;
+    assert!(scene.run("cd", 15).is_empty());
 }
 
 #[test]
 fn endless_arrivals_do_not_put_off_a_recovery_for_ever() {
-    let mut stage = Stage::running(20, "abcdefghij");
+    let mut scene = Scene::running(20, "abcdefghij");
     let mut newcomers = ('k'..='z').cycle().flat_map(|name| [name; 5]).take(250);
-    assert!(newcomers.any(|newcomer| stage.tick(&format!("abcdefghi{newcomer}")).is_some()));
+    assert!(newcomers.any(|newcomer| scene.tick(&format!("abcdefghi{newcomer}")).is_some()));
 }
 
 #[test]
 fn of_two_workers_that_blame_each_other_one_is_left_out_for_a_while() {
-    let mut stage = Stage::running(3, "abc");
-    stage.give_up('a', Some('b'), false);
-    stage.give_up('b', Some('a'), false);
-    assert_eq!(stage.run("abc", 25), ["bc"]);
-    assert_eq!(stage.run("abc", 10), ["abc"]);
+    let mut scene = Scene::running(3, "abc");
+    scene.give_up('a', Some('b'), false);
+    scene.give_up('b', Some('a'), false);
+    assert_eq!(scene.run("abc", 25), ["bc"]);
+    assert_eq!(scene.run("abc", 10), ["abc"]);
 }
 
 #[test]
 fn a_worker_that_was_suspected_while_it_was_down_is_welcome_back() {
-    let mut stage = Stage::running(3, "abc");
-    stage.give_up('a', Some('b'), false);
-    stage.worker('b').member.incarnation += 1;
-    assert_eq!(stage.run("abc", 5), ["abc"]);
+    let mut scene = Scene::running(3, "abc");
+    scene.give_up('a', Some('b'), false);
+    scene.worker('b').member.incarnation += 1;
+    assert_eq!(scene.run("abc", 5), ["abc"]);
 }
 
 #[test]
 fn only_a_worker_that_restarts_again_and_again_is_left_out_and_never_the_last() {
     for (names, seconds, last) in [("abc", 1, "ab"), ("abc", 11, "abc"), ("c", 1, "c")] {
-        let mut stage = Stage::running(names.len(), names);
+        let mut scene = Scene::running(names.len(), names);
         let restart = |_| {
-            stage.worker('c').member.incarnation += 1;
-            stage.run(names, seconds)
+            scene.worker('c').member.incarnation += 1;
+            scene.run(names, seconds)
         };
         assert_eq!((0..3).flat_map(restart).collect::<Vec<_>>(), [names, names, last]);
     }
@@ -179,48 +179,48 @@ fn only_a_worker_that_restarts_again_and_again_is_left_out_and_never_the_last() 
 #[test]
 fn a_slow_recovery_is_not_cut_short_to_try_a_suspect_again() {
     for (is_serving, seconds) in [(true, 35), (false, 250)] {
-        let mut stage = Stage::running(3, "abc");
-        stage.is_serving = false;
-        stage.give_up('a', Some('b'), false);
-        assert_eq!(stage.run("abc", 100), ["ac"]);
-        stage.is_serving = is_serving;
-        assert_eq!(stage.run("abc", seconds), ["abc"]);
+        let mut scene = Scene::running(3, "abc");
+        scene.is_serving = false;
+        scene.give_up('a', Some('b'), false);
+        assert_eq!(scene.run("abc", 100), ["ac"]);
+        scene.is_serving = is_serving;
+        assert_eq!(scene.run("abc", seconds), ["abc"]);
     }
 }
 
 #[test]
 fn a_worker_that_dies_late_in_every_recovery_is_left_out() {
-    let mut stage = Stage::running(3, "abc");
-    stage.is_serving = false;
+    let mut scene = Scene::running(3, "abc");
+    scene.is_serving = false;
     let restart = |_| {
-        stage.worker('c').member.incarnation += 1;
-        stage.run("abc", 20)
+        scene.worker('c').member.incarnation += 1;
+        scene.run("abc", 20)
     };
     assert_eq!((0..3).flat_map(restart).collect::<Vec<_>>(), ["abc", "abc", "ab"]);
 }
 
 #[test]
 fn a_retired_worker_is_not_replaced() {
-    let mut stage = Stage::running(3, "abcS");
-    stage.state.orders.retired.insert("b".into());
-    assert_eq!(stage.run("abcS", 5), ["ac"]);
+    let mut scene = Scene::running(3, "abcS");
+    scene.state.orders.retired.insert("b".into());
+    assert_eq!(scene.run("abcS", 5), ["ac"]);
 }
 
 #[test]
 fn a_halted_cluster_waits_for_a_restart() {
-    let mut stage = Stage::running(2, "ab");
-    stage.give_up('a', None, true);
-    assert_eq!(stage.run("ab", 60), ["no"]);
-    assert!(stage.run("abc", 60).is_empty());
-    stage.worker('b').member.incarnation += 1;
-    assert_eq!(stage.tick("ab").unwrap(), "abc");
+    let mut scene = Scene::running(2, "ab");
+    scene.give_up('a', None, true);
+    assert_eq!(scene.run("ab", 60), ["no"]);
+    assert!(scene.run("abc", 60).is_empty());
+    scene.worker('b').member.incarnation += 1;
+    assert_eq!(scene.tick("ab").unwrap(), "abc");
 }
 
 #[test]
 fn a_worker_whose_supersteps_were_slow_may_be_silent_for_longer_but_not_for_ever() {
-    let mut stage = Stage::running(3, "abc");
-    stage.worker('c').pace = Duration::from_secs(60);
-    assert!(stage.run("abc", 1).is_empty());
-    assert!(stage.run("ab", 7).is_empty());
-    assert_eq!(stage.run("ab", 2), ["ab"]);
+    let mut scene = Scene::running(3, "abc");
+    scene.worker('c').pace = Duration::from_secs(60);
+    assert!(scene.run("abc", 1).is_empty());
+    assert!(scene.run("ab", 7).is_empty());
+    assert_eq!(scene.run("ab", 2), ["ab"]);
 }
