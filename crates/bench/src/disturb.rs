@@ -5,7 +5,7 @@ use std::time::Duration;
 use sysinfo::Signal;
 use tidewater_client::{Export, ExportOptions, Wanted};
 
-use crate::session::Shared;
+use crate::shared::Shared;
 use crate::{Error, Exported, Fault};
 
 /// Returns what was done, once it is over.

@@ -19,13 +19,14 @@ mod recorder;
 mod report;
 mod sampled;
 mod session;
+mod shared;
 mod table;
 mod writers;
 
 pub use expected::Expected;
 pub use fingerprint::Fingerprint;
 pub use latency::Latency;
-pub use plan::{Fault, Plan, Stage};
+pub use plan::{EarlierRun, Fault, Plan};
 pub use recorder::Second;
 pub use report::{Exported, Recovery, Report, Usage};
 pub use sampled::Checked;

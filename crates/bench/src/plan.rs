@@ -16,7 +16,7 @@ pub struct Plan {
     /// How long updates and reads keep falling due.
     pub duration: Duration,
     /// The runs that the cluster has had already, so that a large graph need be loaded only once.
-    pub earlier: Vec<Stage>,
+    pub earlier: Vec<EarlierRun>,
     /// How many lanes the stream has.
     pub writers: u32,
     /// How many batches each may have on their way.
@@ -32,7 +32,7 @@ pub struct Plan {
 impl Plan {
     /// When this run starts, on the stream's own clock.
     pub(crate) fn offset(&self) -> Duration {
-        self.earlier.iter().map(|stage| stage.duration).sum()
+        self.earlier.iter().map(|run| run.duration).sum()
     }
 
     /// One lane, from the start of the first run to the end of this one.
@@ -46,16 +46,16 @@ impl Plan {
             relocation: shift(relocation),
             ..self.traffic
         };
-        let stages = [&self.earlier[..], &[Stage { rate, duration: self.duration }]].concat().into_iter();
-        Ok(History { stream: self.world.stream(traffic, lane)?, stages, stage_end: Duration::ZERO, next: None })
+        let runs = [&self.earlier[..], &[EarlierRun { rate, duration: self.duration }]].concat().into_iter();
+        Ok(History { stream: self.world.stream(traffic, lane)?, runs, run_end: Duration::ZERO, next: None })
     }
 }
 
 /// One lane's updates, through all the runs.
 pub(crate) struct History {
     pub stream: Stream,
-    stages: std::vec::IntoIter<Stage>,
-    stage_end: Duration,
+    runs: std::vec::IntoIter<EarlierRun>,
+    run_end: Duration,
     next: Option<Sent>,
 }
 
@@ -63,25 +63,25 @@ impl Iterator for History {
     type Item = Sent;
 
     fn next(&mut self) -> Option<Sent> {
-        while self.next.is_none_or(|sent| sent.at >= self.stage_end) {
-            let stage = self.stages.next()?;
-            self.stream.set_rate(stage.rate);
-            self.stage_end += stage.duration;
+        while self.next.is_none_or(|sent| sent.at >= self.run_end) {
+            let run = self.runs.next()?;
+            self.stream.set_rate(run.rate);
+            self.run_end += run.duration;
             self.next = self.next.or_else(|| self.stream.next());
         }
         std::mem::replace(&mut self.next, self.stream.next())
     }
 }
 
-/// An earlier run with the same workload and writers, and no episodes.
+/// A run with the same workload and writers, and no episodes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[allow(missing_docs)]
-pub struct Stage {
+pub struct EarlierRun {
     pub rate: f64,
     pub duration: Duration,
 }
 
-impl FromStr for Stage {
+impl FromStr for EarlierRun {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {

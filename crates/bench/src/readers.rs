@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::session::Shared;
+use crate::shared::Shared;
 use crate::{Plan, joined};
 
 /// A read that has no answer this long after it was due is a miss.

@@ -1,24 +1,20 @@
 //! A benchmark from start to end: load, settle, run.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join_all};
-use parking_lot::Mutex;
-use tidewater_client::{Client, Stamped, Status, Wanted};
+use tidewater_client::{Client, Status, Wanted};
 use tidewater_workload::{Share, World};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::processes::Processes;
-use crate::recorder::Recorder;
-use crate::report::Reading;
+use crate::shared::{SECOND, Shared};
 use crate::writers::Writer;
-use crate::{Error, Plan, Recovery, Report, Second, Usage, disturb, joined, load, readers};
+use crate::{Error, Plan, Recovery, Report, Second, disturb, load, readers};
 
-const SECOND: Duration = Duration::from_secs(1);
 /// How long after the end of a run the cluster may take to catch up. What it has not shown by then is missed.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,18 +28,10 @@ pub struct Session {
     _sampler: JoinSet<()>,
 }
 
-pub(crate) struct Shared {
-    pub client: Client,
-    pub recorder: Mutex<Recorder>,
-    pub processes: Mutex<Processes>,
-    began: Instant,
-}
-
 impl Session {
     /// Starts the timeline. With the path of a `cluster.json`, it also sees that cluster's processes.
     pub fn new(client: Client, listing: Option<PathBuf>) -> Self {
-        let processes = Mutex::new(Processes::new(listing));
-        let shared = Arc::new(Shared { client, recorder: Mutex::default(), processes, began: Instant::now() });
+        let shared = Arc::new(Shared::new(client, Processes::new(listing)));
         let mut sampler = JoinSet::new();
         sampler.spawn(shared.clone().sample_every_second());
         Self { shared, _sampler: sampler }
@@ -137,43 +125,5 @@ impl Session {
             sleep(POLL_INTERVAL).await;
         }
         Ok(writers)
-    }
-}
-
-impl Shared {
-    /// The time since the session began.
-    pub fn now(&self) -> Duration {
-        self.began.elapsed()
-    }
-
-    pub async fn sleep_until(&self, at: Duration) {
-        tokio::time::sleep_until(self.began + at).await;
-    }
-
-    async fn usage(self: &Arc<Self>) -> BTreeMap<String, Usage> {
-        let shared = self.clone();
-        joined(spawn_blocking(move || shared.processes.lock().usage())).await
-    }
-
-    async fn reading(self: &Arc<Self>) -> Result<Reading, Error> {
-        Ok(Reading { status: self.client.status(Wanted::LATEST).await?, usage: self.usage().await })
-    }
-
-    async fn sample_every_second(self: Arc<Self>) {
-        let client = self.client.with_patience(Duration::ZERO);
-        for at in (0..).map(Duration::from_secs) {
-            self.sleep_until(at).await;
-            let (status, usage) =
-                tokio::join!(timeout_at(self.began + at + SECOND, client.status(Wanted::LATEST)), self.usage());
-            let mut recorder = self.recorder.lock();
-            let second = recorder.second(at);
-            second.memory_bytes = usage.get("worker").map(|workers| workers.memory_bytes);
-            if let Ok(Ok(Stamped { superstep, value, .. })) = status {
-                (second.superstep, second.edges, second.moves) =
-                    (Some(superstep), Some(value.edges), Some(value.moves));
-                (second.cut, second.imbalance) = (Some(value.cut), Some(value.imbalance));
-                second.memory_bytes.get_or_insert(value.resident_bytes);
-            }
-        }
     }
 }

@@ -11,14 +11,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tidewater_model::hash::Repeatable;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Source, Update, VertexId};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Source, Update, VertexId};
 use tidewater_workload::{Sent, Share};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::recorder::Dues;
-use crate::session::Shared;
+use crate::shared::Shared;
 use crate::{Error, Plan};
 
 /// A lane sends no more often than this, unless it is behind. The wait counts against the cluster.
@@ -140,11 +140,11 @@ impl UnderWay {
 
     async fn send(&mut self, shared: &Arc<Shared>, batch: Batch, dues: Dues) -> Result<(), Error> {
         for update in &batch.updates {
-            while self.touched.contains(&subject(update)) {
+            while self.touched.contains(&update.change.ends()) {
                 self.await_oldest().await?;
             }
         }
-        self.touched.extend(batch.updates.iter().map(subject));
+        self.touched.extend(batch.updates.iter().map(|update| update.change.ends()));
         let (sending, handle) = insist(shared.clone(), batch, dues).remote_handle();
         tokio::spawn(sending);
         self.batches.push_back(handle);
@@ -153,17 +153,8 @@ impl UnderWay {
 
     async fn await_oldest(&mut self) -> Result<(), Error> {
         let batch = self.batches.pop_front().expect("some batch is under way").await?;
-        batch.updates.iter().for_each(|update| _ = self.touched.remove(&subject(update)));
+        batch.updates.iter().for_each(|update| _ = self.touched.remove(&update.change.ends()));
         Ok(())
-    }
-}
-
-/// The edge that an update is about. A flag is written as a loop, which no edge is.
-fn subject(update: &Update) -> (VertexId, VertexId) {
-    match update.change {
-        Change::Insert(edge) => (edge.src, edge.dst),
-        Change::Expire { src, dst } => (src, dst),
-        Change::Flag(id) | Change::Unflag(id) => (id, id),
     }
 }
 

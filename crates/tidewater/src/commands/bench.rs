@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tidewater_bench::{Expected, Fault, Fingerprint, Plan, Report, Session, Stage};
+use tidewater_bench::{EarlierRun, Expected, Fault, Fingerprint, Plan, Report, Session};
 use tidewater_client::{Client, Error as ClientError, MAIN_PROGRAM, Stamped, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
@@ -51,7 +51,7 @@ pub struct Arguments {
     loaded: bool,
     /// It has had these runs too, with the same workload and writers. This one carries on where they stopped
     #[arg(long, value_name = "RATExSECONDS,...", value_delimiter = ',', requires = "loaded")]
-    after: Vec<Stage>,
+    after: Vec<EarlierRun>,
     /// Before the stream, wait up to this long for vertices to stop moving
     #[arg(long, value_name = "SECONDS")]
     settle: Option<u32>,

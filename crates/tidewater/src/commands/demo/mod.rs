@@ -67,7 +67,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
             is_loading.set(false);
             anyhow::Ok(session.run(&plan).await.map(drop)?)
         };
-        let stage = Stage {
+        let presenter = Presenter {
             client: client.with_patience(Duration::ZERO),
             session: &session,
             world: &plan.world,
@@ -76,7 +76,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
         let play = async {
             tokio::select! {
                 outcome = simulate => outcome,
-                outcome = stage.show(&gateways[0]) => outcome,
+                outcome = presenter.show(&gateways[0]) => outcome,
             }
         };
         scratch.during(play).await
@@ -91,14 +91,15 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
     outcome
 }
 
-struct Stage<'a> {
+/// Shows the viewer what the cluster is doing.
+struct Presenter<'a> {
     client: Client,
     session: &'a Session,
     world: &'a World,
     is_loading: &'a Cell<bool>,
 }
 
-impl Stage<'_> {
+impl Presenter<'_> {
     /// Returns when the viewer has had enough.
     async fn show(&self, gateway: &str) -> Result<()> {
         let subscriber = self.world.flags(Share::WHOLE).first().copied().unwrap_or_default();
