@@ -1,19 +1,14 @@
-//! Taking requests apart and putting answers together, with every failure a [`Refusal`].
+//! Taking requests apart, with every failure a [`Refusal`].
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamped};
-use tidewater_engine::Stamp;
-use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_model::VertexId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::limits::BodyLimits;
@@ -126,14 +121,4 @@ impl Intake {
 /// Runs a computation where it cannot hold up reads.
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
     tokio::task::spawn_blocking(work).await.map_err(|_| Refusal::unavailable("this gateway is stopping"))
-}
-
-pub fn stamp_headers(superstep: Superstep, cutoff: Position) -> [(HeaderName, HeaderValue); 2] {
-    [(SUPERSTEP_HEADER, superstep), (CUTOFF_HEADER, cutoff)]
-        .map(|(name, number)| (HeaderName::from_static(name), number.into()))
-}
-
-/// A JSON answer that names its superstep, in the headers and in the body.
-pub fn stamped(Stamp { superstep, cutoff, .. }: Stamp, value: impl Serialize) -> Response {
-    (stamp_headers(superstep, cutoff), Json(Stamped { superstep, cutoff, value })).into_response()
 }

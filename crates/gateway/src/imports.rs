@@ -12,9 +12,9 @@ use tidewater_engine::Summary;
 use tidewater_host::{Log, LogReader};
 use tidewater_model::{Position, Record};
 
+use crate::entries::next_entry;
 use crate::limits::ROW_BYTES;
 use crate::refusal::Refusal;
-use crate::routes::log::next_entry;
 
 /// The records that this gateway has counted, and that the last superstep it heard of does not include.
 #[derive(Default)]

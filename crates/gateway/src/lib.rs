@@ -4,6 +4,7 @@
 //! so any number of gateways can serve one cluster and any of them can die.
 
 mod admission;
+mod entries;
 mod http;
 mod imports;
 mod inquiry;
@@ -15,6 +16,7 @@ mod refusal;
 mod routes;
 mod security;
 mod server;
+mod stamps;
 mod state;
 mod streaming;
 mod table;

@@ -9,6 +9,8 @@ use tidewater_engine::{ReadError, Stamp};
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::{Position, Superstep};
 
+use crate::stamps::stamp_headers;
+
 /// A request that was not carried out. The detail goes to the client alone, so it may quote what the client sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
@@ -88,7 +90,7 @@ impl IntoResponse for Refusal {
             superstep: self.stamp.map(|(superstep, _)| superstep),
             cutoff: self.stamp.map(|(_, cutoff)| cutoff),
         };
-        let stamp = self.stamp.map(|(superstep, cutoff)| crate::http::stamp_headers(superstep, cutoff));
+        let stamp = self.stamp.map(|(superstep, cutoff)| stamp_headers(superstep, cutoff));
         let mut response = (self.status, stamp, Json(problem)).into_response();
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));

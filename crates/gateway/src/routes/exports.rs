@@ -11,10 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
 use tidewater_engine::{Pages, Pin};
 
-use crate::http::{Query, Segment, offload, stamp_headers, stamped};
+use crate::http::{Query, Segment, offload};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
+use crate::stamps::{stamp_headers, stamped};
 use crate::state::Shared;
 use crate::streaming::{Slot, ensure_framed};
 use crate::table::{Column, Encoder};

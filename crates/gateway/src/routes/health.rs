@@ -11,13 +11,17 @@ use crate::refusal::Refusal;
 use crate::state::Shared;
 
 /// Whether this process is alive
-#[utoipa::path(get, path = "/healthz", tag = "Operations", security(()), responses((status = OK, description = "It is")))]
+#[utoipa::path(get, path = "/healthz", tag = "Operations", security(()),
+    responses((status = OK, description = "It is")),
+)]
 pub async fn alive() -> &'static str {
     "ok\n"
 }
 
 /// Whether this gateway knows a completed superstep of a running cluster
-#[utoipa::path(get, path = "/readyz", tag = "Operations", security(()), responses((status = OK, description = "It does")))]
+#[utoipa::path(get, path = "/readyz", tag = "Operations", security(()),
+    responses((status = OK, description = "It does")),
+)]
 pub async fn ready(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {
     shared.ensure_running()?;
     shared.read(Wanted { wait_ms: 500, ..Wanted::LATEST }, |reader, wanted| reader.summary(wanted)).await?;

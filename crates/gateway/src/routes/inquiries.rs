@@ -13,10 +13,11 @@ use tidewater_api::{
 };
 use utoipa::IntoParams;
 
-use crate::http::{Id, Query, offload, stamped};
+use crate::http::{Id, Query, offload};
 use crate::inquiry::Inquiry;
 use crate::limits::INQUIRY_ITEMS_MAX;
 use crate::refusal::Refusal;
+use crate::stamps::stamped;
 use crate::state::Shared;
 
 /// How long a list may be.

@@ -1,7 +1,6 @@
 //! The log itself, so that anyone may recompute what the cluster should have said.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -16,15 +15,13 @@ use tidewater_model::export::frame_length;
 use tidewater_model::{Position, Record};
 use utoipa::IntoParams;
 
+use crate::entries::next_entry;
 use crate::http::Query;
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::state::Shared;
 use crate::streaming::{Outlet, ensure_framed};
-
-/// A log's reader waits through any outage, and a request should not.
-const RECORD_LIMIT: Duration = Duration::from_secs(30);
 
 /// How much of the log.
 #[derive(Deserialize, IntoParams)]
@@ -62,11 +59,6 @@ pub async fn log(
         None => Ok(()),
     });
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
-}
-
-pub async fn next_entry(reader: &mut dyn LogReader) -> Result<Entry, Refusal> {
-    let entry = tokio::time::timeout(RECORD_LIMIT, reader.next()).await;
-    Ok(entry.map_err(|_| Refusal::unavailable("the log does not answer"))??)
 }
 
 async fn send_records(

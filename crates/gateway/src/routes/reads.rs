@@ -10,9 +10,10 @@ use tidewater_engine::Answer;
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
-use crate::http::{Id, Query, offload, stamped};
+use crate::http::{Id, Query, offload};
 use crate::limits::INLINE_RINGS_MAX;
 use crate::refusal::Refusal;
+use crate::stamps::stamped;
 use crate::state::Shared;
 use crate::view::View;
 

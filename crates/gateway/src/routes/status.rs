@@ -10,8 +10,9 @@ use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus
 use tidewater_engine::{Answer, ControlState, Layout, Member, Summary, Traffic, WorkerReport};
 use utoipa::IntoParams;
 
-use crate::http::{Query, stamped};
+use crate::http::Query;
 use crate::refusal::Refusal;
+use crate::stamps::stamped;
 use crate::state::Shared;
 
 /// How much to say.
