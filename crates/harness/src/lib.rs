@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{Cluster, Node};
 pub use ports::Ports;
 pub use process::Process;
-pub use seaweed::weed;
+pub use seaweed::{weed, weed_server};
 
 /// Only a failing test waits this long, so it can afford to suit the slowest machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);

@@ -9,6 +9,19 @@ const SEAWEED_VERSION: &str = "v0.0.0-20261109003541-7506e5f91cd6";
 /// The oldest Go that builds it.
 const GO_VERSION: &str = "1.26.6";
 
+/// What runs one server in `folder`.
+/// It takes eight ports from `port`: master, volume server, filer and S3, each followed by one for gRPC.
+pub fn weed_server(folder: &Path, port: u16) -> Command {
+    let mut command = Command::new(weed());
+    command.current_dir(folder).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);
+    command.args(["-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=40"]);
+    command.args(["-s3.port.iceberg=0", "-s3.port.lance=0"]);
+    for (service, port) in ["master", "volume", "filer", "s3"].into_iter().zip((port..).step_by(2)) {
+        command.args([format!("-{service}.port={port}"), format!("-{service}.port.grpc={}", port + 1)]);
+    }
+    command
+}
+
 /// The program, built once for each user. That takes a few minutes.
 pub fn weed() -> PathBuf {
     let cache = tidewater_kafka::cache_folder();

@@ -1,44 +1,27 @@
 //! The store on three SeaweedFS servers that keep three synced copies.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
-use rustix::process::Signal;
-use tidewater_harness::weed;
+use rustix::process::{Signal, kill_process};
+use tidewater_harness::{Process, weed, weed_server};
 use tidewater_host::StoreError;
 use tidewater_storage::open_store;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::any_store;
-use crate::servers::{Site, signal, until};
+use crate::servers::{Site, until};
 
 const CREDENTIALS: [(&str, &str); 2] =
     [("AWS_ACCESS_KEY_ID", "tidewater"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")];
 
-struct Server(Child);
-
-impl Server {
-    /// Takes eight ports from `port`: master, volume server, filer and S3, each with one for gRPC.
-    fn start(weed: &Path, folder: &Path, port: u16, masters: &str) -> Self {
-        fs::create_dir(folder).unwrap();
-        let mut command = Command::new(weed);
-        command.current_dir(folder).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);
-        command.args(["-master.telemetry=false", "-master.defaultReplication=002", "-master.volumeSizeLimitMB=1024"]);
-        command.args(["-volume.max=40", "-s3.port.iceberg=0", "-s3.port.lance=0", &format!("-master.peers={masters}")]);
-        for (service, port) in ["master", "volume", "filer", "s3"].into_iter().zip((port..).step_by(2)) {
-            command.args([format!("-{service}.port={port}"), format!("-{service}.port.grpc={}", port + 1)]);
-        }
-        Self(command.stdout(Stdio::null()).stderr(File::create(folder.join("log")).unwrap()).spawn().unwrap())
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        drop(self.0.kill().and_then(|()| self.0.wait()));
-    }
+fn start_server(folder: &Path, port: u16, masters: &str) -> Process {
+    fs::create_dir(folder).unwrap();
+    let replication = ["-master.defaultReplication=002", &format!("-master.peers={masters}")];
+    Process::spawn(weed_server(folder, port).args(replication))
 }
 
 fn shell(weed: &Path, masters: &str, order: &str) -> String {
@@ -78,7 +61,7 @@ async fn conforms_and_gets_past_failed_servers() {
     let (weed, site) = (weed(), Site::new().await);
     let ports = [0, 8, 16].map(|step| site.first_port + step);
     let masters = ports.map(|port| format!("127.0.0.1:{port}.{}", port + 1)).join(",");
-    let servers = ports.map(|port| Server::start(&weed, &site.folder.path().join(port.to_string()), port, &masters));
+    let servers = ports.map(|port| start_server(&site.folder.path().join(port.to_string()), port, &masters));
     let open = |path: &str, ports: &[u16]| {
         let urls: Vec<String> = ports.iter().map(|port| format!("http://127.0.0.1:{}", port + 6)).collect();
         open_store(&format!("s3://{path}?endpoints={}", urls.join(",")).parse().unwrap(), &Handle::current()).unwrap()
@@ -104,7 +87,7 @@ async fn conforms_and_gets_past_failed_servers() {
         assert!(search.status().unwrap().success(), "a copy is missing");
         until("a server knows the object", async || open("tide/some/prefix", &[port]).get("a/b").await.is_ok()).await;
     }
-    signal(servers[0].0.id(), Signal::STOP);
+    kill_process(servers[0].pid(), Signal::STOP).unwrap();
 
     assert!(matches!(open("tide/some/prefix", &ports[..1]).get("a/b").await, Err(StoreError::Unavailable(_))));
     until("another server is asked", async || store.get("a/b").await.is_ok_and(|object| object == "a/b")).await;

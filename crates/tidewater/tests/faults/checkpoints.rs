@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
 use tidewater_audit::Check;
-use tidewater_harness::{Node, Ports, Process, wait_for, weed};
+use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
 use crate::site::{hold_still, with_credentials};
 use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent};
@@ -112,15 +111,7 @@ fn the_store_freezes_and_dies() {
 
 /// One server with the bucket `tide`. Its S3 port is the seventh.
 fn start_seaweed(ports: &Ports, disk: &Path) -> Process {
-    let mut command = Command::new(weed());
-    command.current_dir(disk).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);
-    command.args(["-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=40"]);
-    command.args(["-s3.port.iceberg=0", "-s3.port.lance=0"]);
-    for (service, offset) in ["master", "volume", "filer", "s3"].into_iter().zip((0..).step_by(2)) {
-        command.arg(format!("-{service}.port={}", ports.at(offset)));
-        command.arg(format!("-{service}.port.grpc={}", ports.at(offset + 1)));
-    }
-    let server = Process::spawn(&mut command);
+    let server = Process::spawn(&mut weed_server(disk, ports.at(0)));
     let put = |url: String| agent().put(url).send("probe").ok().filter(|response| response.status().is_success());
     wait_for("the bucket", || put(format!("http://127.0.0.1:{}/buckets/tide/probe", ports.at(4))));
     wait_for("the S3 server", || agent().get(format!("http://127.0.0.1:{}", ports.at(6))).call().ok());
