@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::iter::StepBy;
 use std::ops::Range;
 
-use tidewater_model::{Change, Edge, VertexId};
+use tidewater_model::{Change, Edge};
 
 use crate::cell::Contents;
 use crate::dice::{Dice, Purpose};
@@ -33,6 +33,7 @@ pub struct Changes {
     delayed: Delayed,
     due: std::vec::IntoIter<Change>,
     repeats: Dice,
+    /// The cell last visited, before and after: its ties, and what it held then and not at the other moment.
     ties: [Vec<Tie>; 2],
     contents: [Contents; 2],
 }
@@ -193,10 +194,7 @@ impl Delayed {
     }
 
     fn push(&mut self, change: Change, extra_delay: u32) {
-        let (src, dst): (VertexId, VertexId) = match change {
-            Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } => (src, dst),
-            Change::Flag(id) | Change::Unflag(id) => (id, id),
-        };
+        let (src, dst) = change.ends();
         let delay = self.dice.of(src).of(dst).below(self.delays()) + extra_delay;
         self.queues[delay as usize].push(change);
     }

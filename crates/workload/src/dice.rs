@@ -2,7 +2,11 @@
 
 use tidewater_model::hash::{below, mix};
 
+/// How many values 32 bits can have.
+const HALF_WORDS: f64 = (1_u64 << 32) as f64;
+
 /// What some dice are for, so that no two uses of one seed see the same throws.
+/// Their order is part of what a seed means, so a new one goes last.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     Towns,
@@ -41,7 +45,7 @@ impl Dice {
     /// One number for each of many things, from 0 up to 1. Quicker than throwing their dice.
     #[inline]
     pub fn unit_of(self, thing: u64) -> f64 {
-        f64::from((self.of(thing).0 >> 32) as u32) / 4_294_967_296.0
+        f64::from((self.of(thing).0 >> 32) as u32) / HALF_WORDS
     }
 
     #[inline]
@@ -58,7 +62,7 @@ impl Dice {
     /// Uniform, strictly between 0 and 1.
     #[inline]
     pub fn unit(&mut self) -> f64 {
-        (f64::from((self.word() >> 32) as u32) + 0.5) / 4_294_967_296.0
+        (f64::from((self.word() >> 32) as u32) + 0.5) / HALF_WORDS
     }
 
     #[inline]

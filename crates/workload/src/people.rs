@@ -85,12 +85,9 @@ impl People {
 
     pub fn number(&self, person: Person, day: Day) -> VertexId {
         let index = u64::from(self.joins.count(person, day)) * u64::from(self.count) + u64::from(person);
-        NUMBER_FIRST
-            + self.numbers.forward(if index < self.numbers_reused_after {
-                index
-            } else {
-                index % self.numbers_reused_after
-            })
+        // Dividing is slow, and hardly ever needed.
+        let index = if index < self.numbers_reused_after { index } else { index % self.numbers_reused_after };
+        NUMBER_FIRST + self.numbers.forward(index)
     }
 
     pub fn special_number(&self, kind: Special, index: u64) -> VertexId {

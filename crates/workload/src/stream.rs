@@ -1,6 +1,8 @@
 //! The changes as switches send them: on a clock, numbered, in bursts, and now and then late or twice.
 
 use std::collections::BTreeMap;
+use std::iter::{Peekable, StepBy};
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use tidewater_model::{Change, Edge, Time};
 
 use crate::dice::{Dice, Purpose};
 use crate::model::within;
-use crate::people::{FIRST_DAY, Special};
+use crate::people::{FIRST_DAY, Person, Special};
 use crate::{Changes, InvalidWorkload, START_TIME, Share, World};
 
 /// Ordinary bursts last this long and run at twice the mean rate.
@@ -113,7 +115,7 @@ pub struct Stream {
     next_seq: u64,
     has_relocated: bool,
     /// The people who have yet to join the flash crowd.
-    crowd: std::iter::Peekable<std::iter::StepBy<std::ops::Range<u32>>>,
+    crowd: Peekable<StepBy<Range<Person>>>,
     /// By when they are due.
     retries: BTreeMap<(Duration, u64), Sent>,
     /// The times of records that have a number but are stuck on the way, by when they come free.
@@ -172,10 +174,8 @@ impl Stream {
     /// When the next member of the flash crowd calls.
     fn crowd_due_s(&mut self) -> Option<f64> {
         let (crowd, &person) = self.traffic.flash_crowd.zip(self.crowd.peek())?;
-        Some(
-            crowd.start_s
-                + crowd.length_s * f64::from(person) / (crowd.size * f64::from(self.world.model().subscribers)),
-        )
+        let callers = crowd.size * f64::from(self.world.model().subscribers);
+        Some(crowd.start_s + crowd.length_s * f64::from(person) / callers)
     }
 
     fn next_in_crowd(&mut self) -> Option<Change> {

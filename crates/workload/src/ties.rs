@@ -21,6 +21,8 @@ const SUBSCRIBERS_PER_HUB: u32 = 10_000;
 const LARGEST_HUB_REACH: f64 = 0.015;
 const SUBSCRIBERS_PER_ROBOCALLER: u32 = 200_000;
 const ROBOCALLS_EACH: f64 = 3_000.0;
+/// Even in a small world, robocallers reach no more than this share of people.
+const ROBOCALL_CHANCE_MAX: f64 = 0.06;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -57,6 +59,7 @@ pub(crate) struct Tie {
     pub kind: Option<Kind>,
     slot: u32,
     pub drawn: Day,
+    /// Whether a draw for it was turned down because an earlier slot had that party.
     is_contested: bool,
     /// Decides the calls on it.
     pub dice: Dice,
@@ -80,7 +83,7 @@ pub(crate) struct Ties {
 /// What stays the same about a person from day to day.
 pub(crate) struct Caller {
     pub person: Person,
-    /// There is one more, in which a robocaller may call.
+    /// How many it draws. There is one more, in which a robocaller may call.
     slots: u32,
     first_weekday: Day,
     dice: Dice,
@@ -104,6 +107,7 @@ impl Ties {
         let density = if model.sparse { SPARSE } else { USUAL };
         let largest_hub_share = LARGEST_HUB_REACH / (HUB_SHARE * USUAL.slots_mean);
         let robocallers = model.subscribers.div_ceil(SUBSCRIBERS_PER_ROBOCALLER);
+        let robocall_chance = ROBOCALLS_EACH * f64::from(robocallers) / f64::from(model.subscribers);
         Self {
             geography: Geography::new(model.subscribers, model.seed),
             people: People::new(model),
@@ -112,7 +116,7 @@ impl Ties {
             density,
             hubs: zipf_totals(model.subscribers.div_ceil(SUBSCRIBERS_PER_HUB), largest_hub_share),
             robocallers,
-            robocall_chance: (ROBOCALLS_EACH * f64::from(robocallers) / f64::from(model.subscribers)).min(0.06),
+            robocall_chance: robocall_chance.min(ROBOCALL_CHANCE_MAX),
             dice: Dice::new(model.seed, Purpose::Ties),
             ownership: Dice::new(model.seed, Purpose::Ownership),
         }
