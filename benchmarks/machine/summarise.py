@@ -8,7 +8,8 @@ from pathlib import Path
 def latency(figures):
     if figures["count"] == figures["misses"] == 0:
         return "none"
-    return "/".join("missed" if figures[key] is None else f"{figures[key]:.1f}" for key in ("p50_ms", "p99_ms", "max_ms"))
+    values = (figures[key] for key in ("p50_ms", "p99_ms", "max_ms"))
+    return "/".join("missed" if value is None else f"{value:.1f}" for value in values)
 
 
 def summarise(path):

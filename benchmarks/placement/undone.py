@@ -27,9 +27,8 @@ class Undone:
         self.compare()
 
     def export(self):
-        return numpy.loadtxt(
-            io.StringIO(self.cluster.run("export", "owners")), numpy.uint64, delimiter=",", skiprows=1
-        ).T
+        table = io.StringIO(self.cluster.run("export", "owners"))
+        return numpy.loadtxt(table, numpy.uint64, delimiter=",", skiprows=1).T
 
     def follow(self):
         while not self.stopping.wait(INTERVAL_S):

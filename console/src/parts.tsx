@@ -56,8 +56,11 @@ export function Bar({ share, tone = "accent" }: { share: number; tone?: string }
   );
 }
 
+export const SCORE_HIGH = 500;
+export const SCORE_RAISED = 200;
+
 /** The class that gives a score its colour. */
-export const toneOf = (score: number) => (score >= 500 ? "high" : score >= 200 ? "raised" : "low");
+export const toneOf = (score: number) => (score >= SCORE_HIGH ? "high" : score >= SCORE_RAISED ? "raised" : "low");
 
 export function Score({ score }: { score: number }) {
   return (

@@ -32,22 +32,23 @@ const DECADES: uPlot.Axis = {
   filter: (_, splits) => splits,
 };
 
-const colour = (tone: string) => getComputedStyle(document.body).getPropertyValue(`--${tone}`);
+/** A CSS variable, which a canvas cannot look up for itself. */
+const themed = (name: string) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
 function options({ lines, format, isLogarithmic }: Props, marks: () => number[]): uPlot.Options {
   const axis = {
-    stroke: colour("faint"),
-    grid: { stroke: colour("rule"), width: 1 },
+    stroke: themed("faint"),
+    grid: { stroke: themed("rule"), width: 1 },
     ticks: { show: false },
-    font: `11px ${colour("sans")}`,
+    font: `11px ${themed("sans")}`,
   };
   const series = lines.map(({ name, tone, isDashed }, position): uPlot.Series => ({
     label: name,
-    stroke: colour(tone),
-    fill: position === 0 ? `${colour(tone)}14` : undefined,
+    stroke: themed(tone),
+    fill: position === 0 ? `${themed(tone)}14` : undefined,
     width: 1.75,
     dash: isDashed ? [6, 5] : undefined,
-    points: { show: true, size: 4, fill: colour(tone), filter: (plot, line) => lonely(plot.data[line]!) },
+    points: { show: true, size: 4, fill: themed(tone), filter: (plot, line) => lonely(plot.data[line]!) },
     value: (plot, value, line, at) => {
       const shown = at === null ? plot.data[line]?.at(-1) : value;
       return shown == null ? "–" : format(shown);
@@ -55,7 +56,7 @@ function options({ lines, format, isLogarithmic }: Props, marks: () => number[])
   }));
   const drawMarks = (plot: uPlot) => {
     const { left, top, width, height } = plot.bbox;
-    plot.ctx.fillStyle = colour("flagged");
+    plot.ctx.fillStyle = themed("flagged");
     for (const x of marks().map((time) => plot.valToPos(time, "x", true))) {
       if (x >= left && x <= left + width) plot.ctx.fillRect(x, top, devicePixelRatio, height);
     }

@@ -3,7 +3,7 @@
 import { forceCollide, forceLink, forceManyBody, forceSimulation, forceX, forceY } from "d3-force";
 import type { SimulationNodeDatum } from "d3-force";
 import { useMemo, useRef } from "preact/hooks";
-import { toneOf } from "../parts";
+import { SCORE_HIGH, SCORE_RAISED, toneOf } from "../parts";
 import { linkTo } from "../route";
 import type { Community, Id } from "../shapes";
 
@@ -47,7 +47,9 @@ function layOut(ids: Id[], ties: Tie[], earlier: Map<Id, Node>): Map<Id, Node> {
   return new Map(nodes.map((node) => [node.id, node]));
 }
 
-function span(values: number[], least: number): [start: number, length: number] {
+/** How much of an axis the drawing needs. */
+function span(nodes: Map<Id, Node>, axis: "x" | "y", least: number): [start: number, length: number] {
+  const values = [...nodes.values()].map((node) => node[axis]);
   const [low, high] = [Math.min(...values), Math.max(...values)];
   const length = Math.max(high - low + 2 * MARGIN, least);
   return [(low + high - length) / 2, length];
@@ -58,14 +60,8 @@ export function Graph({ community, selected }: { community: Community; selected:
   const places = useRef(new Map<Id, Node>());
   const shape = [...ids, ...[...ties.keys()].sort()].join();
   const nodes = useMemo(() => (places.current = layOut(ids, [...ties.values()], places.current)), [shape]);
-  const [left, width] = span(
-    [...nodes.values()].map(({ x }) => x),
-    FRAME_MIN.width,
-  );
-  const [top, height] = span(
-    [...nodes.values()].map(({ y }) => y),
-    FRAME_MIN.height,
-  );
+  const [left, width] = span(nodes, "x", FRAME_MIN.width);
+  const [top, height] = span(nodes, "y", FRAME_MIN.height);
   const isSelected = ({ source, target }: Tie) => source === selected || target === selected;
   const selectedLast = [...ties].sort(([, one], [, other]) => Number(isSelected(one)) - Number(isSelected(other)));
   return (
@@ -106,8 +102,8 @@ export function Graph({ community, selected }: { community: Community; selected:
       </svg>
       <figcaption>
         <span class="key flagged">flagged</span>
-        <span class="key high">score 500 or more</span>
-        <span class="key raised">200 or more</span>
+        <span class="key high">score {SCORE_HIGH} or more</span>
+        <span class="key raised">{SCORE_RAISED} or more</span>
         <span class="key low">lower</span>
         <span class="faint">Thicker lines are more calls.</span>
       </figcaption>

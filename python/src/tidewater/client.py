@@ -51,6 +51,7 @@ class Client:
         )
         self._lock = threading.Lock()
         self._floor = Stamp(superstep=0, cutoff=0)
+        # The process that they were made in, the source, and the next number.
         self._own_ids = (0, "", 0)
 
     def __enter__(self) -> Self:
@@ -174,9 +175,8 @@ class Client:
     def _send(self, batches: Iterator[bytes], media_type: str) -> int:
         position = self._floor.cutoff
         for batch in batches:
-            position = msgspec.json.decode(self._gateways.request("/v1/updates", {}, batch, media_type).data)[
-                "position"
-            ]
+            response = self._gateways.request("/v1/updates", {}, batch, media_type)
+            position = msgspec.json.decode(response.data)["position"]
             self.include(position)
         return position
 
