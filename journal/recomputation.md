@@ -77,7 +77,8 @@ Storing a vertex's values as runs of equal ones was not built. It would put one 
 ## The lead is not the limit
 
 Alone on a core, the lead takes 65 ns to check an update's id and address it, while everyone waits: 6.5% of the time at a
-million a second. Decoding the log takes 43 ns on another thread, and each hop to the owners 63. None of it was changed.
+million a second. Decoding the log takes 43 ns on another thread, and each hop to the owners 63. None of it was changed then.
+In a real cluster [it took longer](one-machine.md#the-leads-time-and-a-fix-that-made-it-worse).
 
 ## What is left
 
