@@ -1,4 +1,5 @@
-//! The web console's checks: its style and types, that the committed bundle is current, and a browser on a real cluster.
+//! The web console's checks: its style and types, that the committed bundle is current,
+//! and a browser on a real cluster.
 
 use anyhow::Result;
 use xshell::{Shell, cmd};

@@ -5,8 +5,8 @@
 //! the graph itself, since a neighbour's first label is its id.
 //!
 //! A reduction reads all of a key's input whenever any of it changes, which is costly for hubs. So a second variant is
-//! told in advance who they are. It divides their votes by label among 63 boxes, whose winners go to a final. That saves
-//! CPU on small batches, but doubles the exchanges, so neither variant is always the better.
+//! told in advance who they are. It divides their votes by label among 63 boxes, whose winners go to a final. That
+//! saves CPU on small batches, but doubles the exchanges, so neither variant is always the better.
 
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering};

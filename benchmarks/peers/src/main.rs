@@ -1,4 +1,5 @@
-//! Ten rounds of label propagation (LDBC's CDLP) in Tidewater, differential dataflow and a plain loop, on the same cores.
+//! Ten rounds of label propagation (LDBC's CDLP) in Tidewater, differential dataflow and a plain loop,
+//! on the same cores.
 //!
 //! Each contender runs alone, in a process of its own under `taskset`. Their labels must agree after every phase.
 

@@ -1,4 +1,5 @@
-//! The graph that a run should leave, without holding it: the base's fingerprint, corrected for what the stream touched.
+//! The graph that a run should leave, without holding it:
+//! the base's fingerprint, corrected for what the stream touched.
 
 use rayon::prelude::*;
 use tidewater_client::Status;

@@ -1,11 +1,11 @@
 //! Checks a few subscribers of a graph that no machine can recompute, by running the reference on their surroundings.
 //!
-//! A community comes from five rounds over live ties, so it is decided by the live ties of everyone within four of them.
-//! A risk comes from three, so the same ties decide the risks of everyone within two. A score also depends on every other
-//! member of the community, and is not checked.
+//! A community comes from five rounds over live ties, so it is decided by the live ties of everyone within four of
+//! them. A risk comes from three, so the same ties decide the risks of everyone within two. A score also depends on
+//! every other member of the community, and is not checked.
 //!
-//! The generator cannot say who calls a subscriber without making the whole graph, so the ties are read from the cluster,
-//! whose graph's checksum has been compared with the generator's. None of its results goes into the reference.
+//! The generator cannot say who calls a subscriber without making the whole graph, so the ties are read from the
+//! cluster, whose graph's checksum has been compared with the generator's. None of its results goes into the reference.
 
 use std::fmt;
 

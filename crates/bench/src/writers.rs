@@ -1,7 +1,8 @@
 //! One lane's way to the cluster: a thread that generates ahead, and a task that sends whatever has fallen due.
 //!
-//! Like a switch, it does not wait for one batch's acknowledgement before it sends the next. Batches on their way together
-//! may be logged in any order, so one that touches an edge or a flag again waits for the batch that touched it before.
+//! Like a switch, it does not wait for one batch's acknowledgement before it sends the next. Batches on their way
+//! together may be logged in any order,
+//! so one that touches an edge or a flag again waits for the batch that touched it before.
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::BuildHasherDefault;

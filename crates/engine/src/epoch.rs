@@ -73,8 +73,8 @@ pub(crate) fn home(id: VertexId, worker_count: usize) -> Rank {
     below(mix(id), worker_count)
 }
 
-/// The worker that gathers the group with this key. It is not the key's [`home`], because a program may well choose keys
-/// by that same hash: communities are named after the member whose hash is least.
+/// The worker that gathers the group with this key. It is not the key's [`home`], because a program may well choose
+/// keys by that same hash: communities are named after the member whose hash is least.
 #[inline]
 pub(crate) fn group_home(key: u64, worker_count: usize) -> Rank {
     home(mix(key), worker_count)

@@ -82,8 +82,8 @@ impl CallFeed {
         Source::new(format!("kafka:{}:{partition}", self.source)).map_err(unfit)
     }
 
-    /// Returns the records that the cluster will not take. All that it can object to in one call is a time too far ahead,
-    /// and then it would object to every later time too.
+    /// Returns the records that the cluster will not take. All that it can object to in one call is a time too far
+    /// ahead, and then it would object to every later time too.
     async fn write<'a>(
         &self,
         client: &Client,

@@ -1,7 +1,7 @@
 //! Feeds between a cluster and its users' own Kafka topics: call records in, and alerts out.
 //!
-//! A feed is an ordinary client of the gateways, and keeps its place in a Kafka consumer group. It moves that place only
-//! once the other side has acknowledged everything before it, so a feed may be killed at any moment.
+//! A feed is an ordinary client of the gateways, and keeps its place in a Kafka consumer group. It moves that place
+//! only once the other side has acknowledged everything before it, so a feed may be killed at any moment.
 
 mod alerts;
 mod calls;

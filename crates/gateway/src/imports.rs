@@ -1,8 +1,9 @@
 //! Whether the workers have the memory for more of an import.
 //!
-//! Whatever is logged must be applied, by this epoch and by every later one, so a log that outgrows the workers stops the
-//! cluster until it is given more. An import can do that between two supersteps, and through many gateways at once. None of them
-//! knows what the others have taken, but the log does: before it logs a chunk, a gateway counts all that no superstep has.
+//! Whatever is logged must be applied, by this epoch and by every later one, so a log that outgrows the workers stops
+//! the cluster until it is given more. An import can do that between two supersteps, and through many gateways at once.
+//! None of them knows what the others have taken, but the log does:
+//! before it logs a chunk, a gateway counts all that no superstep has.
 //!
 //! Gateways do not wait for each other, so those that log a chunk at the same moment may each overdraw by that one.
 

@@ -1,7 +1,7 @@
 //! The HTTP API: validates writes into the log, and answers reads from completed supersteps.
 //!
-//! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by workers,
-//! so any number of gateways can serve one cluster and any of them can die.
+//! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by
+//! workers, so any number of gateways can serve one cluster and any of them can die.
 
 mod admission;
 mod entries;

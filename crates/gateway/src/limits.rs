@@ -1,7 +1,7 @@
 //! Every bound on what a client can make a gateway hold or wait for.
 //!
-//! Writes, bulk imports, exports and inquiries each have a budget of their own, and point reads need none of them, so that no kind
-//! of request can starve another.
+//! Writes, bulk imports, exports and inquiries each have a budget of their own, and point reads need none of them, so
+//! that no kind of request can starve another.
 
 use std::time::Duration;
 
@@ -51,11 +51,11 @@ pub const CHUNK_CHECKS_MAX: usize = 4;
 pub const LAG_MAX: Duration = Duration::from_secs(30);
 /// or once this many updates are waiting.
 pub const LAG_UPDATES_MAX: u64 = 16_000_000;
-/// Chunks wait in the store, and are best applied all at once. They are refused only once this many rows for each worker
-/// are waiting,
+/// Chunks wait in the store, and are best applied all at once.
+/// They are refused only once this many rows for each worker are waiting,
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
-/// or once those of all gateways would fill the workers' memory, if each took this much of it. That is what a row with two new
-/// vertices takes at the peak. A call graph's rows take a quarter of it, which the next superstep shows.
+/// or once those of all gateways would fill the workers' memory, if each took this much of it. That is what a row with
+/// two new vertices takes at the peak. A call graph's rows take a quarter of it, which the next superstep shows.
 pub const ROW_BYTES: u64 = 1024;
 
 /// The longest that a read waits, whatever it asks for.

@@ -49,7 +49,8 @@ impl Metrics {
         Self { registry, requests, updates, freshness, checkpoint: Mutex::new((0, Instant::now())) }
     }
 
-    /// The control log has no clock, so a checkpoint's age is told by looking often. On an idle cluster it does not age.
+    /// The control log has no clock, so a checkpoint's age is told by looking often.
+    /// On an idle cluster it does not age.
     pub fn note_checkpoints(&self, state: &ControlState) {
         let cutoff = state.checkpoints.first().map_or(0, |newest| newest.cutoff);
         let mut noted = self.checkpoint.lock();

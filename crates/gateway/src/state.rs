@@ -136,7 +136,8 @@ impl Shared {
         self.halted().map_or(Ok(()), |why| Err(Refusal::unavailable(format!("the cluster has halted: {why}"))))
     }
 
-    /// No write is taken until it is known whether the cluster has a window, since that decides which times are allowed.
+    /// No write is taken until it is known whether the cluster has a window,
+    /// since that decides which times are allowed.
     pub async fn clock(&self) -> Result<Clock, Refusal> {
         let control = self.reader(START_WAIT).await?.control();
         let window = control.until(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window));

@@ -55,7 +55,8 @@ impl<T> Index<usize> for Column<T> {
     }
 }
 
-/// Makes `pages` a clone of `source`, touching only the pages that differ. A plain clone misses the cache for each page.
+/// Makes `pages` a clone of `source`, touching only the pages that differ.
+/// A plain clone misses the cache for each page.
 pub fn share_pages<Page: ?Sized>(pages: &mut Vec<Arc<Page>>, source: &[Arc<Page>]) {
     pages.truncate(source.len());
     for (page, new) in pages.iter_mut().zip(source).filter(|(page, new)| !Arc::ptr_eq(page, new)) {

@@ -170,8 +170,8 @@ impl Graph {
         Parcel { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
     }
 
-    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go to
-    /// the graph's heir, if it has one, is handed to `evict`. Nothing is a hub afterwards.
+    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
+    /// to the graph's heir, if it has one, is handed to `evict`. Nothing is a hub afterwards.
     pub fn reassign(
         &mut self,
         heir: Option<Rank>,
@@ -212,8 +212,9 @@ impl Graph {
         self.ties.replace(slot, &[]);
     }
 
-    /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that nothing refers to.
-    /// Also, for each new slot, the old one. Each old part is freed as soon as it has been copied, for the next to use.
+    /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that
+    /// nothing refers to. Also, for each new slot, the old one.
+    /// Each old part is freed as soon as it has been copied, for the next to use.
     pub(crate) fn renumbered(self) -> (Self, Vec<Slot>) {
         const UNSEEN: Slot = Slot::MAX;
         let mut old_slots = self.owned_by_closeness();

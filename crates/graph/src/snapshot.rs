@@ -1,7 +1,7 @@
 //! A whole graph as bytes: the base of a checkpoint.
 //!
-//! Ties refer to slots, so reading one back hashes each id only once. A tie between two owned vertices is written only at
-//! the earlier of them, which after placement spares about two ties in five.
+//! Ties refer to slots, so reading one back hashes each id only once. A tie between two owned vertices is written only
+//! at the earlier of them, which after placement spares about two ties in five.
 
 mod columns;
 mod other_ends;
@@ -22,8 +22,8 @@ impl Graph {
     /// The graph without its free slots, as bytes in parts of about `part_bytes`. Most of the work is done as they are
     /// asked for.
     ///
-    /// While a pinned view is held, each page that the partition changes exists twice. So this lets go of each page once
-    /// it is written.
+    /// While a pinned view is held, each page that the partition changes exists twice.
+    /// So this lets go of each page once it is written.
     pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
         let Self { rank, index, places, owned, flagged, mut ties } = self;
         let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);

@@ -1,4 +1,4 @@
-//! Every owned vertex's ties, which are the largest thing that a worker holds and what its rounds spend their time reading.
+//! Every owned vertex's ties: the largest thing that a worker holds, and what its rounds spend their time reading.
 //!
 //! All of them are kept packed. The few that do not fit are kept a second time, whole, so any weight and time is exact.
 

@@ -1,7 +1,7 @@
 //! Starts real clusters for tests, and does them harm.
 //!
-//! Everything here blocks, waits for conditions rather than for times, and panics with the cluster's output when it cannot
-//! do what was asked. Whatever it started is killed when it is dropped.
+//! Everything here blocks, waits for conditions rather than for times, and panics with the cluster's output when it
+//! cannot do what was asked. Whatever it started is killed when it is dropped.
 //!
 //! ```no_run
 //! # async fn test(binary: &str) {

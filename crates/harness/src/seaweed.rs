@@ -43,7 +43,8 @@ pub fn weed() -> PathBuf {
     binary
 }
 
-/// The system's Go if it will do. Debian's and Ubuntu's will not, but they can fetch a newer one, which is just a module.
+/// The system's Go if it will do.
+/// Debian's and Ubuntu's will not, but they can fetch a newer one, which is just a module.
 fn recent_go(folder: &Path) -> PathBuf {
     let numbers =
         |version: &str| -> Vec<u32> { version.split(|c: char| !c.is_ascii_digit()).flat_map(str::parse).collect() };

@@ -13,8 +13,8 @@ use bytes::Buf;
 
 use crate::REPLICAS_SYNCED_MIN;
 
-/// A record batch starts: offset (8), length of the rest (4), leader epoch (4), magic (1), checksum (4), attributes (2),
-/// last offset's distance from the first (4).
+/// A record batch starts: offset (8), length of the rest (4), leader epoch (4), magic (1), checksum (4),
+/// attributes (2), last offset's distance from the first (4).
 const BATCH_HEAD_BYTES: usize = 27;
 const BATCH_UNCOUNTED_BYTES: u64 = 12;
 

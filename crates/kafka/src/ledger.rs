@@ -1,7 +1,8 @@
 //! Who the members of a local cluster are, kept apart from their disks so that it can tell when one has changed.
 //!
 //! Every second each disk gets a higher *stamp*, first on the disk and then in the ledger. A disk whose stamp is
-//! missing, or lower than the ledger's, has been emptied or put back from a copy. No crash can make a good disk look so.
+//! missing, or lower than the ledger's, has been emptied or put back from a copy.
+//! No crash can make a good disk look so.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

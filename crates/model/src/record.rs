@@ -100,8 +100,8 @@ mod tests {
     use super::*;
     use crate::Change;
 
-    /// The log and its chunks cannot be made again, so a change of layout must come with a new version and a way to read
-    /// the old one. Nothing else would notice a field being added or moved.
+    /// The log and its chunks cannot be made again, so a change of layout must come with a new version and a way to
+    /// read the old one. Nothing else would notice a field being added or moved.
     #[test]
     fn what_is_logged_keeps_its_layout() {
         let (source, edge) = (Source::new("switch-7").unwrap(), Edge { src: 1, dst: u64::MAX, weight: 300, time: 4 });

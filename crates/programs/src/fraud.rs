@@ -1,8 +1,8 @@
 //! Communities and fraud-ring scores. `docs/scoring.md` is the definition.
 //!
 //! Five rounds of label propagation find small circles, while three rounds spread *risk* from flagged subscribers. A
-//! sixth measures how much of each subscriber's calling stays in the circle. A circle with flagged members that keeps to
-//! itself is a *ring*, and lends its score to its members.
+//! sixth measures how much of each subscriber's calling stays in the circle. A circle with flagged members that keeps
+//! to itself is a *ring*, and lends its score to its members.
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::Calls;

@@ -1,8 +1,8 @@
 //! Sparing a vertex a recomputation that could not change it.
 //!
 //! Most changes around a vertex leave it as it was, and finding that out by reading all its neighbours is most of a
-//! superstep's work. So a program may [set](crate::Surroundings::set_margin) a margin with each result: one byte that says
-//! how safe the result is. The engine lets the program [wear](crate::Program::wear) it down with each change, and
+//! superstep's work. So a program may [set](crate::Surroundings::set_margin) a margin with each result: one byte that
+//! says how safe the result is. The engine lets the program [wear](crate::Program::wear) it down with each change, and
 //! recomputes when nothing is left.
 
 use tidewater_model::Calls;

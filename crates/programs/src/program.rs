@@ -117,8 +117,8 @@ pub trait Program: Send + Sync + 'static {
     }
 
     /// What is left of the margin with which a round gave a vertex its `value`, once a neighbour has changed, come or
-    /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed too.
-    /// A change to its own earlier value, its flag or the totals always has it recomputed.
+    /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed
+    /// too. A change to its own earlier value, its flag or the totals always has it recomputed.
     fn wear(&self, _round: usize, _value: Self::Value, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
         0
     }

@@ -1,7 +1,8 @@
-//! A program whose hubs are tallied and whose outcomes are amended, so that it shows what margins get wrong around hubs.
+//! A program whose hubs are tallied and whose outcomes are amended,
+//! so that it shows what margins get wrong around hubs.
 //!
-//! It has one round, so a wrong starting value goes straight into a result. Most vertices abstain, so a hub often changes
-//! while its tally does not, and is then recomputed only if it has no margin.
+//! It has one round, so a wrong starting value goes straight into a result. Most vertices abstain, so a hub often
+//! changes while its tally does not, and is then recomputed only if it has no margin.
 
 use tidewater_model::hash::{Map, mix, mix_all};
 use tidewater_model::{Calls, VertexId};

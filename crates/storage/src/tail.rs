@@ -9,7 +9,8 @@ const BATCHES_AHEAD_MAX: usize = 2;
 
 /// A place in a log, read with blocking calls.
 pub(crate) trait Cursor: Send + 'static {
-    /// The next records, of at most about the size of the largest. It waits up to a second for some, and may return none.
+    /// The next records, of at most about the size of the largest.
+    /// It waits up to a second for some, and may return none.
     fn fetch(&mut self) -> Result<Vec<Entry>, LogError>;
 }
 

@@ -1,7 +1,7 @@
 //! jemalloc, set to give freed memory back even while the process is idle.
 //!
-//! A worker near its memory limit makes the cluster refuse inserts, and is then nearly idle. If what expiry frees stayed
-//! resident, the refusals would never end. `journal/allocator.md` compares the alternatives.
+//! A worker near its memory limit makes the cluster refuse inserts, and is then nearly idle. If what expiry frees
+//! stayed resident, the refusals would never end. `journal/allocator.md` compares the alternatives.
 //!
 //! It serves the C libraries too. The system's allocator would keep the buffers of every Kafka client that has closed.
 
@@ -9,8 +9,9 @@
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Two seconds is long enough for one superstep's buffers to serve the next. A large block of zeros is to be untouched
-/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. A thread keeps only small
-/// blocks for itself, since it never gives those back while idle, and a gateway has many threads. `MALLOC_CONF` overrides these.
+/// pages, and not used ones wiped, since the programs' columns leave most of theirs unwritten. A thread keeps only
+/// small blocks for itself, since it never gives those back while idle, and a gateway has many threads.
+/// `MALLOC_CONF` overrides these.
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, which a reference to its first byte is.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]

@@ -1,7 +1,8 @@
 //! Measures the transport as a superstep uses it: `exchange NODES ROUNDS MESSAGE_BYTES [tls]`.
 //!
 //! Each node is a computing thread and an I/O thread. In a round it sends one message to every other node, and waits
-//! under a time limit until it has heard from them all. Then one node makes small calls to another, few and many at once.
+//! under a time limit until it has heard from them all.
+//! Then one node makes small calls to another, few and many at once.
 
 use std::error::Error;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! A node's links to its peers. A link exists from its first use until it fails, so addresses that have gone cost nothing.
+//! A node's links to its peers. A link exists from its first use until it fails,
+//! so addresses that have gone cost nothing.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};

@@ -1,8 +1,9 @@
 //! The sending end of a connection.
 //!
 //! A computing thread sends one message to each peer, and nearly always the socket has room, so [`Outbox::write`] makes
-//! the system call itself and wakes nobody. Calls come many to a connection, and are better off sharing a system call, so
-//! [`Outbox::queue`] leaves them to [`Outbox::pump`] on the I/O thread. That also takes whatever a full socket refused.
+//! the system call itself and wakes nobody. Calls come many to a connection, and are better off sharing a system call,
+//! so [`Outbox::queue`] leaves them to [`Outbox::pump`] on the I/O thread.
+//! That also takes whatever a full socket refused.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;

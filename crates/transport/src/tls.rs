@@ -40,7 +40,8 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// Each argument is the content of a PEM file. `authority` may hold several certificates, while one replaces another.
+    /// Each argument is the content of a PEM file.
+    /// `authority` may hold several certificates, while one replaces another.
     pub fn new(authority: &[u8], certificate: &[u8], key: &[u8]) -> Result<Self, TlsError> {
         let certificates = |name, pem| {
             CertificateDer::pem_slice_iter(pem)

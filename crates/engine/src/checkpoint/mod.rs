@@ -1,8 +1,9 @@
 //! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
 //!
-//! Every few seconds the lead calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins its
-//! whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint, which
-//! counts only once the control log says so. Deltas go on being added to the old base while a new one is on its way.
+//! Every few seconds the lead calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins
+//! its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint,
+//! which counts only once the control log says so.
+//! Deltas go on being added to the old base while a new one is on its way.
 
 mod load;
 mod plan;
@@ -75,8 +76,8 @@ impl Origin {
         Some(Self { epoch: epoch.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()?, cut: cut.parse().ok()? })
     }
 
-    /// Whether the object is no use to these checkpoints, nor to any that `current_epoch` or a later one may yet commit.
-    /// Once true it stays true, so it is safe to act on an old view of the control log.
+    /// Whether the object is no use to these checkpoints, nor to any that `current_epoch` or a later one may yet
+    /// commit. Once true it stays true, so it is safe to act on an old view of the control log.
     pub(crate) fn is_garbage(&self, kept: &[Checkpoint], current_epoch: u64) -> bool {
         let own = || kept.iter().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
         let is_past = self.epoch < current_epoch || own().any(|checkpoint| self.cut < checkpoint.base);

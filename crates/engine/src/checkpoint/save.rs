@@ -16,11 +16,11 @@ use crate::tasks::{RETRY_PAUSE, Task};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
-/// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough that
-/// its machine spends only one part in this many of the time on bases, however slow they are to store.
+/// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough
+/// that its machine spends only one part in this many of the time on bases, however slow they are to store.
 const TIME_PER_STORING: u32 = 4;
-/// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting at
-/// each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
+/// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting
+/// at each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
 const TIME_PER_ENCODING: u32 = 6;
 /// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
 const REST_MAX: Duration = Duration::from_secs(4);
@@ -99,8 +99,8 @@ impl Saver {
             outbox.add(Sum::FailingSaves, upload.progress.is_failing.load(Ordering::Relaxed));
         }
         outbox.add(Sum::Gaps, self.has_gap);
-        // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that the
-        // first cut after placement has been built is a base.
+        // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that
+        // the first cut after placement has been built is a base.
         let is_fresh = journal.length().is_some_and(|bytes| self.delta_bytes_since_base + bytes <= self.base_bytes());
         outbox.add(Sum::WornBases, !is_fresh);
     }

@@ -1,8 +1,8 @@
 //! Something for each slot, with twice the room, since moving a column would hold up a superstep.
 //!
-//! Only the pages that are written take memory. So the spare half is free, and so are the mirrors' slots in a column that
-//! is about owned vertices, for as long as none is among them. That holds only for memory that is asked for as zeros: a
-//! plain reservation is given pages that were freed a moment ago, and keeps them resident for good.
+//! Only the pages that are written take memory. So the spare half is free, and so are the mirrors' slots in a column
+//! that is about owned vertices, for as long as none is among them. That holds only for memory that is asked for as
+//! zeros: a plain reservation is given pages that were freed a moment ago, and keeps them resident for good.
 
 use bytemuck::{Pod, zeroed_vec};
 use tidewater_graph::Slot;

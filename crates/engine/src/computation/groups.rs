@@ -1,7 +1,7 @@
 //! Aggregates by key. A group lives at the home of its key, which keeps every member's outcome.
 //!
-//! That home can therefore finish its members' rows by itself. Sending sums there and summaries back would take one more
-//! exchange, and would make groups something that migration has to carry.
+//! That home can therefore finish its members' rows by itself. Sending sums there and summaries back would take one
+//! more exchange, and would make groups something that migration has to carry.
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{PREFETCH_BATCH, prefetch_all};

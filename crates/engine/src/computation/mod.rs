@@ -1,7 +1,8 @@
 //! Running a vertex program incrementally.
 //!
-//! A vertex keeps its value for every round, and a mirror keeps its original's. A superstep recomputes only the vertices
-//! whose inputs changed, and sends only the values that changed. A full run is the same code with every vertex new.
+//! A vertex keeps its value for every round, and a mirror keeps its original's. A superstep recomputes only the
+//! vertices whose inputs changed, and sends only the values that changed.
+//! A full run is the same code with every vertex new.
 //!
 //! Between supersteps these hold, and [`Computation`] exists to keep them so:
 //!

@@ -1,7 +1,8 @@
 //! Passing changed values on to those who need them.
 //!
 //! Nobody keeps a list of who mirrors a vertex: that follows from its ties and its neighbours' places, and so cannot go
-//! stale when they change. Only a sweep, which would work it out again in every round, writes it down for the superstep.
+//! stale when they change. Only a sweep, which would work it out again in every round,
+//! writes it down for the superstep.
 
 use tidewater_graph::{Partition, Slot};
 use tidewater_model::{Calls, Rank};

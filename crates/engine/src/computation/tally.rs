@@ -14,7 +14,8 @@ pub(super) struct Tally {
     amounts: Map<u64, u64>,
     total: u64,
     leader: Option<(u64, Reverse<u64>)>,
-    /// The leader has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is rare.
+    /// The leader has lost votes, so another key may be ahead.
+    /// It holds a small share of a hub's votes, so this is rare.
     is_leader_in_doubt: bool,
 }
 

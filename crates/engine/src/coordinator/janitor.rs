@@ -12,8 +12,8 @@ use crate::checkpoint::{FOLDER, Origin};
 use crate::{Checkpoint, Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
-/// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made garbage.
-/// Otherwise it is listed this rarely, for what deposed workers wrote late.
+/// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
+/// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
 const RELISTING: Duration = Duration::from_secs(60);
 /// A reader that is this far behind the newest snapshot can still follow a trimmed control log.
 const CONTROL_RECORDS_KEPT: u64 = 1_000_000;
@@ -78,8 +78,8 @@ impl<'a> Janitor<'a> {
     }
 }
 
-/// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing any
-/// one object. Neighbouring ones share the cuts that were made while the newer one's base was on its way.
+/// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing
+/// any one object. Neighbouring ones share the cuts that were made while the newer one's base was on its way.
 fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
     let [newest, .., oldest] = kept else { return None };
     let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;

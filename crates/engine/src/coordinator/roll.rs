@@ -85,8 +85,8 @@ impl Roll {
         now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
     }
 
-    /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them further.
-    /// So a worker that was already slow when it was last heard is given longer. One that was quick is not.
+    /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them
+    /// further. So a worker that was already slow when it was last heard is given longer. One that was quick is not.
     fn grace(&self, heard: &Heard) -> Duration {
         heard.heartbeat.pace.saturating_mul(2).min(self.failure_timeout * GRACE_TIMEOUTS_MAX)
     }

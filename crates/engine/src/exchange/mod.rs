@@ -1,8 +1,8 @@
 //! The one way that workers talk: all put in an [`Outbox`], and each gets out an [`Inbox`].
 //!
 //! Nobody's inbox is ready until everybody has put in their outbox, so an exchange is also a barrier, and between two
-//! exchanges no message is in flight. A frame that a broken connection loses is sent again; if that keeps happening, the
-//! epoch ends.
+//! exchanges no message is in flight.
+//! A frame that a broken connection loses is sent again; if that keeps happening, the epoch ends.
 
 mod crews;
 mod frame;
@@ -143,8 +143,8 @@ impl Exchange {
         self.host.network.send(&self.epoch.members[to].address, frame);
     }
 
-    /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and is
-    /// waited for however long it takes.
+    /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and
+    /// is waited for however long it takes.
     async fn find_fault(&self, senders: &[Rank]) -> EpochError {
         let (mut unanswered, mut in_transit, mut losses) = (0, 0, Vec::new());
         loop {

@@ -1,8 +1,8 @@
 //! Who sends frames to whom.
 //!
-//! An exchange costs its frames far more than its bytes, and sent directly it is a frame for every pair of workers. So a
-//! large cluster passes letters on, in two or three *legs*. On every route there is exactly one path from each worker to
-//! each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
+//! An exchange costs its frames far more than its bytes, and sent directly it is a frame for every pair of workers. So
+//! a large cluster passes letters on, in two or three *legs*. On every route there is exactly one path from each worker
+//! to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
@@ -26,8 +26,8 @@ pub enum Route {
     Direct,
     /// Two legs: along a row of workers, and then along a column.
     Grid,
-    /// Three legs: to a porter on the same machine, to one on the addressee's, and from there to the addressee. Only the
-    /// second crosses the network, with one frame for each pair of machines.
+    /// Three legs: to a porter on the same machine, to one on the addressee's, and from there to the addressee. Only
+    /// the second crosses the network, with one frame for each pair of machines.
     Porters,
 }
 

@@ -1,7 +1,8 @@
 //! Working off the updates that piled up during a full run.
 //!
-//! Each superstep takes in what arrived during the one before, so they dwindle by the share of its time that the cluster
-//! needs to keep up. Any other work raises that share, and near the limit a little of it makes catching up far longer.
+//! Each superstep takes in what arrived during the one before, so they dwindle by the share of its time that the
+//! cluster needs to keep up. Any other work raises that share,
+//! and near the limit a little of it makes catching up far longer.
 
 use std::time::Duration;
 

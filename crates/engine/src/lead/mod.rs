@@ -160,7 +160,8 @@ impl Lead {
         if self.flood.is_some() {
             self.catch_up = CatchUp::BEGUN;
         }
-        // Placement and checkpoints wait for the catching up, but floods without end must not put off a checkpoint for ever.
+        // Placement and checkpoints wait for the catching up,
+        // but floods without end must not put off a checkpoint for ever.
         let is_behind = self.catch_up.is_under_way();
         let may_cut = !is_behind || (self.flood.is_some() && self.previous.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };

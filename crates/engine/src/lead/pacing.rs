@@ -91,8 +91,8 @@ impl Pacing {
         now >= self.last_news_time + LULL
     }
 
-    /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of the
-    /// lull when they do not.
+    /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of
+    /// the lull when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
         superstep
             .max((now - self.last_news_time) / LULL_DISCOUNT)

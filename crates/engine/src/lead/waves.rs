@@ -13,7 +13,8 @@ use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox};
 use crate::tasks::race;
 
-/// A log's end may briefly seem to go back. One that stays short for this many checks, a second apart, has lost records.
+/// A log's end may briefly seem to go back.
+/// One that stays short for this many checks, a second apart, has lost records.
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
 /// Where a superstep's next wave is to come from.

@@ -1,7 +1,7 @@
 //! Reading results, for a gateway: always from one completed superstep, and never from an earlier one than before.
 //!
-//! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even its
-//! own restart can take it back. After that its floor is whatever it last answered from.
+//! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even
+//! its own restart can take it back. After that its floor is whatever it last answered from.
 
 mod crossings;
 mod pin;
@@ -118,8 +118,8 @@ impl Reader {
         &self.shared.control
     }
 
-    /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may be
-    /// older than something already read.
+    /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may
+    /// be older than something already read.
     pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
         let newest = self.shared.view.with(|view| view.newest.clone())?;
         Some(Answer { stamp: newest.summary.stamp, layout: newest.layout, value: newest.summary })

@@ -1,7 +1,8 @@
 //! The rows that recent supersteps changed at one home, each as it was and as it became.
 //!
 //! A superstep only appends them to a buffer, while it has them in hand anyway. Looking for crossings of a threshold is
-//! left to whoever asks. A row in which only ids changed cannot cross one, and most rows are such, so they are left out.
+//! left to whoever asks. A row in which only ids changed cannot cross one, and most rows are such,
+//! so they are left out.
 //!
 //! The history is published with its table, so it holds completed supersteps and nothing else.
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
@@ -169,7 +170,8 @@ mod tests {
     use super::*;
     use crate::{Epoch, Settings};
 
-    /// In superstep 1 the table is made. In each later one, so many vertices rise, and many more change only their label.
+    /// In superstep 1 the table is made.
+    /// In each later one, so many vertices rise, and many more change only their label.
     fn history(risers: &[u64], limits: Limits) -> History {
         let settings = Settings { limits, ..Settings::default() };
         let epoch = Arc::new(Epoch { settings, ..Epoch::on_machines(["m"]) });

@@ -1,7 +1,7 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
-//! Every worker pins the same superstep because the lead's agenda says so. A pin costs only the pages that change while it
-//! is held, and it lapses unless its reader keeps renewing it.
+//! Every worker pins the same superstep because the lead's agenda says so. A pin costs only the pages that change while
+//! it is held, and it lapses unless its reader keeps renewing it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,7 +1,8 @@
 //! Getting each update to the owners of its two ends.
 //!
-//! An update travels from the lead to its callee's home, on to its caller's home, and from there to both owners, picking
-//! up each end's place on the way. All updates of one edge take the same path, so they stay in the order of the log.
+//! An update travels from the lead to its callee's home, on to its caller's home, and from there to both owners,
+//! picking up each end's place on the way.
+//! All updates of one edge take the same path, so they stay in the order of the log.
 
 use tidewater_graph::{End, Link, Place};
 use tidewater_host::{Host, StoreError};
@@ -134,8 +135,8 @@ impl Run {
     }
 }
 
-/// Waits out an outage of the store, which a new epoch would only meet again. A chunk is part of the log, so one that is
-/// missing or damaged is as grave as a changed record.
+/// Waits out an outage of the store, which a new epoch would only meet again. A chunk is part of the log, so one that
+/// is missing or damaged is as grave as a changed record.
 async fn fetch_chunk(host: &Host, chunk: &BulkChunk) -> Result<Vec<Edge>, EpochError> {
     let key = chunk.key();
     let lost = |reason: String| EpochError::LogChanged(format!("it needs the import {key}, but {reason}"));

@@ -1,8 +1,8 @@
 //! The programs' rounds, which share their exchanges, and the upkeep of hubs, which rides along.
 //!
 //! Being a hub changes how a vertex gets its inputs, never what it computes. So promotion can wait for the end of a
-//! superstep, when its owner has every neighbour's values to tally. Demotion cannot wait: a vertex that has shrunk needs
-//! those values again at once, which costs that superstep one more exchange.
+//! superstep, when its owner has every neighbour's values to tally. Demotion cannot wait: a vertex that has shrunk
+//! needs those values again at once, which costs that superstep one more exchange.
 
 use std::sync::Arc;
 

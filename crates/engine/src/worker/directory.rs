@@ -51,7 +51,8 @@ impl Directory {
         self.index.prefetch(ids, |slot| prefetch(&self.places[slot as usize]));
     }
 
-    /// A new vertex joins its counterparty, if that is known, no hub, and on a worker with room. Otherwise it stays here.
+    /// A new vertex joins its counterparty, if that is known, no hub, and on a worker with room.
+    /// Otherwise it stays here.
     pub(super) fn find_or_place(&mut self, id: VertexId, counterparty: Option<Place>) -> Place {
         self.find(id).unwrap_or_else(|| {
             let joined = counterparty.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {

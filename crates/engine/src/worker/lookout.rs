@@ -1,8 +1,8 @@
 //! A lead that cannot reach the logs makes way for one that can.
 //!
 //! It answers its peers and the coordinators as usual, so nobody else could tell it from an idle one. It makes way by
-//! falling silent until it reaches the logs again, and only if a peer does reach them: while they are down for everyone,
-//! another epoch would just add a recovery to the outage.
+//! falling silent until it reaches the logs again, and only if a peer does reach them: while they are down for
+//! everyone, another epoch would just add a recovery to the outage.
 
 use std::sync::Arc;
 use std::time::Duration;

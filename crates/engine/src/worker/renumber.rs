@@ -1,10 +1,12 @@
 //! When to renumber slots, which frees the memory of vanished mirrors and puts neighbours close together.
 //!
 //! A renumbered copy of the partition is made in the background, and placement waits. Adopting it still
-//! stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own moment
-//! would stop the cluster six hundred times, so they all begin when any of them needs to, and adopt when all are ready.
+//! stops a worker for a moment, and a superstep waits for the slowest. Six hundred workers that each chose their own
+//! moment would stop the cluster six hundred times, so they all begin when any of them needs to,
+//! and adopt when all are ready.
 //!
-//! Only an import is renumbered on the spot, before its results show. A lull is no such occasion: it may end at any moment.
+//! Only an import is renumbered on the spot, before its results show.
+//! A lull is no such occasion: it may end at any moment.
 
 use std::sync::Arc;
 

@@ -41,7 +41,8 @@ pub(super) struct Run {
     pub backups: Vec<Option<Rank>>,
 
     pub policy: Box<dyn Policy<Partition>>,
-    /// What the policy last said, and whether it has yet to be asked about the graph since the last full run or renumbering.
+    /// What the policy last said,
+    /// and whether it has yet to be asked about the graph since the last full run or renumbering.
     pub is_placing: bool,
     pub is_placement_undecided: bool,
     /// The vertices that came in the last round of placement, and the others whose neighbours moved in it.

@@ -132,8 +132,8 @@ pub async fn store_chunk(
 
 /// Log a stored chunk
 ///
-/// This applies those of its rows whose ids are new. From then on the store holds the only copy of acknowledged data, so it must keep three
-/// synced copies of everything.
+/// This applies those of its rows whose ids are new. From then on the store holds the only copy of acknowledged data,
+/// so it must keep three synced copies of everything.
 #[utoipa::path(post, path = "/v1/imports", tag = "Writes", request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]

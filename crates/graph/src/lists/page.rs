@@ -64,7 +64,8 @@ impl<T: Copy> Page<T> {
         let (start, end) = (self.start(offset) + stretch.start, self.start(offset) + stretch.end);
         let used = self.start(PAGE_SLOTS);
         let length = used + new.len() - stretch.len();
-        // A page shrinks only once it is well inside a smaller block, so that one near the line does not go back and forth.
+        // A page shrinks only once it is well inside a smaller block,
+        // so that one near the line does not go back and forth.
         let fitting = length..=room::<T>(length + length / 16);
         match Arc::get_mut(&mut self.items).filter(|items| fitting.contains(&items.len())) {
             Some(items) => {

@@ -45,7 +45,8 @@ impl Partition {
         slots.into_iter().for_each(|slot| self.watchers.prefetch_for_change(slot));
     }
 
-    /// Takes in a vertex from another worker. Returns its slot, or `None` if it is here already or is not meant for here.
+    /// Takes in a vertex from another worker.
+    /// Returns its slot, or `None` if it is here already or is not meant for here.
     pub fn arrive(&mut self, parcel: &Parcel) -> Option<Slot> {
         let slot = self.admit_as_mirror(parcel.vertex);
         if self.owns(slot) || parcel.vertex.place.owner() != self.rank {

@@ -1,7 +1,8 @@
 //! Giving every slot a new number, densely and with neighbours close together, while the partition goes on changing.
 //!
 //! That takes a second or more for each million vertices, so it can be done to a pinned view, on another thread. The
-//! partition meanwhile keeps a list of what its copy has missed. The copy goes through that list, and then takes its place.
+//! partition meanwhile keeps a list of what its copy has missed.
+//! The copy goes through that list, and then takes its place.
 
 use std::collections::VecDeque;
 
@@ -46,7 +47,8 @@ impl Partition {
         old_slots
     }
 
-    /// Returns the work of making a renumbered copy of this tidy partition. No vertex may move until that has been adopted.
+    /// Returns the work of making a renumbered copy of this tidy partition.
+    /// No vertex may move until that has been adopted.
     pub fn begin_renumbering(&mut self) -> impl FnOnce() -> Renumbered + Send + use<> {
         self.arrears = Some(Arrears::default());
         let (view, counts) = (Graph::clone(self), self.counts);
@@ -56,7 +58,8 @@ impl Partition {
         }
     }
 
-    /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more. Returns whether that was all.
+    /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more.
+    /// Returns whether that was all.
     pub fn update_copy(&mut self, renumbered: &mut Renumbered, extra: usize) -> bool {
         let Arrears { missed, seen } = self.arrears.as_mut().expect("a renumbering has begun");
         let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
@@ -70,8 +73,8 @@ impl Partition {
         missed.is_empty()
     }
 
-    /// Makes this tidy partition its renumbered copy. Returns what it was, and for each new slot the old one; for a free
-    /// slot that is any. `None` if the copy's checksums differ.
+    /// Makes this tidy partition its renumbered copy. Returns what it was, and for each new slot the old one; for a
+    /// free slot that is any. `None` if the copy's checksums differ.
     pub fn adopt(&mut self, mut renumbered: Renumbered) -> Option<(Self, Vec<Slot>)> {
         self.update_copy(&mut renumbered, usize::MAX);
         let Renumbered { copy, old_slots } = renumbered;

@@ -1,8 +1,8 @@
 //! A tie in twelve bytes instead of twenty.
 //!
-//! Weights are nearly always small, and the times of a tie's two edges lie within one window of each other. So each weight
-//! gets a byte, the earlier time is kept whole, and the later one as a gap of up to twelve days. A field that is too
-//! narrow is *clipped* to its limit, and a field at its limit says that the whole tie must be looked up.
+//! Weights are nearly always small, and the times of a tie's two edges lie within one window of each other. So each
+//! weight gets a byte, the earlier time is kept whole, and the later one as a gap of up to twelve days. A field that is
+//! too narrow is *clipped* to its limit, and a field at its limit says that the whole tie must be looked up.
 
 use tidewater_model::{Calls, Time};
 

@@ -127,8 +127,9 @@ impl Keeper {
 
     /// Finds a leader for a partition whose last one is lost.
     ///
-    /// Kafka will not choose, since it does not know that every append was synced. Forced to, it takes any live replica.
-    /// So all brokers stop, their disks are compared, and the election is held with only the right one running.
+    /// Kafka will not choose, since it does not know that every append was synced. Forced to, it takes any live
+    /// replica. So all brokers stop, their disks are compared,
+    /// and the election is held with only the right one running.
     fn rescue(&mut self, partition: &Partition) -> Result<(), Error> {
         self.staff.assign(OnDuty::Controllers);
         self.staff.inspect_disks()?;

@@ -15,8 +15,8 @@ const SWEEPS: usize = 2;
 /// How much a group's size counts against joining it. Without this, a large group swallows whatever touches it.
 const RESOLUTION: f32 = 0.5;
 
-/// The group of a piece that has nothing left to join. From hash placement that is nearly every piece, and the levels above
-/// are spared them.
+/// The group of a piece that has nothing left to join.
+/// From hash placement that is nearly every piece, and the levels above are spared them.
 const NO_GROUP: Piece = Piece::MAX;
 
 /// Returns each piece's group, numbered from zero without gaps.

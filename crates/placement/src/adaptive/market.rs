@@ -1,7 +1,8 @@
-//! What a move is worth: the edges that it uncuts, less a *fare* for its bytes and the *price* of room at the other end.
+//! What a move is worth: the edges that it uncuts,
+//! less a *fare* for its bytes and the *price* of room at the other end.
 //!
-//! Prices do the balancing that quotas cannot. A worker that many want to join becomes dear, so whatever is only loosely
-//! attached to it leaves, and makes way for those who have more to gain there.
+//! Prices do the balancing that quotas cannot. A worker that many want to join becomes dear, so whatever is only
+//! loosely attached to it leaves, and makes way for those who have more to gain there.
 
 use tidewater_model::Rank;
 use tidewater_model::hash::{below, mix_all};
@@ -118,8 +119,9 @@ impl Market {
 
     /// The best worker with room for `load`, among those that `edges_to` names and one taker, chosen by `luck`.
     ///
-    /// Vertices with no neighbour here, and some on a worker that is full, wait: they do not move for balance alone unless
-    /// this worker is overfull. Those neighbours may be on their way here, and the vertices would have to come back.
+    /// Vertices with no neighbour here, and some on a worker that is full, wait: they do not move for balance alone
+    /// unless this worker is overfull.
+    /// Those neighbours may be on their way here, and the vertices would have to come back.
     #[inline]
     pub(super) fn bid(&self, load: u64, edges_to: &Tally, luck: u64) -> Option<Bid> {
         let staying = edges_to.get(self.rank) as f32;

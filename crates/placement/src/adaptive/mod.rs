@@ -2,8 +2,8 @@
 //!
 //! A vertex alone gains nothing by leaving its household, even when the household as a whole is on the wrong worker.
 //! So in a [`pass`] each worker clusters its own vertices, at every scale up to half of itself, and offers the
-//! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only when
-//! the standings call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
+//! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only
+//! when the standings call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
 
 mod burden;
 mod grouping;

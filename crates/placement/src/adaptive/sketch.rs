@@ -1,8 +1,8 @@
 //! A worker's private, compact picture of its partition, which stays put while the real one changes.
 //!
-//! Its *pieces* are owned vertices or, once the sketch has been contracted, groups of them. A piece has *inner* links to
-//! other pieces, by which it is grouped, and *outer* links to workers, by which it is appraised. An outer link to this
-//! worker itself stands for what cannot move with the piece, such as a hub.
+//! Its *pieces* are owned vertices or, once the sketch has been contracted, groups of them. A piece has *inner* links
+//! to other pieces, by which it is grouped, and *outer* links to workers, by which it is appraised. An outer link to
+//! this worker itself stands for what cannot move with the piece, such as a hub.
 
 use tidewater_model::Rank;
 

@@ -1,7 +1,7 @@
 //! A run without faults, in which every single superstep is exported and checked.
 //!
-//! A pin is asked for as soon as a superstep is declared. The request reaches the lead before that superstep can end, so
-//! it pins the next, and none slips through. In the end the graph is emptied, to show that nothing stays behind.
+//! A pin is asked for as soon as a superstep is declared. The request reaches the lead before that superstep can end,
+//! so it pins the next, and none slips through. In the end the graph is emptied, to show that nothing stays behind.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Records go to Kafka in convoys: all that are waiting leave together, as soon as the last convoy has been answered.
 //!
-//! A broker works on one request of a connection at a time. Left to itself, the library seals the next request while the
-//! last is still out, so a record waits for both of those before its own. It also spins while five records are out.
+//! A broker works on one request of a connection at a time. Left to itself, the library seals the next request while
+//! the last is still out, so a record waits for both of those before its own. It also spins while five records are out.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,7 +1,8 @@
 //! Follows a topic, and notices if it is no longer the topic that it was.
 //!
 //! When a broker says that our place does not exist, the log may have been trimmed or cut short, or the broker may be a
-//! deposed leader with old news. So the reader hears other brokers, and rereads its last record to see that it is the same.
+//! deposed leader with old news.
+//! So the reader hears other brokers, and rereads its last record to see that it is the same.
 
 use std::time::{Duration, Instant};
 

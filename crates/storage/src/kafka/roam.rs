@@ -1,8 +1,9 @@
 //! Keeps a client from trusting one broker for ever.
 //!
-//! A leader that is cut off from the rest of Kafka never hears that it has been replaced. It answers fetches with nothing,
-//! and says that it leads to anyone who asks. The library does ask who leads, but only the broker that it spoke to last,
-//! which is that same leader. It believes the answer with the highest epoch, so it is enough to make it ask elsewhere.
+//! A leader that is cut off from the rest of Kafka never hears that it has been replaced. It answers fetches with
+//! nothing, and says that it leads to anyone who asks. The library does ask who leads, but only the broker that it
+//! spoke to last, which is that same leader.
+//! It believes the answer with the highest epoch, so it is enough to make it ask elsewhere.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 
 /// Speaks to every broker, so that for a second any of them may be asked who leads. It does not wait.
 ///
-/// Listing groups is the one call that the library sends to all brokers. The answers do not matter, and may be refusals.
+/// Listing groups is the one call that the library sends to all brokers.
+/// The answers do not matter, and may be refusals.
 pub fn roam(client: &Client<impl ClientContext>) {
     drop(client.fetch_group_list(Some("tidewater"), Duration::ZERO));
 }

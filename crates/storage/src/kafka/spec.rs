@@ -153,7 +153,8 @@ impl fmt::Debug for KafkaSpec {
     }
 }
 
-/// An error in words that are safe to log. The library's own repeat the value of a bad property, which may be a password.
+/// An error in words that are safe to log.
+/// The library's own repeat the value of a bad property, which may be a password.
 pub fn explain(error: KafkaError) -> String {
     match error {
         KafkaError::ClientConfig(_, description, _, _) => description,

@@ -32,7 +32,8 @@ fn shell(weed: &Path, masters: &str, order: &str) -> String {
     String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap()
 }
 
-/// Stands before the server whose ports begin at `port`, and never answers its first connection. Returns its own `port`.
+/// Stands before the server whose ports begin at `port`, and never answers its first connection.
+/// Returns its own `port`.
 async fn deaf_at_first(port: u16) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let own_port = listener.local_addr().unwrap().port();

@@ -1,6 +1,7 @@
 //! One TOML file can describe every node of a cluster. Environment variables override it, and flags override those.
 //!
-//! Every setting is optional here, so that the layers can be laid over each other. Defaults apply where a value is used.
+//! Every setting is optional here, so that the layers can be laid over each other.
+//! Defaults apply where a value is used.
 
 mod sections;
 mod values;

@@ -46,7 +46,8 @@ pub struct Engine {
     /// How vertices are placed: adaptive, hash (never move) or frozen (settle, then stop) [default: adaptive]
     #[arg(long, env = "TIDEWATER_PLACEMENT")]
     pub placement: Option<Written<Strategy>>,
-    /// How workers reach each other: direct, grid (in two legs), porters (in three) or auto (by their number) [default: auto]
+    /// How workers reach each other:
+    /// direct, grid (in two legs), porters (in three) or auto (by their number) [default: auto]
     #[arg(long, env = "TIDEWATER_ROUTE", value_parser = by_name::<Route>)]
     pub route: Option<Route>,
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]
@@ -119,7 +120,8 @@ pub struct Worker {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
-    /// Run this many workers, one for each core, and restart any that dies. Each takes the next port and a folder of its own
+    /// Run this many workers, one for each core, and restart any that dies.
+    /// Each takes the next port and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
     pub processes: Option<NonZero<u16>>,
 }

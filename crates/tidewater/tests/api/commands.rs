@@ -25,7 +25,8 @@ async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
     for (mode, rows) in [(&[][..], 35_000), (&["--bulk"], 1_100_000)] {
         let cluster = start(&["--workers", "3", "--window", "10s"]).await;
         let import = |files: &[&str]| run(&cluster, &[&["import"], mode, files].concat());
-        // The one edge is renewed just in time by every row, so its weight counts the rows only if they keep their order.
+        // The one edge is renewed just in time by every row,
+        // so its weight counts the rows only if they keep their order.
         let chain = |times: std::ops::Range<u64>| calls(times.map(|time| [1, 2, 1, 10 * time]));
         fs::write(cluster.dir().join("first"), chain(0..rows)).unwrap();
         fs::write(cluster.dir().join("second"), chain(rows..rows + 5)).unwrap();

@@ -27,7 +27,8 @@ const ROWS_MIN: u16 = 16;
 pub struct Screen(DefaultTerminal);
 
 impl Screen {
-    /// `None` if the output is no terminal, or too small a one. A container's or a serial line's often has no size at all.
+    /// `None` if the output is no terminal, or too small a one.
+    /// A container's or a serial line's often has no size at all.
     pub fn open() -> io::Result<Option<Self>> {
         let has_room = |(columns, rows)| columns >= COLUMNS_MIN && rows >= ROWS_MIN;
         let is_usable = io::stdout().is_terminal() && terminal::size().is_ok_and(has_room);

@@ -1,4 +1,5 @@
-//! A cluster for the length of one command: `tidewater up` as a child process, in a temporary folder unless told otherwise.
+//! A cluster for the length of one command:
+//! `tidewater up` as a child process, in a temporary folder unless told otherwise.
 
 use std::ffi::OsString;
 use std::fs::{self, File};

@@ -38,7 +38,8 @@ pub struct Arguments {
     /// Whose results to write. By default the fraud program's, or else those of the cluster's first
     #[arg(long, requires = "cutoff")]
     program: Option<String>,
-    /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests. Stop the writers first
+    /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests.
+    /// Stop the writers first
     #[arg(long, conflicts_with_all = ["cutoff", "min_cutoff"])]
     afresh: bool,
     #[command(flatten)]
