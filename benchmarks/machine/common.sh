@@ -28,16 +28,18 @@ stop() {
     fi
     rm -rf "$cluster"
 }
-trap stop EXIT
+# A run that fails does not stop the later ones, but it fails the script.
+trap 'stop; [ -z "${has_failed:-}" ] || exit 1' EXIT
 
 # run NAME RATE SECONDS BENCH_OPTIONS...: the first run on a cluster loads the graph, and later ones carry on.
 run() {
     local name=$1 rate=$2 seconds=$3 status=0
     shift 3
+    rm -f "$RESULTS/$name.json"
     "$TIDEWATER" bench --url "http://127.0.0.1:$PORT,http://127.0.0.1:$((PORT + 1))" --dir "$cluster" \
         --seed "$SEED" --rate "$rate" --duration "$seconds" --out "$RESULTS/$name.json" \
         ${earlier:+--loaded --after "$earlier"} "$@" >"$RESULTS/$name.txt" 2>&1 || status=$?
     earlier=${earlier:+$earlier,}${rate}x$seconds
-    [ "$status" = 0 ] || echo "$name FAILED: $(tail -n 1 "$RESULTS/$name.txt")"
+    [ "$status" = 0 ] || { has_failed=yes && echo "$name FAILED: $(tail -n 1 "$RESULTS/$name.txt")"; }
     [ ! -e "$RESULTS/$name.json" ] || python3 "$here/summarise.py" "$RESULTS/$name.json"
 }

@@ -24,7 +24,8 @@ def summarise(path):
         f"read {latency(run['read'])}; refused {run['refused_writes']} writes, {run['read']['misses']} reads"
     )
     cores = " ".join(f"{role} {used['cpu_s'] / run['elapsed_s']:.1f}" for role, used in run["processes"].items())
-    yield f"  cut {run['cut']:.3f}, {run['moves']} moves, {run['worker_bytes_per_edge']:.0f} B/edge; cores: {cores}"
+    moves = "" if run["moves"] is None else f"{run['moves']} moves, "
+    yield f"  cut {run['cut']:.3f}, {moves}{run['worker_bytes_per_edge']:.0f} B/edge; cores: {cores}"
     for fault in run["faults"]:
         yield f"  {fault['what']} at {fault['at_s']:.0f} s: fresh again after {fault['fresh_again_s']} s"
     if run["export"]:
