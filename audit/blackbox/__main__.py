@@ -1,4 +1,4 @@
-"""The command line: record, harm and check."""
+"""The command line: record, harm, strike and check."""
 
 import argparse
 import gc
@@ -7,7 +7,7 @@ import signal
 import sys
 
 from . import check
-from .harm import Harm
+from .harm import FAULTS, ROLES, Harm
 from .history import History
 from .record.run import Run
 
@@ -19,14 +19,19 @@ def record(options):
 
 
 def harm(options):
-    Harm(options.dir, options.url).follow(options.seed, options.machine, options.machines, options.begin, options.end)
+    machine = Harm(options.dir, options.url, options.machine, options.fill)
+    machine.follow(options.seed, options.machines, options.begin, options.end)
+
+
+def strike(options):
+    Harm(options.dir, [], options.machine, options.fill).strike(options.role, options.fault, options.seconds)
 
 
 def judge(options):
     gc.disable()  # it would spend a quarter of the time on a record that never becomes garbage
     verdict = check.judge(History(options.folder), options.processes)
     print(verdict)
-    sys.exit(bool(verdict.violations))
+    sys.exit(not verdict.passed())
 
 
 def main():
@@ -44,11 +49,20 @@ def main():
 
     harmer = commands.add_parser("harm", help="kill, freeze and wipe this machine's share of a cluster")
     harmer.set_defaults(run=harm)
-    harmer.add_argument("--dir", required=True, help="the DIR that machine.sh was given")
-    harmer.add_argument("--machine", type=int, required=True, help="its ME")
     harmer.add_argument("--machines", type=int, nargs=2, required=True, metavar=("SERVICES", "ALL"))
     harmer.add_argument("--begin", type=int, required=True, help="Unix seconds, the same on every machine")
     harmer.add_argument("--end", type=int, required=True, help="likewise")
+
+    striker = commands.add_parser("strike", help="do one such harm now")
+    striker.set_defaults(run=strike)
+    striker.add_argument("role", choices=ROLES)
+    striker.add_argument("fault", choices=FAULTS)
+    striker.add_argument("--seconds", type=float, default=14, help="how long a freeze or a full disk lasts")
+
+    for command in harmer, striker:
+        command.add_argument("--dir", required=True, help="the DIR that machine.sh was given")
+        command.add_argument("--machine", type=int, required=True, help="its ME")
+        command.add_argument("--fill", nargs="*", default=[], help="a folder on each disk that may be filled up")
 
     for command in recorder, harmer:
         command.add_argument("--url", type=lambda urls: urls.split(","), required=True, help="every gateway")

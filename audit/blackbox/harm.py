@@ -15,11 +15,15 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from . import disks
 from .record.gateway import exchange
 
 HOMES = {"coordinator": (0, 3), "gateway": (1, 2), "controller": (0, 1, 2)}
 ROLES = {"worker": 8, "coordinator": 2, "gateway": 2, "broker": 3, "controller": 1, "store": 1}
 MOMENTS = "any", "migration", "checkpoint", "recovery", "resizing"
+SECONDS_TO_RESTART = 1
+FAULTS = "kill", "freeze", "kill all", "freeze all", "wipe", "old disk", "damaged disk", "full disk"
+FAULTS_OF = {"worker": FAULTS, "gateway": ("kill", "freeze", "full disk")}
 
 
 def schedule(seed, services, machines, begin, end):
@@ -31,50 +35,69 @@ def schedule(seed, services, machines, begin, end):
         first = "worker" if moment in ("checkpoint", "recovery") else None
         for number in range(2 if moment == "recovery" else dice.choice((1, 2))):
             role = first if first and number == 0 else dice.choices(list(ROLES), list(ROLES.values()))[0]
-            faults = ("kill", "freeze") + ("kill all", "freeze all", "wipe", "old disk") * (role == "worker")
+            fault = dice.choice(FAULTS_OF.get(role, ("kill", "freeze")))
+            seconds = 12 if fault == "full disk" else dice.choice((1, 2.2, 4, 9))
             # The first of a pair causes the recovery that the second waits for.
             aim = "any" if moment == "recovery" and number == 0 else moment
-            yield due, dice.choice(homes[role]), aim, role, dice.choice(faults), dice.choice((1, 2.2, 4, 9))
+            yield due, dice.choice(homes[role]), aim, role, fault, seconds
 
 
 class Harm:
-    def __init__(self, folder, urls):
-        self.folder, self.urls = Path(folder), urls
+    def __init__(self, folder, urls, me, to_fill):
+        self.folder, self.urls, self.me, self.to_fill = Path(folder), urls, me, to_fill
         self.disk = self.folder / os.environ.get("CLUSTER", "bench")
         self.copy = self.folder / "old-disk"
 
-    def follow(self, seed, me, machines, begin, end):
+    def follow(self, seed, machines, begin, end):
+        disks.make_room(self.to_fill)  # a power cut may have ended the last run while they were full
         if not self.copy.exists():
             self._copy_disk()
         for due, machine, moment, role, fault, seconds in schedule(seed, *machines, begin, end):
-            if machine == me and due > time.time() - 5:
+            if machine == self.me and due > time.time() - 5:
                 time.sleep(max(0, due - time.time()))
                 retired = self._retire() if moment == "resizing" else None
-                hit = self._wait_for(moment)
-                pids = self._processes(role)
-                print(json.dumps([round(time.time(), 1), me, moment, hit, role, fault, seconds, len(pids)]), flush=True)
-                self._strike(pids, fault, seconds)
+                self.strike(role, fault, seconds, moment if self._wait_for(moment) else "any")
                 if retired:
                     time.sleep(5)
                     self._order(retired, False)
 
-    def _strike(self, pids, fault, seconds):
+    def strike(self, role, fault, seconds, cue="any"):
+        """Does one harm now, and prints a line for faults.jsonl."""
+        if fault == "full disk":
+            if self.to_fill:
+                self._tell(role, fault, seconds, cue)
+                with disks.full(self.to_fill):
+                    time.sleep(seconds / 2)
+                    _signal(_one_of(self._processes(role)), signal.SIGKILL)  # so that it must start on a full disk too
+                    time.sleep(seconds / 2)
+            return
+        pids = self._processes(role)
         if fault in ("kill", "freeze"):
-            # The process that only restarts the others is no victim.
-            leaves = [pid for pid in pids if pid not in pids.values()]
-            pids = random.sample(leaves, min(1, len(leaves)))
+            pids = _one_of(pids)
+        if not pids:
+            return
         if fault.startswith("freeze"):
             _signal(pids, signal.SIGSTOP)
+            self._tell(role, fault, seconds, cue)
             time.sleep(seconds)
             _signal(pids, signal.SIGCONT)
             return
         _signal(pids, signal.SIGKILL)
+        self._tell(role, fault, SECONDS_TO_RESTART, cue)
+        if fault == "damaged disk":
+            disks.damage(self.disk)
         if fault in ("wipe", "old disk") and self.disk.exists():
             lost = self.disk.rename(self.folder / f"lost-{time.time_ns()}")
             if fault == "old disk" and self.copy.exists():
                 self.copy.rename(self.disk)
             shutil.rmtree(self.copy, ignore_errors=True)
             lost.rename(self.copy)
+
+    def _tell(self, role, fault, seconds, cue):
+        now = time.time()
+        line = {"machine": self.me, "role": role, "fault": fault, "cue": cue, "start": now, "end": now + seconds}
+        with suppress(OSError):  # its own disk may be full
+            print(json.dumps(line), flush=True)
 
     def _copy_disk(self):
         with suppress(OSError):  # files come and go meanwhile, and a torn copy is as good a fault as any
@@ -88,7 +111,7 @@ class Harm:
         before, deadline = sign(), time.time() + 6
         while time.time() < deadline:
             now = sign()
-            if now == "recovering" or (before is not None and now is not None and now != before):
+            if now == "recovering" or (before is not None and now is not None and now > before):
                 return True
             before = now
             time.sleep(0.01)
@@ -98,10 +121,10 @@ class Harm:
         return self._get("/v1/status?wait_ms=0").get("moves")
 
     def _files(self):
-        return {name for _, _, names in os.walk(self.disk) for name in names}
+        return {(folder, name) for folder, _, names in os.walk(self.disk) for name in names}
 
     def _epoch(self):
-        epochs = self._get("/v1/timeline").get("epochs")
+        epochs = self._get(f"/v1/timeline?after_ms={time.time_ns() // 10**6}").get("epochs")
         return "recovering" if epochs and epochs[-1]["ready_ms"] is None else None
 
     def _retire(self):
@@ -137,6 +160,12 @@ def _role(command):
     if program == "tidewater":
         return next((word for word in command[1:] if word in ROLES), None)
     return "store" if program == "weed" else None
+
+
+def _one_of(pids):
+    """The process that only restarts the others is no victim."""
+    leaves = [pid for pid in pids if pid not in pids.values()]
+    return random.sample(leaves, min(1, len(leaves)))
 
 
 def _signal(pids, number):

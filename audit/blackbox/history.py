@@ -1,4 +1,4 @@
-"""The record: a folder with one line of JSON for each event, and a file for each export that arrived whole.
+"""The record: a folder with one line of JSON for each event, and a file for each export or download that arrived whole.
 
 settings   the window, the alerts' threshold, and `boot`, the Unix time from which every `start` and `end` counts
 batch      rows that are about to be sent: [source, seq, op, src, dst, weight, time]
@@ -6,7 +6,15 @@ write      one attempt to send a batch, and its answer
 read       one read, and its answer
 follow     the alert feed was opened
 alert      one event of that feed
+download   one request for a stretch of the log, and its answer
+checkpoint what a gateway's metrics say of checkpoints, each time that changes
+epoch      what a gateway's timeline says of an epoch, likewise
 end        the load has stopped, and the last reads are done
+
+Two things that clients cannot see may be put in the folder afterwards:
+
+faults.jsonl     what `harm` and `strike` printed, and such lines for other faults. Times are Unix seconds
+gateway-N.audit  the audit file of each gateway, numbered from 0 in the order of the settings
 """
 
 import gzip
@@ -31,7 +39,7 @@ class Recording:
             self._file.write(line)
 
     def keep(self, content):
-        name = f"export-{next(self._numbers)}.csv.gz"
+        name = f"answer-{next(self._numbers)}.gz"
         (self.folder / name).write_bytes(gzip.compress(content, compresslevel=1))
         return name
 
@@ -50,10 +58,22 @@ class History:
         (self.settings,) = self.events["settings"]
         self.acknowledged = [write for write in self.events["write"] if write["status"] == 200]
         self.answered = [read for read in self.events["read"] if read["cutoff"] is not None and is_answer(read)]
+        self.faults = [json.loads(line) for line in self.addition("faults.jsonl") or ()]
+
+    def addition(self, name):
+        """The lines of a file that was put in the folder, if it was."""
+        file = self.folder / name
+        return file.read_text(errors="replace").splitlines() if file.exists() else None
+
+    def unix(self, moment):
+        return self.settings["boot"] + moment
+
+    def content(self, event):
+        return gzip.decompress((self.folder / event["file"]).read_bytes())
 
     def lines(self, export):
         """An export's header, and its other lines."""
-        header, *lines = gzip.decompress((self.folder / export["file"]).read_bytes()).decode().splitlines() or [""]
+        header, *lines = self.content(export).decode().splitlines() or [""]
         return header, lines
 
 

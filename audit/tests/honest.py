@@ -1,5 +1,6 @@
 """A short record of a cluster that keeps every promise. Its events have labels, for the tests to doctor them by."""
 
+import json
 from itertools import count
 
 from blackbox.history import Recording
@@ -24,7 +25,7 @@ class Honest:
         self.graph = Graph(window=100)
         self.answers = Answers(Scores(self.graph))
         self.superstep = self.cutoff = 0
-        self.events["settings"] = {"kind": "settings", "window": 100, "threshold": 200, "gateways": ["a"]}
+        self.events["settings"] = {"kind": "settings", "window": 100, "threshold": 200, "gateways": ["a"], "boot": 0}
         self.alert("opening", type="progress")
         self.read("nobody", "subscriber", id=2)
 
@@ -54,13 +55,25 @@ class Honest:
         self.read("explanation", "explanation", id=2, limit=5)
         workers = [{"vertices": 4, "edges": 6, "load": 16, "cut_edges": 1}]
         workers += [{"vertices": 5, "edges": 5, "load": 15, "cut_edges": 0}]
-        self.read("status", "status")["body"] |= {"workers": workers, "cut": 1 / 11, "imbalance": 32 / 31}
+        figures = {"workers": workers, "cut": 1 / 11, "imbalance": 32 / 31, "checksum": 7, "epoch": 1, "moves": 0}
+        self.read("status", "status")["body"] |= figures
         self.superstep += 1
         self.stamped("pin", "pin", {}, body={"pin": "p"} | self.tags())
         for table, header in HEADERS.items():
             lines = [line + ",0" * header.endswith("worker") for line in self.answers.table(table)]
             self.stamped(f"all {table}", "export", {"table": table}, query={"pin": "p"}, lines=[header, *lines])
         self.alert("quiet", type="progress")
+        self.download("first stretch", 0, 3)
+        self.download("second stretch", 3, 5)
+        self.download("whole log", 0, 5)["whole"] = True
+        self.exchange("saved", "checkpoint", cutoff=5, failing=False)
+
+        self.faults = [{"machine": n, "role": "broker", "fault": "freeze", "start": 90, "end": 99} for n in range(3)]
+        self.exchange("stalled", "write", batch="calls", status=None, start=91, end=92)
+        flags = [row for name in ("flags", "repeat") for row in self.events[name]["rows"] if row[2] != "insert"]
+        self.trail = [{"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags]
+        self.trail += [{"action": "export", "table": table} for table in HEADERS]
+        self.trail += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5)]
         self.events["end"] = {"kind": "end"}
 
     def save(self, folder):
@@ -68,8 +81,17 @@ class Honest:
         for event in self.events.values():
             if "lines" in event:
                 event["file"] = recording.keep("\n".join(event["lines"]).encode())
+            if "records" in event:
+                framed = (len(record).to_bytes(4, "little") + record.encode() for record in event["records"])
+                event["file"] = recording.keep(b"".join(framed))
             recording.add(**event)
         recording.close()
+        for name, lines in ("faults.jsonl", self.faults), ("gateway-0.audit", self.trail):
+            (folder / name).write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+    def download(self, label, after, upto):
+        records = [f"record {position}" for position in range(after + 1, upto + 1)]
+        return self.exchange(label, "download", after=after, upto=upto, whole=False, records=records)
 
     def tags(self):
         return {"superstep": self.superstep, "cutoff": self.cutoff}

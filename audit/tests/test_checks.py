@@ -143,9 +143,71 @@ class Checks(unittest.TestCase):
         self.found()
 
     def test_crossings_told_twice(self):
-        self.events["quiet"] = self.events["fallen"]
+        self.events["quiet"], self.events["later"] = self.events["fallen"], self.events["quiet"]
         self.found("alerts")
 
     def test_a_cluster_that_never_catches_up(self):
         del self.events["all edges"]
         self.found("progress")
+
+    def test_a_cluster_that_never_saves_again(self):
+        self.events["saved"]["cutoff"] = 4
+        self.found("progress")
+
+    def test_an_alert_feed_that_dries_up(self):
+        del self.events["fallen"], self.events["quiet"]
+        self.found("progress")
+
+    def test_an_alert_feed_that_is_refused(self):
+        self.events["follow"] = {"kind": "follow", "status": 500}
+        self.found("refusals")
+
+    def test_a_check_with_nothing_to_judge_does_not_pass(self):
+        self.assertTrue(self.found().passed())
+        del self.events["explanation"]
+        self.assertFalse(self.found().passed())
+
+    def test_a_checksum_that_depends_on_placement(self):
+        self.events["again"] = self.events["status"] | {"body": self.events["status"]["body"] | {"checksum": 8}}
+        self.found("status")
+
+    def test_a_log_that_is_rewritten(self):
+        self.events["whole log"]["records"][1] = "record 9"
+        self.found("log")
+
+    def test_a_resumed_download_that_repeats_a_record(self):
+        self.events["second stretch"]["records"].insert(0, "record 3")
+        self.found("log")
+
+    def test_a_log_that_always_lacks_an_acknowledged_record(self):
+        for label in "second stretch", "whole log":
+            self.events[label]["records"].pop()
+        self.found("log")
+
+    def test_a_log_that_cannot_be_had_whole(self):
+        del self.events["whole log"]
+        self.found("log")
+
+    def test_an_acknowledgement_from_two_brokers(self):
+        self.events["stalled"] |= {"status": 200, "body": {"position": 1}}
+        self.found("replicas", "positions")
+
+    def test_a_flag_that_left_no_trail(self):
+        del self.record.trail[3]
+        self.found("trail")
+
+    def test_an_export_that_left_no_trail(self):
+        del self.record.trail[4]
+        self.found("trail")
+
+    def test_a_fault_counts_for_a_moment_only_if_the_record_agrees(self):
+        self.events["epoch"] = {
+            "kind": "epoch",
+            "epoch": 2,
+            "worker_count": 2,
+            "claimed_ms": 50_000,
+            "ready_ms": 52_000,
+        }
+        kill = {"machine": 5, "role": "worker", "fault": "kill", "cue": "recovery"}
+        self.record.faults = [kill | {"start": start, "end": start + 1} for start in (51, 53)]
+        self.assertEqual(self.found().notes["Faults during a recovery"], 1)

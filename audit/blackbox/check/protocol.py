@@ -57,7 +57,9 @@ def refusals(history, verdict):
             lapsed = "pin" in read["query"] and read["status"] in (404, 410)
             too_wide = read["what"] == "explanation" and read["status"] == 422
             verdict.expect("refusals", is_answer(read) or lapsed or too_wide, read, f"{read['status']} {read['body']}")
-    for event in history.events["write"] + history.events["read"]:
+    for event in history.events["follow"] + history.events["download"]:
+        verdict.expect("refusals", event["status"] in (200, *TRY_AGAIN), event, f"{event['status']} for no reason")
+    for event in history.events["write"] + history.events["read"] + history.events["download"]:
         if event["status"] not in (None, 200):
             explained = event["media"] == "application/problem+json" and event["body"].get("detail")
             verdict.expect("refusals", explained, event, f"{event['status']} is not explained")
@@ -115,8 +117,18 @@ def shares(history, verdict):
                 verdict.expect("status", agrees, read, f"the cut is {cut / edges}, and the imbalance {imbalance}")
 
 
+def checksums(history, verdict):
+    """One cutoff has one checksum, wherever its edges have moved."""
+    first = {}
+    for read in history.answered:
+        if read["what"] == "status":
+            checksum = read["body"]["checksum"]
+            before = first.setdefault(read["cutoff"], checksum)
+            verdict.expect("status", checksum == before, read, f"cutoff {read['cutoff']} had the checksum {before}")
+
+
 def progress(history, verdict):
-    """Once the faults are over, every good batch is taken, and every gateway shows all of them."""
+    """Once the faults are over, every good batch is taken, and gateways, checkpoints and alerts reach all of them."""
     verdict.expect("progress", history.events["end"], history.settings, "the record is unfinished")
     taken = {write["batch"] for write in history.acknowledged}
     for batch in history.events["batch"]:
@@ -126,6 +138,11 @@ def progress(history, verdict):
     for gateway in history.settings["gateways"]:
         tables = {read["about"]["table"] for read in exports if read["gateway"] == gateway}
         verdict.expect("progress", len(tables) == 4, history.settings, f"{gateway} exported only {tables} at the end")
+    saved = any(seen["cutoff"] >= last and not seen["failing"] for seen in history.events["checkpoint"])
+    verdict.expect("progress", saved, history.settings, f"no checkpoint came to hold position {last}")
+    final = min((read["superstep"] for read in exports), default=0)
+    told = any(alert["event"]["superstep"] >= final for alert in history.events["alert"])
+    verdict.expect("progress", told, history.settings, f"the alert feed never reached superstep {final}")
 
 
-CHECKS = positions, refusals, tags, floors, forwards, pins, shares, progress
+CHECKS = positions, refusals, tags, floors, forwards, pins, shares, checksums, progress

@@ -13,13 +13,15 @@ def describe(history, verdict):
     notes["Reads answered"] = len(history.answered)
     notes["Reads refused or unanswered"] = len(events["read"]) - len(history.answered)
     notes["Exports that arrived whole"] = sum(read["what"] == "export" for read in history.answered)
-    notes["Exports that broke off"] = sum("IncompleteRead" in read.get("failure", "") for read in events["read"])
+    notes["Exports that broke off"] = sum(map(_broke_off, events["read"]))
+    notes["Downloads of the log that broke off"] = sum(map(_broke_off, events["download"]))
     notes["Gaps in the alert feed"] = sum(alert["event"]["type"] == "gap" for alert in events["alert"])
 
     statuses = [read["body"] for read in history.answered if read["what"] == "status"]
     moves = defaultdict(int)
     for status in statuses:
         moves[status.get("epoch")] = max(moves[status.get("epoch")], status.get("moves", 0))
+    notes["Statuses that said that checkpoints were failing"] = sum(s.get("checkpoints_failing", 0) for s in statuses)
     notes["Most edges"] = max((status["edges"] for status in statuses), default=0)
     notes["Epochs seen"] = len(moves)
     notes["Vertices moved"] = sum(moves.values())
@@ -30,3 +32,7 @@ def describe(history, verdict):
             highest = read["cutoff"]
             advances.append(read["end"])
     notes["Most seconds without a newer cutoff"] = round(max((b - a for a, b in pairwise(advances)), default=0), 1)
+
+
+def _broke_off(event):
+    return "IncompleteRead" in event.get("failure", "")

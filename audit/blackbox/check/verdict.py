@@ -16,7 +16,11 @@ CHECKS = [
     "status",
     "alerts",
     "progress",
+    "log",
+    "replicas",
+    "trail",
 ]
+NEED_ADDITIONS = "replicas", "trail"
 
 
 class Verdict:
@@ -35,6 +39,10 @@ class Verdict:
         self.notes.update(other.notes)
         for check, found in other.violations.items():
             self.violations[check] += found
+
+    def passed(self):
+        """A check that had nothing to judge has shown nothing."""
+        return not self.violations and all(self.judged[check] for check in CHECKS if check not in NEED_ADDITIONS)
 
     def __str__(self):
         lines = [f"{note}: {figure:,}" for note, figure in self.notes.items()]

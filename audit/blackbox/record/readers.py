@@ -4,6 +4,7 @@ import json
 import random
 import time
 from collections import deque
+from contextlib import suppress
 from urllib.parse import urlencode
 
 from .gateway import FAILURES, connect, exchange
@@ -33,6 +34,7 @@ class Readers:
     def __init__(self, run, writers):
         self.run, self.writers = run, writers
         self._superstep = 0
+        self._told = None
         self._labels = deque([0], maxlen=200)
         self._suspicious = deque([0], maxlen=500)
 
@@ -80,19 +82,24 @@ class Readers:
     def follow_alerts(self):
         """Follows one feed from start to end, changing gateways every few seconds."""
         dice = random.Random(f"{self.run.seed}:alerts")
-        after = None
         while not self.run.stopping.wait(0.1):
-            url, until = dice.choice(self.run.urls), time.monotonic() + dice.uniform(1, 20)
-            try:
-                for event in self._feed(url, after):
-                    self.run.recording.add("alert", gateway=url, event=event)
-                    after = event["superstep"]
-                    if event["type"] == "alerts":
-                        self._suspicious.extend(alert["id"] for alert in event["alerts"][:20])
-                    if time.monotonic() > until:
-                        break
-            except FAILURES:
-                continue
+            self._follow(dice.choice(self.run.urls), dice.uniform(1, 20))
+
+    def finish_alerts(self, url):
+        """Whether the feed has reached the last superstep that was read."""
+        self._follow(url, 1)
+        return (self._told or 0) >= self._superstep
+
+    def _follow(self, url, seconds):
+        until = time.monotonic() + seconds
+        with suppress(*FAILURES):
+            for event in self._feed(url, self._told):
+                self.run.recording.add("alert", gateway=url, event=event)
+                self._told = event["superstep"]
+                if event["type"] == "alerts":
+                    self._suspicious.extend(alert["id"] for alert in event["alerts"][:20])
+                if time.monotonic() > until:
+                    break
 
     def _feed(self, url, after):
         query = {"threshold": self.run.threshold} | ({} if after is None else {"after": after})

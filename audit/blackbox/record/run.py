@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..history import Recording
+from .operators import Operators
 from .readers import INVESTIGATIONS, SCORES, Readers
 from .workload import Lane, Population
 from .writers import Writers
@@ -29,7 +30,7 @@ class Run:
         """Loads the cluster for `duration` seconds, or until `stopping` is set."""
         dice, size = random.Random(self.seed), self.population.size
         writers = Writers(self)
-        readers = Readers(self, writers)
+        readers, operators = Readers(self, writers), Operators(self, writers)
         lanes = [Lane(self.population, lane, self.seed) for lane in range(WRITERS)]
         writers.tick(dice, self.population.stream_time)
         writers.import_file(dice, self.population.base(dice, size * EDGES_EACH))
@@ -39,7 +40,9 @@ class Run:
 
         jobs = [(writers.stream, lane, rate / WRITERS) for lane in lanes]
         jobs += [(writers.keep_time_and_import, size // 3), (readers.export, 15), (readers.follow_alerts,)]
+        jobs += [(operators.keep_copying,)]
         for number, url in enumerate(self.urls):
+            jobs += [(operators.watch, url)]
             jobs += [(readers.ask, f"scores-{number}-{twin}", [url], SCORES, 0.02) for twin in range(2)]
             jobs += [(readers.ask, f"analyst-{number}", self.urls, INVESTIGATIONS, 0.2)]
         give_up = threading.Timer(SECONDS_TO_HEAL, self.abandoned.set)
@@ -51,10 +54,16 @@ class Run:
             self.stopping.set()
             give_up.start()
         for url in self.urls:
-            while not readers.export_all(url, min_cutoff=writers.highest) and not self.abandoned.wait(0.5):
-                pass
+            self._insist(readers.export_all, url, min_cutoff=writers.highest)
+            self._insist(readers.finish_alerts, url)
+            self._insist(operators.copy_all, url)
+            self._insist(operators.all_saved, url)
         give_up.cancel()
         for client in clients:
             client.result()
         self.recording.add("end")
         self.recording.close()
+
+    def _insist(self, step, *arguments, **options):
+        while not step(*arguments, **options) and not self.abandoned.wait(0.5):
+            pass

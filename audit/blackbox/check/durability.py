@@ -1,0 +1,39 @@
+"""The log never changes, and takes nothing without three brokers."""
+
+from bisect import bisect_right
+
+
+def downloads(history, verdict):
+    """The stretches that were copied amid the faults, end to end, are the log that every gateway gives afterwards."""
+    arrived = [download for download in history.events["download"] if download["status"] == 200]
+    given = sorted({write["body"]["position"] for write in history.acknowledged})
+    for gateway in history.settings["gateways"]:
+        wholes = [download for download in arrived if download["whole"] and download["gateway"] == gateway]
+        verdict.expect("log", wholes, history.settings, f"{gateway} never gave the whole log")
+        for whole in wholes:
+            log, offset = history.content(whole), 0
+            for stretch in (download for download in arrived if not download["whole"]):
+                content, after, upto = history.content(stretch), stretch["after"], stretch["upto"]
+                verdict.expect("log", log.startswith(content, offset), stretch, f"{gateway} differs after {after}")
+                offset += len(content)
+                acknowledged = bisect_right(given, upto) - bisect_right(given, after)
+                verdict.expect("log", _frames(content) >= acknowledged, stretch, f"records are missing after {after}")
+            verdict.expect("log", offset == len(log), whole, f"it has {len(log)} bytes, and its stretches {offset}")
+
+
+def _frames(content):
+    """How many records and chunks there are, or -1 if the last is cut short."""
+    offset = frames = 0
+    while offset < len(content):
+        offset += 4 + int.from_bytes(content[offset : offset + 4], "little")
+        frames += 1
+    return frames if offset == len(content) else -1
+
+
+def replicas(history, verdict):
+    """Nothing is both sent and acknowledged while three of the five brokers are frozen."""
+    frozen = [fault for fault in history.faults if fault["role"] == "broker" and fault["fault"].startswith("freeze")]
+    for write in history.events["write"]:
+        start, end = history.unix(write["start"]), history.unix(write["end"])
+        if len({fault["machine"] for fault in frozen if fault["start"] < start and end < fault["end"]}) >= 3:
+            verdict.expect("replicas", write["status"] != 200, write, "acknowledged while two brokers were left")

@@ -1,0 +1,62 @@
+"""Operators: one copies the log a stretch at a time, and others watch checkpoints and epochs."""
+
+import random
+import re
+import time
+from itertools import count
+
+from .gateway import exchange
+
+
+class Operators:
+    def __init__(self, run, writers):
+        self.run, self.writers = run, writers
+        self._copied = 0
+        self._last_seen = {}
+
+    def keep_copying(self):
+        dice = random.Random(f"{self.run.seed}:log")
+        while not self.run.stopping.wait(dice.uniform(0.2, 3)):
+            self._copy_more(dice.choice(self.run.urls))
+
+    def copy_all(self, url):
+        """Whether the last stretch arrived, and then the whole log at once."""
+        return self._copy_more(url) and self._download(url, 0, self._copied, whole=True)
+
+    def watch(self, url):
+        for turn in count():
+            if self.run.stopping.wait(0.1):
+                return
+            self.all_saved(url)
+            if turn % 10 == 0:
+                seen, _ = exchange(url, "GET", f"/v1/timeline?after_ms={time.time_ns() // 10**6}", timeout=1)
+                for epoch in (seen["body"] or {}).get("epochs", ()):
+                    self._note_change("epoch", (url, epoch["epoch"]), seen, epoch)
+
+    def all_saved(self, url):
+        """Whether a checkpoint holds all that has been acknowledged."""
+        seen, content = exchange(url, "GET", "/metrics", timeout=1)
+        metrics = dict(re.findall(r"^tidewater_checkpoints?_(cutoff|failing) (\S+)$", content.decode(), re.MULTILINE))
+        if len(metrics) < 2:
+            return False
+        state = {name: int(float(value)) for name, value in metrics.items()}
+        self._note_change("checkpoint", url, seen, state)
+        return state["cutoff"] >= self.writers.highest and not state["failing"]
+
+    def _note_change(self, kind, key, seen, state):
+        if self._last_seen.get(key) != state:
+            self._last_seen[key] = state
+            self.run.recording.add(kind, gateway=seen["gateway"], end=seen["end"], **state)
+
+    def _copy_more(self, url):
+        upto = self.writers.highest
+        if arrived := self._download(url, self._copied, upto, whole=False):
+            self._copied = upto
+        return arrived
+
+    def _download(self, url, after, upto, whole):
+        seen, content = exchange(url, "GET", f"/v1/log?cutoff={upto}" + f"&after={after}" * (not whole), timeout=15)
+        if seen["status"] == 200:
+            seen["file"] = self.run.recording.keep(content)
+        self.run.recording.add("download", after=after, upto=upto, whole=whole, **seen)
+        return seen["status"] == 200
