@@ -51,8 +51,8 @@ That run also says that ten seconds is out of reach under hash: it costs 10 s of
 
 On separate machines a loss then took 48 s to be fresh: 2 noticing, 17 fetching, 5 reading, 8 computing, 3 publishing and 13 catching
 up. I took the causes apart on one shared machine (load average 20 to 230), with 2.68M subscribers placed on 4 workers and a spare,
-seed 9101. "Before" is `67ab8bb`. None of these figures is from separate machines, and ten seconds is still out of reach there:
-noticing, computing and publishing alone are 13.
+seed 9101. "Before" is `67ab8bb`. Afterwards, [separate machines](../docs/benchmarks.md#a-tenth-of-the-full-size-at-the-full-rate) took 26 s, with
+half the cores for each worker. Ten is still out of reach there: noticing, computing and publishing alone are 15.
 
 ### Bytes (`7d47629`)
 
@@ -117,6 +117,9 @@ traffic, and then wait for the spare. To save *time*, the lost partition would h
 would have to stay as they were, and every survivor would have to roll back its values, tallies and groups to the last cut. That is a second
 engine, which would run only when things are going wrong. I built neither it nor the smaller idea of a pinned graph.
 Behind the slow link above, the spare alone was busy for 3.6 s of loading and 2.3 of the full run, which with noticing is all of the 8.
+
+The one design that I can see meeting ten seconds at this share is not to recover in the foreground at all. Results depend only on the log, so a second
+set of workers could follow it and be read from meanwhile. That doubles the memory, and both sets would have to agree on supersteps' numbers. It was not built.
 
 Also left undone: sending ids only in a full run's first round; and keeping groups together when there are too few spares, which needs one more
 exchange to tell mirrors of the new owners.
