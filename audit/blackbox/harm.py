@@ -29,7 +29,8 @@ FAULTS_OF = {"worker": FAULTS, "gateway": ("kill", "freeze", "full disk")}
 def schedule(seed, services, machines, begin, end):
     """Yields (time, machine, moment, role, fault, seconds). About half come in pairs."""
     dice, due = random.Random(seed), begin
-    homes = HOMES | {"broker": range(services), "store": range(machines), "worker": range(services, machines)}
+    workers = range(services, machines) or range(services)  # with no machines of their own, they share the services'
+    homes = HOMES | {"broker": range(services), "store": range(machines), "worker": workers}
     while (due := due + dice.uniform(12, 28)) < end - 20:
         moment = dice.choice(MOMENTS)
         first = "worker" if moment in ("checkpoint", "recovery") else None
