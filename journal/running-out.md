@@ -46,6 +46,9 @@ measured before it gets more. Without a `memory_limit` nothing is counted.
 The price, for 22.6M edges through four gateways onto six workers, on Kafka, one run each: 21 s with no limit, and 26 s with 2 GiB each. With 600 MiB,
 which the graph only just fits, it had been 22 s and a peak of 593 MiB; now a superstep takes about one chunk, and half were in after 45 s.
 
+An audit then took workers 17 to 28% past a limit of 300 MiB, with a sparse graph, through one gateway or two. The estimate counts the new rows, and
+presumably the rest is what a full run needs for the graph that was already there. The documents now ask for a third of the memory to be left over.
+
 Batches are counted against a chunk, but are themselves held only by each gateway's own limit.
 
 ## Full disks
