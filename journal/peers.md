@@ -5,6 +5,26 @@ the CPU of a plain loop. `benchmarks/peers` has the command and says what each f
 
 ## Where it stands
 
+`e70023d`, 1M subscribers, 7.5M edges, ten rounds, on eight cores. All labels were equal after every phase. Tidewater's share of the
+better variant's figure, and its multiple of the plain loop's CPU, in each run:
+
+| | Aim | A quiet AMD machine, seeds 8131 to 8133 | A shared Intel one, 8121 to 8123 |
+|---|---|---|---|
+| CPU, 500 changes | 0.25 | **0.29, 0.25, 0.30** | 0.24, 0.19, 0.22 |
+| 5,000 | 0.25 | 0.15, 0.14, 0.14 | 0.14, 0.14, 0.12 |
+| 50,000 | 0.25 | 0.18, 0.17, 0.15 | 0.13, 0.17, 0.12 |
+| Latency, 500 changes | 0.5 | 0.40, 0.34, 0.39 | 0.32, 0.24, 0.28 |
+| 5,000 | 0.5 | 0.20, 0.18, 0.20 | 0.19, 0.15, 0.16 |
+| 50,000 | 0.5 | 0.19, 0.23, 0.16 | 0.16, 0.17, 0.14 |
+| A full run's rounds | 2 | **2.1**, 1.4, 1.6 | 1.3, 1.0, 1.0 |
+| A whole restart | 2 | **3.4, 2.4, 2.9** | **2.3**, 2.0, 1.9 |
+
+The quiet machine is the one to go by, and on it nothing has moved since the runs below. On the shared one, a further run just before gave
+0.26 at 500 changes (seed 8108), and was profiled. Of the CPU there, a fifth was outside the computing threads, mostly receiving frames; no function
+had over a tenth. So I found no one thing to remove.
+
+## Before checkpoints were compressed
+
 `db6798e`, 1M subscribers, 7.5M edges, ten rounds, on eight cores of a quiet machine. The median of three runs, seeds 7431 to
 7433. All labels were equal after every phase. [Margins](recomputation.md) and [smaller ties](memory.md) came since the runs below.
 
@@ -25,7 +45,7 @@ Tidewater's share of the better variant's figure, in each run:
 
 So the CPU is missed at 500 changes; against the variant that is not told its hubs, it is 0.22, 0.26 and 0.21. Margins halved
 `cdlp`'s computing in a replay, yet this ratio did not improve. I suspect that on idle cores the workers spend it waiting for each
-other, but did not profile it.
+other, but did not profile it then.
 
 A full run's rounds took 1.9, 1.4 and 2.0 times the plain loop's CPU, which is at the limit, and a whole restart 3.2, 2.5 and 3.2
 times. Both are worse than on shared cores, and so is the CPU from nothing, which is now level with differential's. At 50,000 changes
