@@ -47,8 +47,7 @@ impl Inquiry {
             let contact = self.contact(tie, &around.0[&tie.id].result);
             let its_exposure = strength * values.get(&tie.id).unwrap_or(&0);
             let its_inside = if contact.profile.community == profile.community { strength } else { 0 };
-            let points = (RISK_SCALE * its_exposure) as f64 / total.max(TOTAL_FLOOR) as f64
-                + (ring_score * its_inside) as f64 / total as f64;
+            let points = points(its_exposure, ring_score * its_inside, total);
             contributors.push(Contributor { contact, strength, exposure: its_exposure, points });
             exposure += its_exposure;
             inside += its_inside;
@@ -104,6 +103,13 @@ impl Inquiry {
     }
 }
 
+/// A contact's part of the risk plus its part of the ring's score. They are added as whole numbers and divided once:
+/// two quotients would each be rounded, and contacts that are worth the same would not come out equal.
+fn points(exposure: u64, ring_score_inside: u64, total: u64) -> f64 {
+    let floored = total.max(TOTAL_FLOOR);
+    (RISK_SCALE * exposure * total + ring_score_inside * floored) as f64 / (floored * total) as f64
+}
+
 impl Surroundings {
     /// Each with its strength.
     fn live_ties(&self, id: VertexId) -> impl Iterator<Item = (&Contact, u64)> {
@@ -129,5 +135,18 @@ impl Surroundings {
             (exposure + strength * before.get(&contact.id).unwrap_or(&0), total + strength)
         });
         exposure / total.max(TOTAL_FLOOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contacts_that_are_worth_the_same_have_equal_points() {
+        for total in TOTAL_FLOOR..=2 * HUB_DEGREE as u64 {
+            assert_eq!(points(2, 16 * RISK_SCALE, total), points(18, 0, total), "of {total}");
+        }
+        assert_eq!(points(8, 30, 3), 11.0, "risk is diluted by the floor, and the ring's score is not");
     }
 }
