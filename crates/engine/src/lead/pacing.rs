@@ -6,7 +6,10 @@ use super::IDLE_TICK;
 
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// A superstep of this length earns a round with an effort of 1, which takes a tenth to a third of a second.
+/// An update waits for up to two supersteps. While they are shorter than this it can be fresh within a second, and a
+/// larger round would only make the next superstep longer, and so the next round larger again.
+const BRISK_SUPERSTEP: Duration = Duration::from_millis(500);
+/// A superstep that is longer by this much earns an effort of 1: a round of a tenth to a third of a second.
 const EFFORT_UNIT: Duration = Duration::from_secs(1);
 /// A lull earns effort this many times more slowly, since the update that ends it will wait for the whole round.
 const LULL_DISCOUNT: u32 = 4;
@@ -95,6 +98,7 @@ impl Pacing {
     /// the lull when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
         superstep
+            .saturating_sub(BRISK_SUPERSTEP)
             .max((now - self.last_news_time) / LULL_DISCOUNT)
             .div_duration_f32(EFFORT_UNIT)
             .clamp(EFFORT_MIN, EFFORT_MAX)
