@@ -85,10 +85,39 @@ On 16 workers at 20,000 updates a second. The aim was at most 0.65.
 
 At 1M it is missed. Of a worker's 61 MB there, 15 are the executable, which placement cannot change.
 
+## Six bytes that came back
+
+From `67ab8bb` to `e70023d`, `target.sh` went from ending at 92 to 94 bytes an edge to 98 to 100. To find out why, each suspect
+was switched off in turn, with six clusters of the usual 6 workers side by side on 32 cores, for 60 s. Two figures are seeds 9101
+and 9102. Gaps are jemalloc's active bytes less its allocated ones, near the end.
+
+| | Midway | At the end | Gaps |
+|---|---|---|---|
+| `67ab8bb` | 83, 83 | 84, 84 | 7.5, 8.1 |
+| `e70023d` | 86, 89 | 89, 92 | 11.8, 11.7 |
+| Renumbering on the spot in a lull, as before `255f013` | 83, 82 | 84, 84 | 7.7, 7.0 |
+| Thread caches as before `a7fe66b` (9101) | 86 | 90 | 12.6 |
+| No rests while encoding a base (9101) | 89 | 92 | 11.9 |
+| No base during the stream (9102) | 85 | 86 | 8.6 |
+| `MALLOC_CONF=narenas:1` | 81, 81 | 82, 82 | 5.7, 5.6 |
+
+**Renumbering in the background is the cause:** without it the rise is gone. Most of the rise is gaps, which one arena also removes.
+Part is there before the stream, and part follows a base, which `e70023d` writes about 5 s before the end and `67ab8bb` does not.
+
+One arena was then tried on `target.sh` itself, at `91bfa1e`, in turn and unverified. Seeds are 9111 and 9112.
+
+| | First second | Median | Peak | End | Freshness p99, ms | Ack. p99, ms | At 600,000 a second: end; freshness p99 |
+|---|---|---|---|---|---|---|---|
+| Many arenas | 93, 94 | 96, 95 | 119, 119 | 99, 97 | 129, 161 | 35, 45 | 126, 121; 635, 831 |
+| One | 91, 90 | 89, 91 | 106, 107 | 90, 91 | 193, 159 | 55, 46 | 100, 114; 782, 480 |
+
+It saves 7 to 9 bytes at the end, and 12 or 13 at the peak. Two pairs cannot say whether it costs latency, so it is not the default.
+
 ## What did not pay, or was left
 
 - **One arena** gave 84.1 against 84.4 on two large workers; with smaller thread caches and no padding, 85.1. On the small
   workers above those gave 126 and 123 against 129. A gateway's threads would share that one arena too, so nothing was changed.
+  It gains more [since `255f013`](#six-bytes-that-came-back).
 - **Clients' buffers** were a suspect. With the local log and store, the network's came to 0.3 MB a worker. Kafka's and S3's
   were not profiled.
 - **One index for the directory and the results** would save 2 bytes an edge, and tie together two things with different lives.
