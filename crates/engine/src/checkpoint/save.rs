@@ -47,7 +47,6 @@ struct Progress {
     bytes: AtomicUsize,
     is_done: AtomicBool,
     is_failing: AtomicBool,
-    is_unhurried: AtomicBool,
 }
 
 impl Saver {
@@ -82,11 +81,6 @@ impl Saver {
             self.base = Some(self.upload(async move |progress| depot.save_base(graph, &progress).await));
             self.delta_bytes_since_base = 0;
         }
-    }
-
-    /// While no update waits for a superstep, a base need not rest.
-    pub(crate) fn note_unhurried(&self, is_unhurried: bool) {
-        self.base.iter().for_each(|base| base.progress.is_unhurried.store(is_unhurried, Ordering::Relaxed));
     }
 
     pub(crate) fn report(&self, journal: &Journal, outbox: &mut Outbox) {
@@ -153,12 +147,12 @@ impl Depot {
     async fn save_base(&self, graph: Graph, progress: &Progress) {
         let (rank, members) = (graph.rank(), &self.epoch.members);
         let neighbours = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
-        let parts = self.encode(graph, progress).await;
+        let parts = self.encode(graph).await;
         progress.bytes.store(parts.iter().map(Vec::len).sum(), Ordering::Relaxed);
         let (count, mut rest) = (parts.len(), Duration::ZERO);
         // The first part goes last, so that no base looks whole before it is.
         for (number, part) in parts.into_iter().enumerate().rev() {
-            self.rest(rest, progress).await;
+            self.rest(rest).await;
             let mut heading = Vec::new();
             append(&mut heading, &(count, part.len()));
             let took = self.save(Kind::Base(rank, number), vec![heading, part], progress).await;
@@ -166,12 +160,12 @@ impl Depot {
         }
     }
 
-    async fn encode(&self, graph: Graph, progress: &Progress) -> Vec<Vec<u8>> {
+    async fn encode(&self, graph: Graph) -> Vec<Vec<u8>> {
         let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
         let (mut began, mut parts) = (runtime.now(), Vec::new());
         let mut encoder = runtime.offload(move || graph.into_parts(part_bytes)).await;
         loop {
-            self.rest((runtime.now() - began) * (TIME_PER_ENCODING - 1), progress).await;
+            self.rest((runtime.now() - began) * (TIME_PER_ENCODING - 1)).await;
             began = runtime.now();
             let (Some(part), remainder) = runtime.offload(move || (encoder.next(), encoder)).await else {
                 return parts;
@@ -181,10 +175,9 @@ impl Depot {
         }
     }
 
-    async fn rest(&self, duration: Duration, progress: &Progress) {
-        if !progress.is_unhurried.load(Ordering::Relaxed) {
-            self.host.runtime.sleep(duration.min(REST_MAX)).await;
-        }
+    /// Even in a lull, which may end at any moment: bases at full speed fill every link, and stall the next superstep.
+    async fn rest(&self, duration: Duration) {
+        self.host.runtime.sleep(duration.min(REST_MAX)).await;
     }
 
     /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.

@@ -29,8 +29,6 @@ pub(crate) struct Agenda {
     pub has_news: bool,
     /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
-    /// Whether no update is likely to be waiting: with such an import, or in a lull.
-    pub is_unhurried: bool,
     pub pins: Vec<PinId>,
     pub cut: Option<Cut>,
     /// The base of this epoch's newest committed checkpoint, or 0.

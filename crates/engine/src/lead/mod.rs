@@ -168,13 +168,11 @@ impl Lead {
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
             self.control.read(|state| state.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
-        let has_import = self.flood.as_ref().is_some_and(Flood::has_import);
         Agenda {
             superstep,
             cutoff,
             has_news,
-            has_import,
-            is_unhurried: has_import || self.pacing.is_lull(now),
+            has_import: self.flood.as_ref().is_some_and(Flood::has_import),
             pins: (self.pins_granted + 1..)
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })

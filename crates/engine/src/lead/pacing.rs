@@ -17,8 +17,6 @@ const LULL_DISCOUNT: u32 = 4;
 const EFFORT_MIN: f32 = 0.1;
 /// With more, rounds would be no fewer, for want of room at the destinations.
 const EFFORT_MAX: f32 = 8.0;
-/// After so long without updates, the next is unlikely to come in the next second or two.
-const LULL: Duration = Duration::from_secs(5);
 /// Building moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
 /// So moves alone call for one only when they stop, or have gone on for this long.
 const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
@@ -90,10 +88,6 @@ impl Pacing {
         }
     }
 
-    pub(super) fn is_lull(&self, now: Duration) -> bool {
-        now >= self.last_news_time + LULL
-    }
-
     /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of
     /// the lull when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
@@ -114,9 +108,9 @@ mod tests {
         let (mut pacing, ended) = (Pacing::new(Duration::ZERO), Duration::from_secs(60));
         pacing.note_news(Duration::ZERO);
         pacing.note(Placing::PutOff, ended);
-        assert!(!pacing.is_lull(ended) && pacing.effort(Duration::ZERO, ended) == EFFORT_MIN);
+        assert_eq!(pacing.effort(Duration::ZERO, ended), EFFORT_MIN);
 
         pacing.note(Placing::PutOff, 2 * ended);
-        assert!(pacing.is_lull(2 * ended) && pacing.effort(Duration::ZERO, 2 * ended) == EFFORT_MAX);
+        assert_eq!(pacing.effort(Duration::ZERO, 2 * ended), EFFORT_MAX);
     }
 }

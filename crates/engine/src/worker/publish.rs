@@ -49,7 +49,6 @@ impl Run {
         if let Some(cut) = agenda.cut {
             self.saver.cut(cut, &mut self.partition, self.lead.as_mut().map(Lead::save_sequencer));
         }
-        self.saver.note_unhurried(agenda.is_unhurried);
         self.saver.clear_cache_before(agenda.committed_base);
     }
 
