@@ -145,7 +145,7 @@ keeps clear of that case.
 ## Pacing bases
 
 A base goes up in parts of 2 MiB. After each, a worker rests so that its machine spends a quarter of the time on bases, but for at most
-four seconds, and not at all while no updates come. This (`cace60d`) replaced both the workers' turns and the rest between bases. The price is that under a stream a
+four seconds. (At first it did not rest while no updates came, which [caused a stall](stalls.md#the-full-size-again).) This (`cace60d`) replaced both the workers' turns and the rest between bases. The price is that under a stream a
 full-sized base can take minutes, and a second failure before an epoch's first one replays more of the log.
 
 Freshness p99 in milliseconds, with 800,000 subscribers on 4 workers behind two links of 100 Mbit/s, and one base in each run:

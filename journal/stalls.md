@@ -15,7 +15,7 @@ The full-sized run left no times for its phases, so I read the code for what fol
 | The same | Placement's *largest* rounds, because the seconds of computing had counted as a lull | 1.2, 2.9 and 3.3 s |
 | `placing: false` | Renumbering on the spot, in that very superstep, beside the writing of a base | About as long as the first |
 
-At the full size two workers shared each core, which is about what it takes to make nine seconds of these.
+At the full size two workers shared each core, so I took these for the whole of the nine seconds. [They were not.](#the-full-size-again)
 
 ## The options
 
@@ -41,3 +41,20 @@ The first for imports, the second for lulls, and the last. A stream that begins 
 
 An import's results come one to three seconds later. What remains is the first update after a *long* lull in the middle of building, which can still
 wait for one large round.
+
+## Rounds that fed on themselves
+
+At 110M subscribers, each second's worst freshness crept from 0.5 s to 2 while building under a stream. A round's size followed the superstep before it, and a
+larger round lets more updates pile up for the next. Now rounds stay at their smallest until supersteps take over half a second (`667ef43`). The two were not
+compared at one size: the p99 was 2.0 s at 110M before, and 1.6 s at 400M after, where it still rose in the second half of the run.
+
+## The full size again
+
+With all of that, a stream that began just after building still stalled, for 8 s. This time the phases were logged. Renumbering took 0.34 s. But supersteps with *no
+updates at all* then took 0.7 to 1.4 s where they had taken 20 ms, and the first with updates took 4.5. All 600 workers were writing their bases, about 18 GB in two copies,
+without rests, because it was a lull. It was the same mistake in a third place. Worse, they learned that the lull was over only near the end of the superstep that
+they were holding up.
+
+Telling them sooner would have left the first slow superstep. A compressed base has only about fifteen parts, so resting after each costs about a minute, and bases now
+always rest (`f95e556`). Nothing is left that treats a lull as free but the size of placement's rounds. All workers were then restarted, so that a base was due, and a
+stream begun some seconds after the first result had a p99 of 760 ms and a worst of 955. That is one run, and not quite the same case: the first had a longer lull behind it.
