@@ -51,7 +51,7 @@ compared at one size: the p99 was 2.0 s at 110M before, and 1.6 s at 400M after,
 ## The full size again
 
 With all of that, a stream that began just after building still stalled, for 8 s. This time the phases were logged. Renumbering took 0.34 s. But supersteps with *no
-updates at all* then took 0.7 to 1.4 s where they had taken 20 ms, and the first with updates took 4.5. All 600 workers were writing their bases, about 18 GB in two copies,
+updates at all* then took 0.7 to 1.4 s where they had taken 20 ms, and the first with updates took 4.5. All 600 workers were writing their bases, by my estimate 20 GB in each of two copies,
 without rests, because it was a lull. It was the same mistake in a third place. Worse, they learned that the lull was over only near the end of the superstep that
 they were holding up.
 
