@@ -64,6 +64,8 @@ pub const WAIT_MAX: Duration = Duration::from_secs(600);
 pub const INLINE_RINGS_MAX: usize = 1000;
 /// Exports in progress.
 pub const EXPORTS_MAX: usize = 16;
+/// How much of the log an export gathers before it sends it.
+pub const LOG_PIECE_BYTES: usize = 256 << 10;
 /// Pins held for clients. Each makes workers keep an old view of the graph.
 pub const PINS_MAX: usize = 8;
 /// How long a pin outlives its last use.

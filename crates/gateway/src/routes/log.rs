@@ -7,7 +7,8 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
+use bytes::BytesMut;
+use futures::FutureExt;
 use serde::Deserialize;
 use tidewater_api::{BINARY, Wanted};
 use tidewater_host::{Entry, LogReader};
@@ -17,6 +18,7 @@ use utoipa::IntoParams;
 
 use crate::entries::next_entry;
 use crate::http::Query;
+use crate::limits::LOG_PIECE_BYTES;
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
@@ -61,6 +63,8 @@ pub async fn log(
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
 }
 
+/// Records that are at hand leave together. A record may be a few hundred bytes, and to send each alone wakes several
+/// threads, on cores that supersteps need.
 async fn send_records(
     shared: &Shared,
     mut entry: Entry,
@@ -68,21 +72,30 @@ async fn send_records(
     cutoff: Position,
     outlet: &Outlet,
 ) -> Result<(), Refusal> {
+    let mut piece = BytesMut::new();
     loop {
-        let record = Record::decode(&entry.payload).map_err(Refusal::unavailable)?;
-        send_frame(outlet, entry.payload).await?;
-        if let Record::Bulk(chunk) = record {
-            send_frame(outlet, shared.host.store.get(&chunk.key()).await?).await?;
+        piece.extend(length_of(&entry.payload)?);
+        piece.extend_from_slice(&entry.payload);
+        if let Record::Bulk(chunk) = Record::decode(&entry.payload).map_err(Refusal::unavailable)? {
+            let object = shared.host.store.get(&chunk.key()).await?;
+            piece.extend(length_of(&object)?);
+            outlet.send(piece.split().freeze()).await?;
+            outlet.send(object).await?;
         }
         if entry.position == cutoff {
-            return Ok(());
+            return outlet.send(piece.freeze()).await;
         }
-        entry = next_entry(&mut *reader).await?;
+        let at_hand = if piece.len() < LOG_PIECE_BYTES { reader.next().now_or_never() } else { None };
+        entry = match at_hand {
+            Some(entry) => entry?,
+            None => {
+                outlet.send(piece.split().freeze()).await?;
+                next_entry(&mut *reader).await?
+            }
+        };
     }
 }
 
-async fn send_frame(outlet: &Outlet, bytes: Bytes) -> Result<(), Refusal> {
-    let length = frame_length(&bytes).ok_or_else(|| Refusal::unavailable("a chunk is too large to send"))?;
-    outlet.send(Bytes::copy_from_slice(&length)).await?;
-    outlet.send(bytes).await
+fn length_of(frame: &[u8]) -> Result<[u8; 4], Refusal> {
+    frame_length(frame).ok_or_else(|| Refusal::unavailable("a chunk is too large to send"))
 }

@@ -23,6 +23,8 @@ use crate::output::Output;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PIN_GONE_STATUS: u16 = 410;
+/// Waking the thread that replays the log costs more than replaying a small record, so it is given many at once.
+const UPDATES_PER_HANDOVER: u64 = 1 << 15;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -100,18 +102,25 @@ async fn observe(client: &Client, programs: &[ProgramInfo], wanted: Wanted) -> R
 
 /// The graph as of `cutoff`, from the log alone.
 async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Snapshot> {
-    let (sender, mut receiver) = mpsc::channel::<(Record, Vec<Edge>)>(8);
+    let (sender, mut receiver) = mpsc::channel::<Vec<(Record, Vec<Edge>)>>(2);
     let mut graph = Graph::new(status.window_s);
     let snapshot = spawn_blocking(move || {
-        while let Some((record, chunk_edges)) = receiver.blocking_recv() {
-            graph.apply(&record, &chunk_edges);
+        while let Some(records) = receiver.blocking_recv() {
+            records.iter().for_each(|(record, chunk_edges)| graph.apply(record, chunk_edges));
         }
         graph.snapshot()
     });
     let mut log = client.log(cutoff).await.context("cannot read the log")?;
-    while let Some(record) = log.next_record().await.context("cannot read the log")? {
-        sender.send(record).await?;
+    let (mut records, mut updates) = (Vec::new(), 0);
+    while let Some((record, chunk_edges)) = log.next_record().await.context("cannot read the log")? {
+        updates += record.updates().max(1);
+        records.push((record, chunk_edges));
+        if updates >= UPDATES_PER_HANDOVER {
+            sender.send(std::mem::take(&mut records)).await?;
+            updates = 0;
+        }
     }
+    sender.send(records).await?;
     drop(sender);
     Ok(snapshot.await?)
 }
