@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     cluster.effort = options.effort;
     let mut passes = 0;
     while cluster.step() {
-        if options.passes && std::mem::replace(&mut passes, cluster.standings[0].passes()) < passes {
+        if options.passes && std::mem::replace(&mut passes, cluster.standings[0].signal.passes) < passes {
             println!(
                 "pass {passes}: cut {:.4} after {} rounds and {} moves",
                 cluster.cut(),
@@ -104,6 +104,6 @@ fn report(title: &str, cluster: &mut Cluster) {
         cluster.standings.iter().map(|standing| standing.mirrors).max().unwrap_or(0),
         moves as f64 / cluster.vertices() as f64,
         cluster.rounds,
-        cluster.standings[0].passes(),
+        cluster.standings[0].signal.passes,
     );
 }

@@ -8,7 +8,7 @@ use crate::dice::Dice;
 use crate::quota::grant_within;
 use crate::tally::Tally;
 use crate::worklist::Worklist;
-use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing};
+use crate::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing};
 
 /// A worker's capacity, over the mean load.
 const CAPACITY: f64 = 1.05;
@@ -88,8 +88,8 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         self.has_listed_all = false;
     }
 
-    fn signal(&self) -> [u64; 4] {
-        [self.pending.len() as u64, 0, 0, self.passes]
+    fn signal(&self) -> Signal {
+        Signal { figures: [self.pending.len() as u64, 0, 0], passes: self.passes }
     }
 
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
@@ -105,7 +105,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         } else {
             self.rounds_without_gain = self.rounds_without_gain.saturating_add(1);
         }
-        self.rounds_without_gain < PATIENCE_ROUNDS && total(|standing| standing.signal[0]) > 0
+        self.rounds_without_gain < PATIENCE_ROUNDS && total(|standing| standing.signal.figures[0]) > 0
     }
 
     fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer> {

@@ -16,5 +16,5 @@ mod strategy;
 mod tally;
 mod worklist;
 
-pub use policy::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, Still};
+pub use policy::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing, Still};
 pub use strategy::{Strategy, UnknownStrategy};

@@ -45,15 +45,19 @@ pub struct Standing {
     /// The other workers' vertices that it mirrors.
     pub mirrors: u64,
     /// Whatever its policy returned from [`Policy::signal`].
-    pub signal: [u64; 4],
+    pub signal: Signal,
+}
+
+/// What one worker's policy tells the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signal {
+    /// Only the policy knows what these mean.
+    pub figures: [u64; 3],
+    /// How many chances to move it has given every vertex in this epoch. Operators see this.
+    pub passes: u64,
 }
 
 impl Standing {
-    /// How many chances to move its policy has given every vertex in this epoch. Policies put it last in their signal.
-    pub fn passes(&self) -> u64 {
-        self.signal[3]
-    }
-
     /// One figure, added up over the cluster.
     pub(crate) fn total(standings: &[Self], figure: fn(&Self) -> u64) -> u64 {
         standings.iter().map(figure).sum()
@@ -107,8 +111,8 @@ pub trait Policy<Graph: LocalGraph>: Send {
     fn forget_slots(&mut self) {}
 
     /// A few numbers for the other workers' policies, which find them in [`Standing::signal`].
-    fn signal(&self) -> [u64; 4] {
-        [0; 4]
+    fn signal(&self) -> Signal {
+        Signal::default()
     }
 
     /// Called after every superstep: whether a round follows it. The answer must be the same on every worker, so it may

@@ -81,7 +81,7 @@ fn describe(summary: &Summary, layout: &Layout, control: &ControlState) -> Statu
         busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
         superstep_ms: summary.duration.as_micros() as f64 / 1000.0,
         placing: summary.is_placing && control.orders.migration_bytes_per_s != Some(0),
-        placement_passes: summary.workers.iter().map(|worker| worker.standing.passes()).min().unwrap_or(0),
+        placement_passes: summary.workers.iter().map(|worker| worker.standing.signal.passes).min().unwrap_or(0),
         memory_full: summary.is_memory_full,
         checkpoints_failing: summary.are_checkpoints_failing,
         halted: control.halted.clone(),

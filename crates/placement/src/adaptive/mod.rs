@@ -26,7 +26,7 @@ use self::report::Report;
 use self::steering::{Stage, Steering};
 use self::upkeep::Upkeep;
 use crate::dice::Dice;
-use crate::{LocalGraph, Offer, Policy, Request, Round, Slot, Standing, quota};
+use crate::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing, quota};
 
 /// The ties that a worker looks at in a round with an effort of 1: about a tenth of a second.
 const ROUND_TIES: u64 = 5_000_000;
@@ -89,7 +89,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         self.upkeep = Upkeep::default();
     }
 
-    fn signal(&self) -> [u64; 4] {
+    fn signal(&self) -> Signal {
         let report = Report {
             is_busy: self.pass.is_busy(),
             has_backlog: self.upkeep.has_backlog(),
