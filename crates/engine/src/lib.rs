@@ -10,6 +10,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod calls;
 mod checkpoint;
 mod computation;
 mod control;

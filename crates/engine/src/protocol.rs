@@ -1,19 +1,13 @@
-//! The calls that nodes make to each other.
+//! What nodes can ask of each other. Every type here is part of the formats in `calls.rs`.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Address, Host};
-use tidewater_model::format::Format;
+use tidewater_host::Address;
 use tidewater_model::{Superstep, VertexId};
 
 use crate::Member;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
-
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 2 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 3 };
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
 /// round a frame belongs to.
@@ -74,36 +68,4 @@ pub(crate) enum ToWorker {
     Pinned { pin: PinId, query: PinnedQuery },
     /// Whether both logs answer it just now, as a `bool`.
     ReachesLogs,
-}
-
-/// Makes a call. `None` stands for every way of getting no usable answer, since callers treat them all alike.
-pub(crate) async fn ask<Response: DeserializeOwned>(
-    host: &Host,
-    to: &Address,
-    request: &(impl Serialize + Sync),
-    limit: Duration,
-) -> Option<Response> {
-    let response = host.runtime.within(limit, host.network.call(to, REQUEST.encode(request))).await?.ok()?;
-    match RESPONSE.decode::<Result<Response, String>>(&response) {
-        Ok(Ok(response)) => return Some(response),
-        Ok(Err(refusal)) => tracing::warn!(%to, "a request was refused: {refusal}"),
-        Err(error) => tracing::warn!(%to, "{error}"),
-    }
-    None
-}
-
-/// Decodes a request and has it answered, or tells the caller what was wrong with it.
-pub(crate) async fn serve<Request: DeserializeOwned, Answer: Future<Output = Bytes>>(
-    request: Bytes,
-    answer: impl FnOnce(Request) -> Answer,
-) -> Bytes {
-    let pending = REQUEST.decode(&request).map(answer);
-    match pending {
-        Ok(response) => response.await,
-        Err(error) => RESPONSE.encode(&Err::<(), _>(error.to_string())),
-    }
-}
-
-pub(crate) fn respond(response: &impl Serialize) -> Bytes {
-    RESPONSE.encode(&Ok::<_, String>(response))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tidewater_graph::Graph;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::Rank;
@@ -14,7 +15,6 @@ use tidewater_model::format::{FormatError, take};
 use super::{Kind, key, open};
 use crate::Checkpoint;
 use crate::error::EpochError;
-use crate::lead::Sequencer;
 use crate::tasks::RETRY_PAUSE;
 
 /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
@@ -73,7 +73,8 @@ impl<'a> Loader<'a> {
         Ok(Stored { rank, base, deltas })
     }
 
-    pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {
+    /// What the lead saved of its own.
+    pub(crate) async fn sequencer<T: DeserializeOwned>(&self, checkpoint: &Checkpoint) -> Result<T, EpochError> {
         Ok(take(&mut &*self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
     }
 

@@ -22,8 +22,9 @@ use tidewater_model::hash::mix_all;
 use self::janitor::{Janitor, check_control_log};
 use self::membership::{Decision, Membership};
 use self::roll::Roll;
+use crate::calls::{ask, respond, serve};
 use crate::control::Summons;
-use crate::protocol::{Heartbeat, ToCoordinator, ask, respond, serve};
+use crate::protocol::{Heartbeat, ToCoordinator};
 use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
 

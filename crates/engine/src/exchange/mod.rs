@@ -27,8 +27,9 @@ use self::route::Leg;
 pub use self::route::Route;
 use self::unsent::Unsent;
 use crate::Epoch;
+use crate::calls::ask;
 use crate::error::EpochError;
-use crate::protocol::{Hop, ToWorker, ask};
+use crate::protocol::{Hop, ToWorker};
 use crate::tasks::race;
 
 const PROBE_PAUSE: Duration = Duration::from_millis(500);

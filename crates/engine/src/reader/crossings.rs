@@ -4,7 +4,8 @@ use futures::future::join_all;
 use tidewater_model::Superstep;
 
 use super::{READ_LIMIT, ReadError, Reader, Wanted};
-use crate::protocol::{ToWorker, ask};
+use crate::calls::ask;
+use crate::protocol::ToWorker;
 use crate::{Crossings, Layout, Threshold};
 
 impl Reader {

@@ -16,8 +16,9 @@ use tidewater_model::{Position, Rank, Superstep, VertexId};
 use tidewater_programs::Row;
 
 pub use self::pin::{Pages, Pin};
+use crate::calls::ask;
 use crate::epoch::home;
-use crate::protocol::{ToWorker, ask};
+use crate::protocol::ToWorker;
 use crate::results::{News, Proof, Stamped};
 use crate::tasks::{Task, race};
 use crate::watched::Watched;

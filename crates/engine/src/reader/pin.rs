@@ -13,8 +13,9 @@ use tidewater_model::{Edge, Rank, VertexId};
 use tidewater_programs::Row;
 
 use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Wanted};
+use crate::calls::ask;
 use crate::epoch::home;
-use crate::protocol::{ToWorker, ask};
+use crate::protocol::ToWorker;
 use crate::results::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
 use crate::tasks::{Task, race};
 use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};

@@ -17,8 +17,8 @@ use tidewater_model::hash::mix_all;
 use tidewater_model::{Edge, Rank, VertexId};
 
 use super::{Published, VertexResult};
+use crate::calls::respond;
 use crate::epoch::home;
-use crate::protocol::respond;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
 pub(crate) const PINS_MAX: usize = 32;

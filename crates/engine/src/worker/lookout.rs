@@ -11,7 +11,8 @@ use futures::future::{join, join_all};
 
 use super::{Shared, Status};
 use crate::Epoch;
-use crate::protocol::{ToWorker, ask};
+use crate::calls::ask;
+use crate::protocol::ToWorker;
 
 const PAUSE: Duration = Duration::from_secs(2);
 const LOG_LIMIT: Duration = Duration::from_secs(3);

@@ -25,11 +25,12 @@ use tidewater_placement::Policy;
 
 use self::laps::Pace;
 use self::run::Run;
+use crate::calls::ask;
 use crate::control::Summons;
 use crate::error::EpochError;
 use crate::exchange::Mailbox;
 use crate::lead::Desk;
-use crate::protocol::{Heartbeat, ToCoordinator, Trouble, ask};
+use crate::protocol::{Heartbeat, ToCoordinator, Trouble};
 use crate::results::{Pins, Shelf};
 use crate::tasks::{RETRY_PAUSE, Task, race};
 use crate::watched::Watched;

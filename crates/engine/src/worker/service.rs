@@ -9,7 +9,8 @@ use tidewater_host::Service;
 use tidewater_model::Superstep;
 
 use super::Shared;
-use crate::protocol::{ToWorker, respond, serve};
+use crate::calls::{respond, serve};
+use crate::protocol::ToWorker;
 use crate::results::{News, Proof};
 
 /// How long a watch is held before the reader is told that there is nothing new.
