@@ -19,7 +19,6 @@ mod error;
 mod gateways;
 mod inquiries;
 mod log;
-mod pulse;
 mod reads;
 mod writes;
 

@@ -7,6 +7,7 @@
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
+mod board;
 mod history;
 mod jars;
 mod keeper;
@@ -18,8 +19,9 @@ mod repair;
 use std::io;
 use std::path::Path;
 
+pub use board::Member;
 pub use jars::{Jars, cache_folder};
-pub use local::{LocalKafka, Member};
+pub use local::LocalKafka;
 pub use node::{Node, Process, Role, Voter};
 
 /// How many brokers hold each partition.

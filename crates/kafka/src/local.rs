@@ -1,44 +1,14 @@
 //! Three controllers and five brokers on one machine, kept running by a thread of their own.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
+use crate::board::{Board, Member};
 use crate::keeper::Keeper;
-use crate::{Error, Jars, Role};
-
-/// A running process of a local cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    /// Such as `broker-2`. A replacement takes over the name, the port and the disk.
-    pub name: String,
-    /// What it does.
-    pub role: Role,
-    /// Kafka's id for it.
-    pub id: i32,
-    /// Its process.
-    pub pid: u32,
-    /// Its own disk.
-    pub dir: PathBuf,
-}
-
-/// What the keeper and its owner tell each other.
-#[derive(Default)]
-pub(crate) struct Board {
-    pub members: Vec<Member>,
-    pub health: Health,
-    pub failure: Option<Error>,
-    pub stopping: bool,
-}
-
-/// See [`LocalKafka::is_writable`] and [`LocalKafka::is_whole`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Health {
-    pub is_writable: bool,
-    pub is_whole: bool,
-}
+use crate::{Error, Jars};
 
 /// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
 pub struct LocalKafka {

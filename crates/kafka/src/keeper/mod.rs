@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::admin::{Partition, Quorum, Topology};
+use crate::board::{Board, Health};
 use crate::history::{History, safe_leader};
-use crate::local::{Board, Health};
 use crate::{Error, Jars, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, at, repair};
 use staff::{OnDuty, Staff};
 

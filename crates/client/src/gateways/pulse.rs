@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use reqwest::Method;
 
-use crate::gateways::Gateway;
+use super::Gateway;
 
 /// A request is overdue after this long, and a pulse once taken stands for this long.
 const INTERVAL: Duration = Duration::from_millis(300);

@@ -1,5 +1,7 @@
 //! Choosing a gateway, and trying again. Every request is safe to repeat, so one loop serves them all.
 
+mod pulse;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -10,7 +12,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tidewater_api::Problem;
 
-use crate::pulse::Pulse;
+use self::pulse::Pulse;
 use crate::{Client, Credentials, Error};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -30,7 +32,7 @@ pub struct Gateways {
 pub struct Gateway {
     url: String,
     http: reqwest::Client,
-    pub pulse: Pulse,
+    pulse: Pulse,
 }
 
 /// A failed attempt.
