@@ -16,6 +16,7 @@ mod refusal;
 mod routes;
 mod security;
 mod server;
+mod shared_pins;
 mod stamps;
 mod state;
 mod streaming;

@@ -15,13 +15,13 @@ use tokio::time::{sleep, timeout};
 use crate::admission::Admission;
 use crate::http::Intake;
 use crate::imports::Unapplied;
-use crate::inquiry::SharedPins;
 use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, FEEDS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
 use crate::metrics::Metrics;
 use crate::parse::Clock;
 use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::Audit;
+use crate::shared_pins::SharedPins;
 use crate::streaming::Slots;
 use crate::timeline::Timeline;
 

@@ -4,20 +4,19 @@
 
 mod community;
 mod explanation;
-mod sharing;
 
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Neighbourhood, Neighbourhoods, Profile, Suspects};
+use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Neighbourhood, Neighbourhoods, Profile, Suspects, Wanted};
 use tidewater_engine::{self as engine, Layout, Pin, ReadError, Selection, Stamp, VertexResult};
 use tidewater_model::VertexId;
 use tidewater_programs::Row;
 
-use self::sharing::Lent;
-pub use self::sharing::SharedPins;
 use crate::limits::INQUIRY_ITEMS_MAX;
 use crate::refusal::Refusal;
+use crate::shared_pins::Lent;
+use crate::state::Shared;
 
 /// The columns of the fraud program's rows.
 const COMMUNITY: usize = 0;
@@ -32,6 +31,22 @@ pub fn fraud_program(layout: &Layout) -> Result<usize, ReadError> {
 
 pub fn profile(id: VertexId, row: &Row) -> Profile {
     Profile { id, community: row[COMMUNITY], risk: row[RISK], score: row[SCORE], flagged: row[FLAGGED] == 1 }
+}
+
+impl Shared {
+    /// Works out an answer from one superstep.
+    pub async fn inquire<T>(
+        &self,
+        wanted: Wanted,
+        work: impl AsyncFnOnce(Inquiry) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        // Waiting for a superstep takes no turn, so that requests for the far future cannot use them up.
+        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
+        let _turn = self.shared_pins.turn()?;
+        let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
+        let lent = self.shared_pins.lend(wanted, self.read(wanted, |reader, wanted| reader.pin(wanted))).await?;
+        work(Inquiry::new(lent)?).await
+    }
 }
 
 /// One request's view of the fraud program's results, and of the graph that they come from.

@@ -1,10 +1,8 @@
-//! What load balancers and monitors ask. None of it names a subscriber, so none of it needs a token.
+//! What load balancers ask. None of it names a subscriber, so none of it needs a token.
 
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use tidewater_api::Wanted;
 
 use crate::refusal::Refusal;
@@ -26,13 +24,4 @@ pub async fn ready(State(shared): State<Arc<Shared>>) -> Result<&'static str, Re
     shared.ensure_running()?;
     shared.read(Wanted { wait_ms: 500, ..Wanted::LATEST }, |reader, wanted| reader.summary(wanted)).await?;
     Ok("ok\n")
-}
-
-/// Metrics for Prometheus
-#[utoipa::path(get, path = "/metrics", tag = "Operations", security(()),
-    responses((status = OK, description = "OpenMetrics text", body = String)),
-)]
-pub async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {
-    let text = crate::metrics::render(&shared).map_err(Refusal::unavailable)?;
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }

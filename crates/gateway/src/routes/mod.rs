@@ -7,6 +7,7 @@ mod exports;
 mod health;
 mod inquiries;
 pub mod log;
+mod metrics;
 mod reads;
 mod status;
 mod writes;
@@ -69,7 +70,7 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
     let anyone = OpenApiRouter::new()
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))
-        .routes(routes!(health::metrics));
+        .routes(routes!(metrics::metrics));
 
     let all = OpenApiRouter::with_openapi(<Preamble as utoipa::OpenApi>::openapi());
     let (router, document) = all.merge(readers).merge(writers).merge(admins).merge(anyone).split_for_parts();
@@ -79,7 +80,7 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .route("/openapi.json", get(async move || Json(document)))
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"))
-        .layer(from_fn_with_state(shared.clone(), crate::metrics::measure))
+        .layer(from_fn_with_state(shared.clone(), metrics::measure))
         .with_state(shared.clone())
 }
 

@@ -9,13 +9,11 @@ use std::time::Duration;
 
 use tidewater_api::Wanted;
 use tidewater_engine::{Pin, ReadError, VertexResult};
-use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use super::Inquiry;
 use crate::limits::{INQUIRIES_MAX, INQUIRY_PINS_MAX, WAIT_MAX};
 use crate::refusal::Refusal;
-use crate::state::Shared;
 
 /// Even a request that wants no wait is given the time that another's pin takes.
 const QUEUEING_LIMIT_MIN: Duration = Duration::from_secs(1);
@@ -27,7 +25,7 @@ pub struct SharedPins {
 }
 
 /// A pin that counts against the gateway's limit until its last user is done.
-pub(super) struct Lent {
+pub struct Lent {
     pub pin: Pin,
     /// Every open console asks for these, and one scan serves all who share the pin.
     pub suspects: OnceCell<Vec<VertexResult>>,
@@ -41,32 +39,27 @@ impl Default for SharedPins {
     }
 }
 
-impl Shared {
-    /// Works out an answer from one superstep.
-    pub async fn inquire<T>(
-        &self,
-        wanted: Wanted,
-        work: impl AsyncFnOnce(Inquiry) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        // Waiting for a superstep takes no turn, so that requests for the far future cannot use them up.
-        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
+impl SharedPins {
+    /// Room for one more inquiry.
+    pub fn turn(&self) -> Result<SemaphorePermit<'_>, Refusal> {
         let busy = |_| Refusal::busy(format!("this gateway is working on {INQUIRIES_MAX} inquiries"));
-        let _turn = self.shared_pins.inquiries.try_acquire().map_err(busy)?;
-        let lent = self.lend_pin(Wanted { min_superstep: recent.superstep, ..wanted }).await?;
-        work(Inquiry::new(lent)?).await
+        self.inquiries.try_acquire().map_err(busy)
     }
 
-    async fn lend_pin(&self, wanted: Wanted) -> Result<Arc<Lent>, Refusal> {
-        let (SharedPins { newest, pins, .. }, limit) =
-            (&self.shared_pins, wanted.wait().clamp(QUEUEING_LIMIT_MIN, WAIT_MAX));
-        let mut newest = timeout(limit, newest.lock()).await.map_err(|_| ReadError::Unavailable)?;
+    /// The newest pin if it is recent enough, and otherwise the one that `new_pin` makes.
+    pub async fn lend(
+        &self,
+        wanted: Wanted,
+        new_pin: impl Future<Output = Result<Pin, Refusal>>,
+    ) -> Result<Arc<Lent>, Refusal> {
+        let limit = wanted.wait().clamp(QUEUEING_LIMIT_MIN, WAIT_MAX);
+        let mut newest = timeout(limit, self.newest.lock()).await.map_err(|_| ReadError::Unavailable)?;
         if let Some(lent) = newest.upgrade().filter(|lent| lent.pin.stamp().superstep >= wanted.min_superstep) {
             return Ok(lent);
         }
-        let room = timeout(limit, Arc::clone(pins).acquire_owned()).await.ok().and_then(Result::ok);
+        let room = timeout(limit, Arc::clone(&self.pins).acquire_owned()).await.ok().and_then(Result::ok);
         let room = room.ok_or_else(|| Refusal::busy("slow inquiries are holding this gateway's pins"))?;
-        let pin = self.read(wanted, |reader, wanted| reader.pin(wanted)).await?;
-        let lent = Arc::new(Lent { pin, suspects: OnceCell::new(), _room: room });
+        let lent = Arc::new(Lent { pin: new_pin.await?, suspects: OnceCell::new(), _room: room });
         *newest = Arc::downgrade(&lent);
         Ok(lent)
     }

@@ -1,0 +1,82 @@
+//! What monitors scrape. None of it names a subscriber, so it needs no token.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text::encode_registry;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tidewater_engine::{Answer, Summary, Traffic};
+
+use crate::refusal::Refusal;
+use crate::state::Shared;
+
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", tag = "Operations", security(()),
+    responses((status = OK, description = "OpenMetrics text", body = String)),
+)]
+pub async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {
+    let text = render(&shared).map_err(Refusal::unavailable)?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+pub async fn measure(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
+    let began = Instant::now();
+    let response = next.run(request).await;
+    shared.metrics.note_request(route, response.status().as_u16(), began.elapsed());
+    response
+}
+
+fn render(shared: &Shared) -> Result<String, fmt::Error> {
+    let mut registry = Registry::with_prefix("tidewater");
+    let (age, updates) = shared.admission().lag(Instant::now());
+    let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
+    gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
+    gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
+    let (checkpoint_cutoff, checkpoint_age) = shared.metrics.checkpoint();
+    gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
+    gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
+    gauge("halted", "1 if the cluster has stopped for good", shared.halted().is_some().into());
+    if let Some(latest) = shared.latest() {
+        describe_cluster(&mut registry, &latest);
+    }
+    let mut text = String::new();
+    encode_registry(&mut text, &registry)?;
+    shared.metrics.conclude(text)
+}
+
+fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summary }: &Answer<Arc<Summary>>) {
+    let mebibytes = || summary.workers.iter().map(|worker| worker.resident_mebibytes);
+    let largest = mebibytes().max().unwrap_or(0);
+    for (name, help, value) in [
+        ("superstep", "The newest completed superstep", stamp.superstep as f64),
+        ("cutoff", "Its cutoff", stamp.cutoff as f64),
+        ("superstep_seconds", "How long it took", summary.duration.as_secs_f64()),
+        ("epoch", "Counts recoveries and changes of workers", layout.epoch.number as f64),
+        ("workers", "Workers that share the graph", summary.workers.len() as f64),
+        ("vertices", "Vertices in the graph", stamp.vertices as f64),
+        ("edges", "Directed edges in the graph", summary.edges() as f64),
+        ("cut_ratio", "The share of edges whose ends are on different workers", summary.cut()),
+        ("imbalance_ratio", "The heaviest worker's load over the mean", summary.imbalance()),
+        ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
+        ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
+        ("memory_full", "1 while inserts are refused for lack of memory", summary.is_memory_full.into()),
+        ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    registry.register("moves", "Vertices moved in this epoch", ConstCounter::new(summary.moves));
+    let sent = Family::<[(&str, &str); 1], Counter>::default();
+    for (kind, bytes) in Traffic::ALL.iter().zip(summary.bytes_sent) {
+        sent.get_or_create(&[("kind", kind.name())]).inc_by(bytes);
+    }
+    registry.register("sent_bytes", "What workers have sent to workers in this epoch", sent);
+}
