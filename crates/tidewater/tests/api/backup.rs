@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidewater_model::Record;
+use tidewater_model::export::Decoder;
 
 use super::*;
 
@@ -68,6 +69,26 @@ async fn a_download_of_the_log_outlasts_its_gateway() {
         }
     }
     assert!(log.next_record().await.unwrap().is_none());
+}
+
+/// Each piece wakes threads at both ends, on cores that supersteps need.
+#[tokio::test]
+async fn small_records_of_the_log_travel_together() {
+    const RECORDS: u64 = 300;
+    let cluster = start(&["--workers", "1"]).await;
+    let client = cluster.client();
+    for seq in 0..RECORDS {
+        client.write(&Batch::numbered(Source::new("a").unwrap(), seq, [Change::Flag(seq)])).await.unwrap();
+    }
+
+    let mut response = reqwest::get(format!("{}/v1/log?cutoff={RECORDS}", cluster.gateways()[0])).await.unwrap();
+    let (mut decoder, mut pieces) = (Decoder::default(), 0);
+    while let Some(piece) = response.chunk().await.unwrap() {
+        decoder.feed(&piece);
+        pieces += 1;
+    }
+    assert_eq!(std::iter::from_fn(|| decoder.entry().unwrap()).count() as u64, RECORDS);
+    assert!(pieces < RECORDS / 10, "{pieces} pieces");
 }
 
 #[tokio::test]
