@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
 use tidewater_engine::{Pages, Pin};
 
-use crate::http::{Query, Segment, offload};
+use crate::http::{Query, Segment};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
@@ -50,15 +50,17 @@ pub async fn export(
     shared.audit.record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }]).await?;
 
     let body = slot.stream(async move |outlet| {
+        // Unlike a request's own parsing, this can wait, so it gives way to supersteps on the same machine.
+        let background = &shared.host.runtime;
         while let Some(page) = next_page {
             let bytes;
-            (bytes, encoder) = offload(move || (encoder.push(&page), encoder)).await?;
+            (bytes, encoder) = background.offload(move || (encoder.push(&page), encoder)).await;
             outlet.send(bytes.map_err(Refusal::unavailable)?).await?;
             // A long export keeps its pin alive for the next one.
             options.pin.as_deref().map(|name| shared.pins.renew(name));
             next_page = pages.try_next().await?;
         }
-        outlet.send(offload(move || encoder.finish()).await?.map_err(Refusal::unavailable)?).await
+        outlet.send(background.offload(move || encoder.finish()).await.map_err(Refusal::unavailable)?).await
     });
     let media_type = match options.format {
         ExportFormat::Csv => "text/csv",
