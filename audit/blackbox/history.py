@@ -1,4 +1,4 @@
-"""The record: a folder with one line of JSON for each event, and a file for each export or download that arrived whole.
+"""The record: a folder with one line of JSON for each event, and a file for each export or download, even one that broke off.
 
 settings   the window, the alerts' threshold, and `boot`, the Unix time from which every `start` and `end` counts
 batch      rows that are about to be sent: [source, seq, op, src, dst, weight, time]
@@ -58,6 +58,7 @@ class History:
         (self.settings,) = self.events["settings"]
         self.acknowledged = [write for write in self.events["write"] if write["status"] == 200]
         self.answered = [read for read in self.events["read"] if read["cutoff"] is not None and is_answer(read)]
+        self.broken_exports = [read for read in self.events["read"] if broke_off(read)]
         self.faults = [json.loads(line) for line in self.addition("faults.jsonl") or ()]
 
     def addition(self, name):
@@ -75,6 +76,11 @@ class History:
         """An export's header, and its other lines."""
         header, *lines = self.content(export).decode().splitlines() or [""]
         return header, lines
+
+
+def broke_off(event):
+    """Whether an export or a download began well, and did not end well."""
+    return "file" in event and event["status"] is None
 
 
 def is_answer(read):

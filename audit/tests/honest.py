@@ -62,10 +62,14 @@ class Honest:
         for table, header in HEADERS.items():
             lines = [line + ",0" * header.endswith("worker") for line in self.answers.table(table)]
             self.stamped(f"all {table}", "export", {"table": table}, query={"pin": "p"}, lines=[header, *lines])
+        some = [HEADERS["edges"], *list(self.answers.table("edges"))[:2], "20,2"]
+        self.stamped("some edges", "export", {"table": "edges"}, status=None, lines=some)
         self.alert("quiet", type="progress")
         self.download("first stretch", 0, 3)
         self.download("second stretch", 3, 5)
         self.download("whole log", 0, 5)["whole"] = True
+        self.download("read again", 3, 5)["again"] = True
+        self.download("broken off", 0, 5).update(again=True, status=None, records=["record 1", "record 2"])
         self.exchange("saved", "checkpoint", cutoff=5, failing=False)
 
         self.faults = [{"machine": n, "role": "broker", "fault": "freeze", "start": 90, "end": 99} for n in range(3)]
@@ -73,7 +77,7 @@ class Honest:
         flags = [row for name in ("flags", "repeat") for row in self.events[name]["rows"] if row[2] != "insert"]
         self.trail = [{"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags]
         self.trail += [{"action": "export", "table": table} for table in HEADERS]
-        self.trail += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5)]
+        self.trail += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5, 5)]
         self.events["end"] = {"kind": "end"}
 
     def save(self, folder):

@@ -172,7 +172,7 @@ class Checks(unittest.TestCase):
         self.found("status")
 
     def test_a_log_that_is_rewritten(self):
-        self.events["whole log"]["records"][1] = "record 9"
+        self.events["whole log"]["records"][2] = "record 9"
         self.found("log")
 
     def test_a_resumed_download_that_repeats_a_record(self):
@@ -180,9 +180,21 @@ class Checks(unittest.TestCase):
         self.found("log")
 
     def test_a_log_that_always_lacks_an_acknowledged_record(self):
-        for label in "second stretch", "whole log":
+        for label in "second stretch", "whole log", "read again":
             self.events[label]["records"].pop()
         self.found("log")
+
+    def test_a_download_that_is_cut_between_records_but_looks_whole(self):
+        self.events["read again"]["records"].pop()
+        self.found("log")
+
+    def test_a_broken_download_that_skips_a_record(self):
+        del self.events["broken off"]["records"][0]
+        self.found("breaks")
+
+    def test_a_broken_export_with_a_wrong_line(self):
+        self.events["some edges"]["lines"][1] += "0"
+        self.found("breaks")
 
     def test_a_log_that_cannot_be_had_whole(self):
         del self.events["whole log"]

@@ -3,6 +3,7 @@
 from collections import Counter
 from math import isclose
 
+from ..history import broke_off
 from .verdict import Verdict
 
 CHECK_OF = {"subscriber": "scores", "rings": "scores", "status": "status"}
@@ -21,6 +22,8 @@ def judge(history, events, answers):
             for alert in event["event"]["alerts"]:
                 wrong = difference(answers.profile(alert["id"]), alert)
                 verdict.expect("alerts", not wrong, event, f"subscriber {alert['id']}{wrong}")
+        elif broke_off(event):
+            _broken_export(history, event, answers, verdict)
         elif event["what"] == "export":
             _export(history, event, answers, owners, verdict)
         elif event["what"] != "pin":
@@ -60,3 +63,13 @@ def _export(history, read, answers, owners, verdict):
         extra, missing = list(Counter(lines) - Counter(expected)), list(Counter(expected) - Counter(lines))
         wrong = f"has {len(extra)} wrong lines, such as {extra[:3]}, and lacks {len(missing)}, such as {missing[:3]}"
     verdict.expect(check, not wrong, read, f"the export of {table} at cutoff {read['cutoff']} {wrong}")
+
+
+def _broken_export(history, read, answers, verdict):
+    """No order of lines is promised, but each that arrived whole must be right, and come once."""
+    table = read["about"]["table"]
+    lines = history.content(read).decode().split("\n")[1:-1]
+    if TABLES[table][1].endswith("worker"):
+        lines = [line.rpartition(",")[0] for line in lines]
+    extra = list(Counter(lines) - Counter(answers.table(table)))
+    verdict.expect("breaks", not extra, read, f"a broken export of {table} has wrong lines, such as {extra[:3]}")

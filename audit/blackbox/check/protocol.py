@@ -30,7 +30,7 @@ def log_reached(history):
 
 def stamps(history):
     """Every claim that a superstep has a cutoff, as (superstep, cutoff, event)."""
-    claims = [(read["superstep"], read["cutoff"], read) for read in history.answered]
+    claims = [(read["superstep"], read["cutoff"], read) for read in history.answered + history.broken_exports]
     told = [alert for alert in history.events["alert"] if alert["event"]["type"] == "alerts"]
     claims += [(alert["event"]["superstep"], alert["event"]["cutoff"], alert) for alert in told]
     return sorted(claims, key=lambda claim: claim[:2])

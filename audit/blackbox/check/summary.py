@@ -3,6 +3,8 @@
 from collections import defaultdict
 from itertools import pairwise
 
+from ..history import broke_off
+
 
 def describe(history, verdict):
     events, notes = history.events, verdict.notes
@@ -13,8 +15,8 @@ def describe(history, verdict):
     notes["Reads answered"] = len(history.answered)
     notes["Reads refused or unanswered"] = len(events["read"]) - len(history.answered)
     notes["Exports that arrived whole"] = sum(read["what"] == "export" for read in history.answered)
-    notes["Exports that broke off"] = sum(map(_broke_off, events["read"]))
-    notes["Downloads of the log that broke off"] = sum(map(_broke_off, events["download"]))
+    notes["Exports that broke off"] = len(history.broken_exports)
+    notes["Downloads of the log that broke off"] = sum(map(broke_off, events["download"]))
     notes["Gaps in the alert feed"] = sum(alert["event"]["type"] == "gap" for alert in events["alert"])
 
     statuses = [read["body"] for read in history.answered if read["what"] == "status"]
@@ -32,7 +34,3 @@ def describe(history, verdict):
             highest = read["cutoff"]
             advances.append(read["end"])
     notes["Most seconds without a newer cutoff"] = round(max((b - a for a, b in pairwise(advances)), default=0), 1)
-
-
-def _broke_off(event):
-    return "IncompleteRead" in event.get("failure", "")

@@ -17,10 +17,11 @@ CHECKS = [
     "alerts",
     "progress",
     "log",
+    "breaks",
     "replicas",
     "trail",
 ]
-NEED_ADDITIONS = "replicas", "trail"
+OPTIONAL = "breaks", "replicas", "trail"  # they need faults, or files that are added to the record
 
 
 class Verdict:
@@ -42,7 +43,7 @@ class Verdict:
 
     def passed(self):
         """A check that had nothing to judge has shown nothing."""
-        return not self.violations and all(self.judged[check] for check in CHECKS if check not in NEED_ADDITIONS)
+        return not self.violations and all(self.judged[check] for check in CHECKS if check not in OPTIONAL)
 
     def __str__(self):
         lines = [f"{note}: {figure:,}" for note, figure in self.notes.items()]

@@ -7,28 +7,39 @@ from contextlib import closing
 from urllib.parse import urlsplit
 
 FAILURES = (OSError, http.client.HTTPException)
+PIECE = 2**16
+PATIENCE = 90  # seconds: longer than any fault, so that it is the gateway that decides how a slow download ends
 
 
 def connect(url, timeout):
     return closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout))
 
 
-def exchange(url, method, path, body=None, media="application/json", timeout=8, hang_up=False):
-    """Returns what to record, and the answer's bytes. `status` is None unless an answer arrived whole."""
+def exchange(url, method, path, body=None, media="application/json", timeout=8, hang_up=False, pace=None):
+    """Returns what to record, and the bytes that arrived. `status` is None unless an answer arrived whole.
+
+    `pace` is called with the size of each piece, and may wait.
+    """
     seen = {"gateway": url, "start": time.monotonic(), "status": None, "superstep": None, "cutoff": None, "body": None}
-    content = b""
+    content = bytearray()
     try:
-        with connect(url, timeout) as connection:
+        with connect(url, PATIENCE if pace else timeout) as connection:
             connection.request(method, path, body, {"Content-Type": media} if body else {})
             if hang_up:
                 time.sleep(0.002)
                 raise ConnectionAbortedError("hung up on purpose")
             response = connection.getresponse()
-            content = response.read()
-            seen |= {"status": response.status, "media": response.getheader("Content-Type", "")}
+            seen |= {"began_as": response.status, "media": response.getheader("Content-Type", "")}
             for tag in "superstep", "cutoff":
                 if (value := response.getheader(f"Tidewater-{tag}")) is not None:
                     seen[tag] = int(value)
+            while piece := response.read1(PIECE):
+                content += piece
+                if pace:
+                    pace(len(piece))
+            if response.length:
+                raise http.client.IncompleteRead(b"", response.length)
+            seen["status"] = response.status
             if "json" in seen["media"]:
                 seen["body"] = json.loads(content)
     except FAILURES as failure:

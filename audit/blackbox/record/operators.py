@@ -1,4 +1,4 @@
-"""Operators: one copies the log a stretch at a time, and others watch checkpoints and epochs."""
+"""Operators: one copies the log a stretch at a time, some read it again slowly, and others watch checkpoints and epochs."""
 
 import random
 import re
@@ -11,7 +11,7 @@ from .gateway import exchange
 class Operators:
     def __init__(self, run, writers):
         self.run, self.writers = run, writers
-        self._copied = 0
+        self._marks = [0]  # where the stretches meet
         self._last_seen = {}
 
     def keep_copying(self):
@@ -19,9 +19,17 @@ class Operators:
         while not self.run.stopping.wait(dice.uniform(0.2, 3)):
             self._copy_more(dice.choice(self.run.urls))
 
+    def keep_rereading(self, name):
+        """Reads several stretches at once, slowly enough for faults to catch it in the middle."""
+        dice = random.Random(f"{self.run.seed}:{name}")
+        while not self.run.stopping.wait(0.5):
+            after, upto = sorted(dice.choices(self._marks, k=2))
+            after, upto = dice.choice((0, after)), dice.choice((upto, self._marks[-1]))
+            self._download(dice.choice(self.run.urls), after, upto, again=True, pace=self.run.slowly(dice))
+
     def copy_all(self, url):
         """Whether the last stretch arrived, and then the whole log at once."""
-        return self._copy_more(url) and self._download(url, 0, self._copied, whole=True)
+        return self._copy_more(url) and self._download(url, 0, self._marks[-1], whole=True)
 
     def watch(self, url):
         for turn in count():
@@ -50,13 +58,14 @@ class Operators:
 
     def _copy_more(self, url):
         upto = self.writers.highest
-        if arrived := self._download(url, self._copied, upto, whole=False):
-            self._copied = upto
+        if arrived := self._download(url, self._marks[-1], upto):
+            self._marks.append(upto)
         return arrived
 
-    def _download(self, url, after, upto, whole):
-        seen, content = exchange(url, "GET", f"/v1/log?cutoff={upto}" + f"&after={after}" * (not whole), timeout=15)
-        if seen["status"] == 200:
+    def _download(self, url, after, upto, whole=False, again=False, pace=None):
+        path = f"/v1/log?cutoff={upto}" + f"&after={after}" * (not whole)
+        seen, content = exchange(url, "GET", path, timeout=15, pace=pace)
+        if seen.get("began_as") == 200:
             seen["file"] = self.run.recording.keep(content)
-        self.run.recording.add("download", after=after, upto=upto, whole=whole, **seen)
+        self.run.recording.add("download", after=after, upto=upto, whole=whole, again=again, **seen)
         return seen["status"] == 200

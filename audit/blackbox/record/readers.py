@@ -38,13 +38,13 @@ class Readers:
         self._labels = deque([0], maxlen=200)
         self._suspicious = deque([0], maxlen=500)
 
-    def read(self, url, what, about, **query):
+    def read(self, url, what, about, pace=None, **query):
         path = "/v1/" + PATHS[what].format(**about)
         path += ("&" if "?" in path else "?") + urlencode(query) if query else ""
         body = json.dumps({"ids": about["ids"]}) if "ids" in about else None
         method = "POST" if body or what == "pin" else "GET"
-        seen, content = exchange(url, method, path, body, timeout=15 if what in ("pin", "export") else 4)
-        if seen["status"] == 200 and what == "export":
+        seen, content = exchange(url, method, path, body, timeout=15 if what in ("pin", "export") else 4, pace=pace)
+        if seen.get("began_as") == 200 and what == "export":
             seen["file"] = self.run.recording.keep(content)
         self.run.recording.add("read", what=what, about=about, query=query, **seen)
         self._superstep = max(self._superstep, seen["superstep"] or 0)
@@ -68,6 +68,12 @@ class Readers:
             self.read(url, "export", {"table": dice.choice(TABLES)})
             while not self.export_all(url) and not self.run.stopping.wait(0.2):
                 url = dice.choice(self.run.urls)
+
+    def export_slowly(self, name):
+        dice = random.Random(f"{self.run.seed}:{name}")
+        while not self.run.stopping.wait(dice.uniform(0.5, 3)):
+            (table,) = dice.choices(TABLES, (2, 1, 4, 0))
+            self.read(dice.choice(self.run.urls), "export", {"table": table}, pace=self.run.slowly(dice))
 
     def export_all(self, url, **floor):
         """Whether every table of one superstep arrived."""

@@ -42,7 +42,8 @@ class Run:
         jobs += [(writers.keep_time_and_import, size // 3), (readers.export, 15), (readers.follow_alerts,)]
         jobs += [(operators.keep_copying,)]
         for number, url in enumerate(self.urls):
-            jobs += [(operators.watch, url)]
+            jobs += [(operators.watch, url), (readers.export_slowly, f"export-{number}")]
+            jobs += [(operators.keep_rereading, f"log-{number}-{twin}") for twin in range(2)]
             jobs += [(readers.ask, f"scores-{number}-{twin}", [url], SCORES, 0.02) for twin in range(2)]
             jobs += [(readers.ask, f"analyst-{number}", self.urls, INVESTIGATIONS, 0.2)]
         give_up = threading.Timer(SECONDS_TO_HEAL, self.abandoned.set)
@@ -63,6 +64,11 @@ class Run:
             client.result()
         self.recording.add("end")
         self.recording.close()
+
+    def slowly(self, dice):
+        """A pace for one download, which lasts until the run stops."""
+        bytes_a_second = dice.choice((0.3, 0.6, 1.2, 4)) * 10**6
+        return lambda size: self.stopping.wait(size / bytes_a_second)
 
     def _insist(self, step, *arguments, **options):
         while not step(*arguments, **options) and not self.abandoned.wait(0.5):
