@@ -86,6 +86,20 @@ def drifts():
             yield f"drift: {series.title}"
 
 
+def verifying():
+    """`verify` takes ever longer, and slows the cluster meanwhile. A median can hide that, or pass it off as ageing."""
+    spans = [(event["at_s"] - event["took_s"], event["at_s"]) for event in events if "took_s" in event]
+    length = (run["duration_s"] - warm_up_s) / 3
+    print(f"{'Worst freshness in a second, by thirds':42}{'verifying':>14}{'ms meanwhile':>14}{'ms otherwise':>14}")
+    for start in (warm_up_s + third * length for third in range(3)):
+        during, between = [], []
+        for at, value in each_second("freshness_max_ms"):
+            if start <= at < start + length:
+                (during if any(began <= at < ended for began, ended in spans) else between).append(value)
+        medians = "".join(f"{median(values):14.1f}" if values else " " * 14 for values in (during, between))
+        print(f"{f'  from minute {start / 60:.0f}':42}{len(during) / (len(during) + len(between)):14.0%}{medians}")
+
+
 def plot():
     rcParams.update({"svg.fonttype": "none", "font.size": 9})
     figure = Figure(figsize=(11, 12), layout="constrained")
@@ -103,5 +117,6 @@ def plot():
 
 plot()
 failures = [*differences(), *drifts()]
+verifying()
 print("\n".join(f"FAILED: {failure}" for failure in failures) or "No difference, and no drift.")
 sys.exit(bool(failures))
