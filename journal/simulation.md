@@ -73,7 +73,8 @@ brought the `saved` check, faults aimed at recoveries, and the `zombie-epoch` dr
 
 The stale frame was caught only by luck, and after the routes changed, not at all. That brought the `late-frames` drill, which
 catches it in 27 seeds of 100. The gateway and the real logs are outside the simulator, so the early
-acknowledgement proves that the check works, and nothing about them.
+acknowledgement proves that the check works, and nothing about them. The list has since grown to 21, and at `6271ca2` each was caught
+in the first hundred seeds of a scenario. The home that answers from too early was caught in only one of them.
 
 ## The long campaign
 
