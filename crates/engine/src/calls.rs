@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use tidewater_host::{Address, Host};
 use tidewater_model::format::Format;
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 2 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 3 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 3 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 4 };
 
 /// Makes a call. `None` stands for every way of getting no usable answer, since callers treat them all alike.
 pub(crate) async fn ask<Response: DeserializeOwned>(

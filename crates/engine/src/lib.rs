@@ -23,6 +23,7 @@ mod protocol;
 mod reader;
 mod results;
 mod settings;
+mod sources;
 mod tasks;
 mod watched;
 mod worker;
@@ -37,4 +38,5 @@ pub use results::{
     Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, Summary, Threshold, VertexResult, WorkerReport,
 };
 pub use settings::{Limits, Settings};
+pub use sources::{Intent, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
 pub use worker::{PolicyMaker, Worker, WorkerConfig};

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
-use tidewater_model::{Superstep, VertexId};
+use tidewater_model::{Position, Superstep, VertexId};
 
-use crate::Member;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
+use crate::{Intent, Member, SourceBudgets, SourcePage};
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
 /// round a frame belongs to.
@@ -68,4 +68,8 @@ pub(crate) enum ToWorker {
     Pinned { pin: PinId, query: PinnedQuery },
     /// Whether both logs answer it just now, as a `bool`.
     ReachesLogs,
+    /// For the lead: a position that is at least this one, and the `Verdict` as of it; or `None` after a while.
+    Judge { position: Position, intent: Intent, budgets: SourceBudgets },
+    /// Likewise a `Vec<SourceReport>`.
+    Sources { position: Position, page: SourcePage },
 }

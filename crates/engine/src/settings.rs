@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Time;
 use tidewater_placement::Strategy;
 
-use crate::Route;
+use crate::{Route, SourceBudgets};
 
 /// The cluster's settings. All but the window may change from one epoch to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Settings {
     /// If set, the log is trimmed behind the oldest kept checkpoint, once that is this old. The checkpoints then hold
     /// the only copy of acknowledged updates, so they are read back as they are written.
     pub trim_after: Option<Duration>,
+    /// What writers may make the lead remember.
+    pub source_budgets: SourceBudgets,
     /// Bounds that only tests have a reason to change.
     pub limits: Limits,
 }
@@ -37,6 +39,7 @@ impl Default for Settings {
             route: Route::default(),
             checkpoint_interval: Duration::from_secs(3),
             trim_after: None,
+            source_budgets: SourceBudgets::default(),
             limits: Limits::default(),
         }
     }

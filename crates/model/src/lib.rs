@@ -6,9 +6,11 @@ pub mod export;
 pub mod format;
 pub mod hash;
 mod record;
+mod source_change;
 mod update;
 
 pub use record::{BulkChunk, Record};
+pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
 pub use update::{BATCH_UPDATES_MAX, Batch, Calls, Change, Edge, InvalidSource, Source, Update};
 
 /// A subscriber's number. Every value is allowed.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError};
 use crate::hash::checksum;
-use crate::{Batch, Edge, Source, Time};
+use crate::{Batch, Edge, Source, SourceChange, Time};
 
 const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 1 };
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 1 };
@@ -21,6 +21,8 @@ pub enum Record {
     Bulk(BulkChunk),
     /// Raises stream time as an insert would. A cluster too full to take inserts logs this, so that the window moves.
     Advance(Time),
+    /// Closes or reserves the ids of a source, or gives it an owner.
+    Source(SourceChange),
 }
 
 impl Record {
@@ -34,7 +36,7 @@ impl Record {
         match self {
             Self::Batch(batch) => batch.updates.len() as u64,
             Self::Bulk(chunk) => chunk.rows,
-            Self::Advance(_) => 0,
+            Self::Advance(_) | Self::Source(_) => 0,
         }
     }
 
@@ -110,5 +112,19 @@ mod tests {
         let records = [Record::Batch(Batch::numbered(source, 10, changes)), Record::Bulk(chunk), Record::Advance(11)];
         let bytes = [records.map(|record| record.encode()).concat(), object.into()].concat();
         assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (1, 1, 0xFBFB_BFEE_D8B2_81B4));
+    }
+
+    #[test]
+    fn changes_of_sources_keep_their_layout() {
+        let source = || Source::new("switch-7").unwrap();
+        let changes = [
+            SourceChange::Close { source: source(), below: 300 },
+            SourceChange::Reserve { source: source(), count: 2 },
+            SourceChange::Claim { token: Some("feed".into()), sources: vec![source()], sources_max: 3 },
+            SourceChange::HandOver { source: source(), token: "other".into() },
+        ];
+        let mut bytes = Vec::new();
+        crate::format::append(&mut bytes, &changes.map(Record::Source));
+        assert_eq!(checksum(0, &bytes), 0x03A8_0F4D_E165_1CE3);
     }
 }

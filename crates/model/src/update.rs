@@ -1,6 +1,7 @@
 //! Updates as clients send them.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +74,14 @@ impl Batch {
     pub fn numbered(source: Source, first_seq: u64, changes: impl IntoIterator<Item = Change>) -> Self {
         let updates = changes.into_iter().zip(first_seq..).map(|(change, seq)| Update { source: 0, seq, change });
         Self { sources: vec![source], updates: updates.collect() }
+    }
+
+    /// The updates in order, as runs that have one source and consecutive numbers.
+    pub fn runs(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>, &[Update])> {
+        let follows =
+            |one: &Update, next: &Update| one.source == next.source && one.seq.checked_add(1) == Some(next.seq);
+        let runs = self.updates.chunk_by(follows);
+        runs.map(|run| (&self.sources[usize::from(run[0].source)], run[0].seq..=run[run.len() - 1].seq, run))
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Record, Source, Time, VertexId};
+use tidewater_model::{Change, Edge, Position, Record, Time, VertexId};
 
 use crate::Snapshot;
+use crate::ids::Ids;
 
 /// A whole graph in one machine's memory.
 #[derive(Clone, Debug)]
@@ -15,8 +16,9 @@ pub struct Graph {
     edges: Map<(VertexId, VertexId), (u32, Time)>,
     edges_after_sweep: usize,
     flagged: BTreeSet<VertexId>,
-    /// For each source, bit `seq % 64` of the word at `seq / 64`.
-    seen: Map<Source, Map<u64, u64>>,
+    ids: Ids,
+    /// Of the last record applied.
+    position: Position,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,16 +41,18 @@ impl Graph {
             edges: Map::default(),
             edges_after_sweep: 0,
             flagged: BTreeSet::new(),
-            seen: Map::default(),
+            ids: Ids::default(),
+            position: 0,
         }
     }
 
     /// Applies the log's next record. `chunk_edges` is what a [`Record::Bulk`] names, and empty for other records.
     pub fn apply(&mut self, record: &Record, chunk_edges: &[Edge]) {
+        self.position += 1;
         match record {
             Record::Batch(batch) => {
                 for update in &batch.updates {
-                    if self.is_new(&batch.sources[usize::from(update.source)], update.seq) {
+                    if self.ids.is_new(&batch.sources[usize::from(update.source)], update.seq) {
                         self.change(update.change);
                     }
                 }
@@ -57,7 +61,7 @@ impl Graph {
                 assert_eq!(chunk.rows, chunk_edges.len() as u64, "a chunk must be given its edges");
                 let mut has_new_rows = false;
                 for (&edge, seq) in chunk_edges.iter().zip(chunk.seq..=u64::MAX) {
-                    if self.is_new(&chunk.source, seq) {
+                    if self.ids.is_new(&chunk.source, seq) {
                         self.insert(edge);
                         has_new_rows = true;
                     }
@@ -67,6 +71,7 @@ impl Graph {
                 }
             }
             Record::Advance(time) => self.advance(*time),
+            Record::Source(change) => self.ids.apply(self.position, change),
         }
     }
 
@@ -85,18 +90,15 @@ impl Graph {
         self.window.stream_time
     }
 
+    /// How many updates have been skipped, because their ids were seen before.
+    pub fn repeats(&self) -> u64 {
+        self.ids.repeats
+    }
+
     /// The graph as it is now, laid out for programs to run on.
     pub fn snapshot(&self) -> Snapshot {
         let edges = self.edges.iter().map(|(&(src, dst), &(weight, time))| Edge { src, dst, weight, time });
         Snapshot::new(edges.filter(|edge| self.window.holds(edge.time)).collect(), &self.flagged)
-    }
-
-    fn is_new(&mut self, source: &Source, seq: u64) -> bool {
-        let word = self.seen.entry(source.clone()).or_default().entry(seq / 64).or_default();
-        let bit = 1 << (seq % 64);
-        let new = *word & bit == 0;
-        *word |= bit;
-        new
     }
 
     fn insert(&mut self, Edge { src, dst, weight, time }: Edge) {
@@ -120,7 +122,7 @@ impl Graph {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::{Batch, BulkChunk};
+    use tidewater_model::{Batch, BulkChunk, Source};
 
     use super::*;
 

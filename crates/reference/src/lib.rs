@@ -19,6 +19,7 @@
 mod cdlp;
 mod fraud;
 mod graph;
+mod ids;
 mod pagerank;
 mod program;
 mod snapshot;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::{Limits, Route, Settings};
+use tidewater_engine::{Limits, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
 
 use crate::echo::Echo;
@@ -40,6 +40,7 @@ impl Setup {
             route: pick(dice, [Route::Auto, Route::Direct, Route::Grid, Route::Porters]),
             checkpoint_interval: Duration::from_millis(pick(dice, [10, 300, 3000])),
             trim_after: pick(dice, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
+            source_budgets: SourceBudgets::default(),
             limits: limits(dice, shape),
         };
         let spares = pick(dice, [0, 0, 1, 2]);

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidewater_model::{Batch, BulkChunk, Change, Edge, Record, Source, Time, Update, VertexId};
+use tidewater_model::{
+    Batch, BulkChunk, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
+};
 use tidewater_reference::Snapshot;
 
 /// Degrees on both sides of where the fraud program, the lists and the engine each treat a vertex differently.
@@ -14,6 +16,7 @@ const HUB_DEGREES: [usize; 10] = [0, 65, 1000, 1024, 1025, 1030, 1280, 1281, 129
 const STARS: u64 = 3;
 const FIRST_SPOKE: VertexId = 1 << 32;
 const SOURCES: [&str; 3] = ["a", "b", "c"];
+const RESERVING: &str = "reserving";
 
 /// What kind of graph a stream builds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +58,8 @@ impl Stream {
 
     pub(crate) fn next(&mut self) -> Write {
         self.time = self.time.saturating_add(self.dice.u32(..8));
-        let write = match self.dice.u8(..20) {
+        let write = match self.dice.u8(..21) {
+            20 => Write { record: Record::Source(self.source_change()), object: None },
             0 if !self.sent.is_empty() && self.has_imports => self.sent[self.dice.usize(..self.sent.len())].clone(),
             1 => Write { record: Record::Advance(self.time.saturating_add(self.dice.u32(..40))), object: None },
             2 | 3 if self.has_imports => self.chunk(),
@@ -168,8 +172,27 @@ impl Stream {
         // A star must reach the degree that was meant, so its ids are all new.
         let may_repeat = changes.len() <= 40;
         let update = |change| Update { source: self.dice.u16(..3), seq: self.seq(may_repeat), change };
-        let batch = Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
+        let mut batch =
+            Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
+        if may_repeat && self.dice.u8(..4) == 0 {
+            // Positions are not known here, so these ids are in and around what a recent record may have reserved.
+            let position = (self.sent.len() as u64 + 2).saturating_sub(self.dice.u64(..8));
+            batch.sources.push(source(RESERVING));
+            let reserved = |seq| Update { source: 3, seq, change: Change::Flag(seq % 4) };
+            batch.updates.extend(reserved_ids(position, 4).map(reserved));
+        }
         Write { record: Record::Batch(batch), object: None }
+    }
+
+    fn source_change(&mut self) -> SourceChange {
+        let (source, token) = (source(SOURCES[self.dice.usize(..3)]), SOURCES[self.dice.usize(..2)].to_owned());
+        match self.dice.u8(..6) {
+            0 => SourceChange::Claim { token: Some(token), sources: vec![source], sources_max: 2 },
+            1 => SourceChange::HandOver { source, token },
+            // The others must keep taking new ids, and a reservation passes over all the low ones.
+            2 | 3 => SourceChange::Reserve { source: self::source(RESERVING), count: self.dice.u32(..3) },
+            _ => SourceChange::Close { source, below: self.dice.u64(..=self.next_seq) },
+        }
     }
 
     fn chunk(&mut self) -> Write {

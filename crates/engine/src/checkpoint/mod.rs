@@ -18,7 +18,7 @@ pub(crate) use self::plan::{Cut, Planner};
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 3 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 4 };
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
+use serde::Serialize;
 use tidewater_graph::{Graph, Journal, Partition};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::append;
@@ -64,15 +65,28 @@ impl Saver {
     }
 
     /// Starts to save a tidy partition, and on the lead the sequencer's state.
-    pub(crate) fn cut(&mut self, cut: Cut, partition: &mut Partition, sequencer: Option<Vec<u8>>) {
+    pub(crate) fn cut(
+        &mut self,
+        cut: Cut,
+        partition: &mut Partition,
+        sequencer: Option<impl Serialize + Send + 'static>,
+    ) {
         let (rank, journal_bytes_max) =
             (partition.rank(), self.epoch.settings.limits.journal_bytes_min.max(self.base_bytes()));
         let journal = partition.journal().restart(journal_bytes_max);
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
-        let sequencer = sequencer.map(|state| vec![state]);
-        let (depot, small) = (self.depot(cut), [(Kind::Delta(rank), journal), (Kind::Sequencer, sequencer)]);
+        let depot = self.depot(cut);
         self.delta = Some(self.upload(async move |progress| {
+            let encode = |state| {
+                depot.host.runtime.offload(move || {
+                    let mut bytes = Vec::new();
+                    append(&mut bytes, &state);
+                    vec![bytes]
+                })
+            };
+            let small =
+                [(Kind::Delta(rank), journal), (Kind::Sequencer, OptionFuture::from(sequencer.map(encode)).await)];
             let objects = small.into_iter().filter_map(|(kind, contents)| Some((kind, contents?)));
             join_all(objects.map(|(kind, contents)| depot.save(kind, contents, &progress))).await;
         }));

@@ -15,7 +15,7 @@ use tidewater_model::{Position, Superstep};
 
 use crate::Epoch;
 
-const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 2 };
+const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 3 };
 
 /// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
 const CHECKPOINTS_KEPT: usize = 3;

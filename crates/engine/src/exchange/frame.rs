@@ -8,7 +8,7 @@ use tidewater_model::format::{Format, FormatError, append, take};
 use super::mail::{Lane, Letter, Sums, add};
 use crate::protocol::Hop;
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 3 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 4 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {

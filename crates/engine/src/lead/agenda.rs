@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep, Time};
 
 use super::AdmittedChunk;
+use crate::SourceFigures;
 use crate::checkpoint::Cut;
 use crate::results::PinId;
 
@@ -25,6 +26,7 @@ pub(crate) struct Wave {
 pub(crate) struct Agenda {
     pub superstep: Superstep,
     pub cutoff: Position,
+    pub sources: SourceFigures,
     /// Whether there is anything to apply or compute. If not, the exchanges for that are left out.
     pub has_news: bool,
     /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.

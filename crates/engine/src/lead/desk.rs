@@ -1,11 +1,13 @@
-//! Where readers ask the lead for a pinned superstep.
+//! Where readers ask the lead for a pinned superstep, and about sources.
 
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use tidewater_model::Position;
 
 use crate::Summary;
 use crate::results::{PINS_MAX, PinId};
+use crate::sources::Sources;
 use crate::watched::Watched;
 
 pub(super) struct PinRequest {
@@ -15,18 +17,39 @@ pub(super) struct PinRequest {
 
 /// It outlives epochs, but takes requests only for the one that this worker leads.
 #[derive(Default)]
-pub(crate) struct Desk(Watched<(Option<u64>, Vec<PinRequest>)>);
+pub(crate) struct Desk {
+    pins: Watched<(Option<u64>, Vec<PinRequest>)>,
+    /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
+    sources: Watched<Option<(Position, Arc<Sources>)>>,
+}
 
 impl Desk {
     /// Refuses whatever is waiting, and from now on takes requests for `epoch`.
     pub(crate) fn open_for(&self, epoch: Option<u64>) {
-        self.0.with(|desk| *desk = (epoch, Vec::new()));
+        self.pins.with(|pins| *pins = (epoch, Vec::new()));
+        self.withdraw_sources();
+    }
+
+    pub(super) fn show_sources(&self, position: Position, sources: &Arc<Sources>) {
+        self.sources.update(|shown| *shown = Some((position, Arc::clone(sources))));
+    }
+
+    /// Lets the lead change them without making a copy.
+    pub(super) fn withdraw_sources(&self) {
+        self.sources.with(|shown| *shown = None);
+    }
+
+    /// Waits until the lead has taken in the log up to `position`, and looks at the sources.
+    pub(crate) async fn consult<T>(&self, position: Position, look: impl Fn(&Sources) -> T) -> (Position, T) {
+        let look =
+            |(reached, sources): &(Position, Arc<Sources>)| (*reached >= position).then(|| (*reached, look(sources)));
+        self.sources.until(|shown| shown.as_ref().and_then(look)).await
     }
 
     /// Waits for the next superstep to complete with a pin. `pins_held` counts against the limit.
     pub(crate) async fn pin(&self, epoch: u64, is_afresh: bool, pins_held: usize) -> Option<(PinId, Arc<Summary>)> {
         let (reply, outcome) = oneshot::channel();
-        self.0.update(|(open_for, requests)| {
+        self.pins.update(|(open_for, requests)| {
             if *open_for == Some(epoch) && pins_held + requests.len() < PINS_MAX {
                 requests.push(PinRequest { is_afresh, reply });
             }
@@ -35,10 +58,10 @@ impl Desk {
     }
 
     pub(super) async fn wait(&self) {
-        self.0.until(|(_, requests)| (!requests.is_empty()).then_some(())).await;
+        self.pins.until(|(_, requests)| (!requests.is_empty()).then_some(())).await;
     }
 
     pub(super) fn take(&self) -> Vec<PinRequest> {
-        self.0.with(|(_, requests)| requests.drain(..).filter(|request| !request.reply.is_canceled()).collect())
+        self.pins.with(|(_, requests)| requests.drain(..).filter(|request| !request.reply.is_canceled()).collect())
     }
 }

@@ -6,7 +6,6 @@ mod desk;
 mod flood;
 mod intake;
 mod pacing;
-mod seen;
 mod sequencer;
 mod waves;
 
@@ -107,8 +106,8 @@ impl Lead {
     }
 
     /// The sequencer's state as of the last cutoff.
-    pub(crate) fn save_sequencer(&mut self) -> Vec<u8> {
-        self.sequencer.save()
+    pub(crate) fn sequencer(&self) -> Sequencer {
+        self.sequencer.clone()
     }
 
     /// Waits until the present superstep's declaration has been read back with no later claim before it.
@@ -171,6 +170,7 @@ impl Lead {
         Agenda {
             superstep,
             cutoff,
+            sources: self.sequencer.sources.figures(self.epoch.settings.source_budgets),
             has_news,
             has_import: self.flood.as_ref().is_some_and(Flood::has_import),
             pins: (self.pins_granted + 1..)

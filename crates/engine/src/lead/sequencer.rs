@@ -1,14 +1,13 @@
 //! The two decisions that need the whole order of the log: which updates were seen before, and what time it is.
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use tidewater_model::format::append;
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Source, Time};
+use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, SourceChange, Time};
 
-use super::seen::Seen;
+use crate::sources::Sources;
 
 /// Stream time: the greatest time of any insert so far.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -51,7 +50,7 @@ pub(crate) struct AdmittedChunk {
     /// The clock as the first row meets it.
     clock: StreamClock,
     /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
-    repeats: RoaringTreemap,
+    repeats: Vec<RangeInclusive<u64>>,
 }
 
 impl AdmittedChunk {
@@ -59,20 +58,25 @@ impl AdmittedChunk {
     pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Sequenced> {
         let mut clock = self.clock;
         let rows = edges.into_iter().zip(self.chunk.seq..=u64::MAX);
-        rows.filter(|&(_, seq)| !self.repeats.contains(seq)).filter_map(move |(edge, _)| clock.stamp(edge))
+        rows.filter(|&(_, seq)| !is_among(&self.repeats, seq)).filter_map(move |(edge, _)| clock.stamp(edge))
     }
 }
 
+/// `runs` are in order.
+fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
+    runs.get(runs.partition_point(|run| *run.end() < seq)).is_some_and(|run| run.contains(&seq))
+}
+
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sequencer {
     pub position: Position,
     /// Of the record at `position`, and of all records up to it.
     pub last_checksum: u64,
     pub log_checksum: u64,
     pub clock: StreamClock,
-    /// Every id ever applied. A source that counts upwards without gaps costs next to nothing.
-    seen: BTreeMap<Source, Seen>,
+    /// Copied on write, so that a cut costs the superstep only a pointer.
+    pub sources: Arc<Sources>,
 }
 
 impl Sequencer {
@@ -86,13 +90,10 @@ impl Sequencer {
     }
 
     pub(crate) fn admit_batch(&mut self, batch: &Batch, mut apply: impl FnMut(Sequenced)) {
-        for run in batch.updates.chunk_by(|first, second| first.source == second.source) {
-            let source = &batch.sources[usize::from(run[0].source)];
-            let seen = match self.seen.get_mut(source) {
-                Some(seen) => seen,
-                None => self.seen.entry(source.clone()).or_default(),
-            };
-            for update in run.iter().filter(|update| seen.insert(update.seq)) {
+        let sources = Arc::make_mut(&mut self.sources);
+        for (source, seqs, run) in batch.runs() {
+            let repeats = sources.admit(source, seqs);
+            for update in run.iter().filter(|update| !is_among(&repeats, update.seq)) {
                 match update.change {
                     Change::Insert(edge) => self.clock.stamp(edge).into_iter().for_each(&mut apply),
                     Change::Expire { src, dst } if src == dst => {}
@@ -105,24 +106,24 @@ impl Sequencer {
     /// `None` if every row was seen before.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
         let seqs = chunk.seqs().expect("decoding checks the numbers of a chunk");
-        let repeats = self.seen.entry(chunk.source.clone()).or_default().insert_range(seqs);
-        (repeats.len() < chunk.rows).then(|| {
+        let seqs = seqs.start..=seqs.max()?;
+        let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
+        (repeats != [seqs]).then(|| {
             let clock = self.clock;
             self.clock.advance(chunk.latest.unwrap_or(0));
             AdmittedChunk { chunk, clock, repeats }
         })
     }
 
-    pub(crate) fn save(&mut self) -> Vec<u8> {
-        self.seen.values_mut().for_each(Seen::compress);
-        let mut bytes = Vec::new();
-        append(&mut bytes, self);
-        bytes
+    pub(crate) fn change_source(&mut self, change: SourceChange) {
+        Arc::make_mut(&mut self.sources).apply(self.position, change);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_model::Source;
+
     use super::*;
 
     fn chunk(seq: u64, rows: u64) -> BulkChunk {
@@ -135,7 +136,7 @@ mod tests {
         let chunks = || (0..5_000).map(|number| chunk(number * 1_000_000, 1_000_000));
         assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).unwrap().repeats.is_empty()));
         assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).is_none()));
-        assert_eq!(sequencer.admit_chunk(chunk(4_999_999_990, 20)).unwrap().repeats.len(), 10);
-        assert!(sequencer.save().len() < 2 << 20);
+        assert_eq!(sequencer.admit_chunk(chunk(4_999_999_990, 20)).unwrap().repeats, [4_999_999_990..=4_999_999_999]);
+        assert_eq!(sequencer.sources.figures(crate::SourceBudgets::default()).gaps, 0);
     }
 }

@@ -58,7 +58,9 @@ impl Lead {
         self.waited += self.host.runtime.now() - began;
 
         let mut updates = Drafts::default();
+        self.desk.withdraw_sources();
         let mut wave = self.sequence(&mut updates)?;
+        self.desk.show_sources(self.sequencer.position, &self.sequencer.sources);
         if self.backlog.is_empty() && self.sequencer.position < self.declared.cutoff {
             self.await_declared_records().await?;
         } else if self.backlog.is_empty() {
@@ -126,7 +128,7 @@ impl Lead {
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
             Record::Bulk(_) => chunks < worker_count,
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
-            Record::Advance(_) => true,
+            Record::Advance(_) | Record::Source(_) => true,
         };
         while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
             self.sequencer.reach(logged.position, logged.checksum);
@@ -142,6 +144,7 @@ impl Lead {
                     chunks.extend(self.sequencer.admit_chunk(chunk));
                 }
                 Record::Advance(time) => self.sequencer.clock.advance(time),
+                Record::Source(change) => self.sequencer.change_source(change),
             }
         }
         Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), agenda: None })

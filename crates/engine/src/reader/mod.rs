@@ -5,6 +5,7 @@
 
 mod crossings;
 mod pin;
+mod sources;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,7 +18,7 @@ pub use self::pins::{Contact, Contacts, Selection};
 pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
 pub(crate) use self::shelf::{News, Proof, Published, Shelf};
 pub(crate) use self::table::Table;
-use crate::{Epoch, Traffic};
+use crate::{Epoch, SourceFigures, Traffic};
 
 /// Which superstep an answer comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,8 @@ pub struct WorkerReport {
 pub struct Summary {
     /// The superstep.
     pub stamp: Stamp,
+    /// The sources of its updates.
+    pub sources: SourceFigures,
     /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
     pub edge_checksum: u64,
     /// How many vertices have moved.

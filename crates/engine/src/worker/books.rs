@@ -57,6 +57,7 @@ impl Run {
         let vertices = workers.iter().map(|worker| worker.standing.vertices).sum();
         Ok(Summary {
             stamp: Stamp { superstep: agenda.superstep, cutoff: agenda.cutoff, vertices },
+            sources: agenda.sources.clone(),
             edge_checksum: inbox.sum(Sum::EdgesOut),
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),

@@ -47,7 +47,7 @@ impl Run {
 
     pub(super) fn save(&mut self, agenda: &Agenda) {
         if let Some(cut) = agenda.cut {
-            self.saver.cut(cut, &mut self.partition, self.lead.as_mut().map(Lead::save_sequencer));
+            self.saver.cut(cut, &mut self.partition, self.lead.as_ref().map(Lead::sequencer));
         }
         self.saver.clear_cache_before(agenda.committed_base);
     }

@@ -53,6 +53,14 @@ impl Shared {
                 let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.host.runtime.offload(search).await
             }
+            ToWorker::Judge { position, intent, budgets } => {
+                let verdict = self.desk.consult(position, |sources| sources.judge(&intent, budgets));
+                respond(&self.host.runtime.within(WATCH_HOLD, verdict).await)
+            }
+            ToWorker::Sources { position, page } => {
+                let reports = self.desk.consult(position, |sources| sources.list(&page));
+                respond(&self.host.runtime.within(WATCH_HOLD, reports).await)
+            }
             ToWorker::Pin { epoch, is_afresh } => respond(&self.desk.pin(epoch, is_afresh, self.pins.count()).await),
             ToWorker::Pinned { pin, query } => match self.pins.find(pin, &query, self.host.runtime.now()) {
                 Some(pinned) => self.host.runtime.offload(move || pinned.answer(&query)).await,

@@ -9,7 +9,7 @@ pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
     let rules = "it must be a batch whose sources are valid and whose weights are at least 1";
     let batch = match Record::decode(body) {
         Ok(Record::Batch(batch)) => batch,
-        Ok(Record::Bulk(_) | Record::Advance(_)) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),
+        Ok(_) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),
         Err(why) => return Err(Refusal::malformed(format!("{why}; {rules}"))),
     };
     if batch.updates.len().max(batch.sources.len()) > BATCH_UPDATES_MAX {

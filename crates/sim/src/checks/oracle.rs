@@ -24,6 +24,8 @@ pub(crate) struct Oracle {
 /// The graph as of one cutoff, and the results of the programs that have been asked about.
 pub(crate) struct Truth {
     pub graph: Snapshot,
+    /// The updates that were skipped as seen.
+    pub repeats: u64,
     results: BTreeMap<String, Results>,
 }
 
@@ -58,7 +60,7 @@ impl Oracle {
 
 impl Truth {
     fn of(graph: &Graph) -> Self {
-        Self { graph: graph.snapshot(), results: BTreeMap::new() }
+        Self { graph: graph.snapshot(), repeats: graph.repeats(), results: BTreeMap::new() }
     }
 
     pub(super) fn results(&mut self, program: &str) -> &Results {

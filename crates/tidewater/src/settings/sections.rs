@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tidewater_engine::{Catalog, CatalogError, Route, Settings};
+use tidewater_engine::{Catalog, CatalogError, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
 use tidewater_storage::{LogSpec, StoreSpec};
 
@@ -56,12 +56,19 @@ pub struct Engine {
     /// Delete updates once a checkpoint this old holds them. The store then has the only copy [default: never]
     #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
     pub trim_after: Option<Written<Period>>,
+    /// The gaps in its ids from which a source may open no more. Under 1000 counts as 1000 [default: 100000]
+    #[arg(long, env = "TIDEWATER_GAPS_PER_SOURCE", value_name = "N")]
+    pub gaps_per_source: Option<u64>,
+    /// The most sources that one token may ever write [default: 100000]
+    #[arg(long, env = "TIDEWATER_SOURCES_PER_TOKEN", value_name = "N")]
+    pub sources_per_token: Option<u64>,
 }
 
 impl Engine {
     /// These settings over the engine's defaults, provided that `catalog` has their programs.
     pub fn resolve(&self, catalog: &Catalog) -> Result<Settings, CatalogError> {
         let default = Settings::default();
+        let gaps_per_source = self.gaps_per_source.unwrap_or(default.source_budgets.gaps_per_source);
         let settings = Settings {
             window: self.window.as_ref().map(|window| window.0),
             programs: self.programs.clone().unwrap_or(default.programs),
@@ -69,6 +76,10 @@ impl Engine {
             route: self.route.unwrap_or(default.route),
             checkpoint_interval: self.checkpoint_interval.as_ref().map_or(default.checkpoint_interval, |time| time.0),
             trim_after: self.trim_after.as_ref().map(|time| time.0),
+            source_budgets: SourceBudgets {
+                gaps_per_source: gaps_per_source.max(SourceBudgets::GAPS_MIN),
+                sources_per_token: self.sources_per_token.unwrap_or(default.source_budgets.sources_per_token),
+            },
             limits: default.limits,
         };
         catalog.schemas(&settings.programs).map(|_| settings)

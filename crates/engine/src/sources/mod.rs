@@ -1,0 +1,207 @@
+//! What the log has said of each source: the ids that it has used, and the token that owns it.
+//!
+//! This is a pure function of the log, and part of every checkpoint. It refuses nothing, since whatever is logged has
+//! been acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
+
+mod seen;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Position, Source, SourceChange, reserved_ids};
+
+use self::seen::Seen;
+pub use self::verdict::{Intent, Verdict};
+
+/// What writers may make the lead remember.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceBudgets {
+    /// A source with more gaps than this may open no more. It is at least [`SourceBudgets::GAPS_MIN`].
+    pub gaps_per_source: u64,
+    /// Writers without a token count as one.
+    pub sources_per_token: u64,
+}
+
+impl SourceBudgets {
+    /// The least budget of gaps.
+    pub const GAPS_MIN: u64 = 1_000;
+}
+
+impl Default for SourceBudgets {
+    fn default() -> Self {
+        Self { gaps_per_source: 100_000, sources_per_token: 100_000 }
+    }
+}
+
+/// All sources as of a cutoff. The counts are of the whole log, and no recovery resets them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceFigures {
+    /// How many there are.
+    pub count: u64,
+    /// How many of them have no owner.
+    pub unowned: u64,
+    /// Their gaps.
+    pub gaps: u64,
+    /// The updates that were skipped as seen.
+    pub repeats: u64,
+    /// How often one was handed over, which is the only way for a token to lose it.
+    pub handovers: u64,
+    /// Those that have passed their budget of gaps, in order.
+    pub over_budget: Vec<Source>,
+}
+
+/// One source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceReport {
+    /// Its name.
+    pub source: Source,
+    /// The name of its token.
+    pub owner: Option<Arc<str>>,
+    /// The lowest number that would be new, unless there is none.
+    pub lowest_open: Option<u64>,
+    /// The highest that is seen.
+    pub highest: Option<u64>,
+    /// The stretches of unseen numbers below that.
+    pub gaps: u64,
+    /// Its updates that were skipped as seen.
+    pub repeats: u64,
+}
+
+/// A page of the list of sources, which is in the order of their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourcePage {
+    /// Only names that begin with this.
+    pub prefix: Option<Source>,
+    /// Only names after this.
+    pub after: Option<Source>,
+    /// The most to list.
+    pub limit: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sources {
+    entries: BTreeMap<Source, Entry>,
+    /// How many sources each token has.
+    holdings: BTreeMap<Arc<str>, u64>,
+    /// The sources that could be over a budget of gaps, so that no superstep has to look at the rest.
+    gappy: BTreeSet<Source>,
+    gaps: u64,
+    repeats: u64,
+    handovers: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Entry {
+    owner: Option<Arc<str>>,
+    seen: Seen,
+    repeats: u64,
+}
+
+impl Sources {
+    /// Takes note of the ids of some updates. Returns the numbers that are not new, in order.
+    pub(crate) fn admit(&mut self, source: &Source, seqs: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        let (repeats, count) = self.edit(source, |entry| {
+            let repeats = entry.seen.insert(seqs);
+            let count: u64 = repeats.iter().map(|run| run.end() - run.start() + 1).sum();
+            entry.repeats += count;
+            (repeats, count)
+        });
+        self.repeats += count;
+        repeats
+    }
+
+    pub(crate) fn apply(&mut self, position: Position, change: SourceChange) {
+        match change {
+            SourceChange::Close { source, below } => {
+                self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
+            }
+            SourceChange::Reserve { source, count } => self.edit(&source, |Entry { seen, .. }| {
+                let ids = reserved_ids(position, count);
+                let above_highest = seen.highest().map_or(0, |highest| highest.saturating_add(1));
+                if above_highest < ids.start {
+                    seen.insert(above_highest..=ids.start - 1);
+                }
+                seen.insert(ids.end..=ids.end);
+            }),
+            SourceChange::Claim { token, sources, sources_max } => {
+                if self.judge_ownership(token.as_deref(), &sources, sources_max) == Some(Verdict::Unclaimed) {
+                    sources.iter().for_each(|source| self.give(source, token.as_deref()));
+                }
+            }
+            SourceChange::HandOver { source, token } => {
+                self.give(&source, Some(&token));
+                self.handovers += 1;
+            }
+        }
+    }
+
+    pub(crate) fn figures(&self, budgets: SourceBudgets) -> SourceFigures {
+        let over_budget = self.gappy.iter().filter(|source| self.entries[source].seen.gaps() > budgets.gaps_per_source);
+        SourceFigures {
+            count: self.entries.len() as u64,
+            unowned: self.held_by(None),
+            gaps: self.gaps,
+            repeats: self.repeats,
+            handovers: self.handovers,
+            over_budget: over_budget.cloned().collect(),
+        }
+    }
+
+    pub(crate) fn list(&self, SourcePage { prefix, after, limit }: &SourcePage) -> Vec<SourceReport> {
+        let start = match (prefix, after) {
+            (_, Some(name)) if after >= prefix => Bound::Excluded(name),
+            _ => prefix.as_ref().map_or(Bound::Unbounded, Bound::Included),
+        };
+        let prefix = prefix.as_ref().map_or("", Source::as_str);
+        let entries = self.entries.range((start, Bound::Unbounded));
+        let reports = entries.take_while(|(source, _)| source.as_str().starts_with(prefix)).map(|(source, entry)| {
+            let Entry { owner, seen, repeats } = entry.clone();
+            let (lowest_open, highest) = (seen.lowest_open(), seen.highest());
+            SourceReport { source: source.clone(), owner, lowest_open, highest, gaps: seen.gaps(), repeats }
+        });
+        reports.take(*limit).collect()
+    }
+
+    fn held_by(&self, token: Option<&str>) -> u64 {
+        match token {
+            Some(token) => self.holdings.get(token).copied().unwrap_or(0),
+            None => self.entries.len() as u64 - self.holdings.values().sum::<u64>(),
+        }
+    }
+
+    /// Creates the source if need be. Without a token, it keeps any owner that it has.
+    fn give(&mut self, source: &Source, token: Option<&str>) {
+        let entry = self.entries.entry(source.clone()).or_default();
+        let Some(token) = token else { return };
+        let holding = self.holdings.entry(token.into());
+        let previous = entry.owner.replace(Arc::clone(holding.key()));
+        *holding.or_default() += 1;
+        if let Some(previous) = previous {
+            self.holdings.entry(previous).and_modify(|count| *count -= 1);
+            self.holdings.retain(|_, count| *count > 0);
+        }
+    }
+
+    /// Creates the source if need be, and keeps the count of gaps in step with what `change` does to it.
+    fn edit<T>(&mut self, source: &Source, change: impl FnOnce(&mut Entry) -> T) -> T {
+        let entry = match self.entries.get_mut(source) {
+            Some(entry) => entry,
+            None => self.entries.entry(source.clone()).or_default(),
+        };
+        let before = entry.seen.gaps();
+        let outcome = change(entry);
+        let after = entry.seen.gaps();
+        self.gaps = self.gaps - before + after;
+        match [before, after].map(|gaps| gaps > SourceBudgets::GAPS_MIN) {
+            [false, true] => _ = self.gappy.insert(source.clone()),
+            [true, false] => _ = self.gappy.remove(source),
+            _ => {}
+        }
+        outcome
+    }
+}

@@ -1,0 +1,87 @@
+use tidewater_model::format::{append, take};
+
+use super::*;
+
+const BUDGETS: SourceBudgets = SourceBudgets { gaps_per_source: SourceBudgets::GAPS_MIN, sources_per_token: 2 };
+
+fn source(name: &str) -> Source {
+    Source::new(name).unwrap()
+}
+
+fn saved(sources: &Sources) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append(&mut bytes, sources);
+    bytes
+}
+
+fn claim(sources: &mut Sources, token: &str, names: &[&str]) -> Verdict {
+    let names = Vec::from_iter(names.iter().copied().map(source));
+    sources.apply(1, SourceChange::Claim { token: Some(token.into()), sources: names.clone(), sources_max: 2 });
+    *sources = take(&mut &*saved(sources)).unwrap();
+    sources.judge(&Intent::new(Some(token), names.iter().map(|name| (name, 0..=0))), BUDGETS)
+}
+
+#[test]
+fn the_first_claim_wins_whole_or_not_at_all_until_a_handover() {
+    let mut sources = Sources::default();
+    assert_eq!(claim(&mut sources, "feed", &["a"]), Verdict::Granted { handovers: 0 });
+    assert_eq!(claim(&mut sources, "other", &["b", "a"]), Verdict::Foreign(source("a")));
+    assert_eq!(claim(&mut sources, "feed", &["b", "c"]), Verdict::TooManySources { held: 1, new: 2 });
+    assert_eq!(claim(&mut sources, "feed", &["a", "b", "b"]), Verdict::Granted { handovers: 0 });
+    sources.apply(1, SourceChange::HandOver { source: source("a"), token: "other".into() });
+    assert_eq!(claim(&mut sources, "feed", &["a"]), Verdict::Foreign(source("a")));
+    assert_eq!(claim(&mut sources, "other", &["a"]), Verdict::Granted { handovers: 1 });
+    assert_eq!(claim(&mut sources, "feed", &["c"]), Verdict::Granted { handovers: 1 });
+}
+
+#[test]
+fn a_source_over_its_budget_may_only_repeat_fill_or_close() {
+    let (mut sources, name) = (Sources::default(), source("a"));
+    (0..=BUDGETS.gaps_per_source).for_each(|number| _ = sources.admit(&name, 4 * number + 2..=4 * number + 2));
+    let is_granted = |sources: &Sources, seqs: &[u64]| {
+        let intent = Intent::new(None, seqs.iter().map(|&seq| (&name, seq..=seq)));
+        matches!(sources.judge(&intent, BUDGETS), Verdict::Granted { .. })
+    };
+    assert_eq!(sources.figures(BUDGETS).over_budget, [source("a")]);
+    assert!(!is_granted(&sources, &[4]) && !is_granted(&sources, &[2, 6, 8]));
+    assert!(is_granted(&sources, &[2, 6]) && is_granted(&sources, &[5, 3, 4, 8]));
+
+    sources.apply(1, SourceChange::Close { source: source("a"), below: 9 });
+    assert!(is_granted(&sources, &[12]) && sources.figures(BUDGETS).over_budget.is_empty());
+    assert_eq!(sources.admit(&name, 7..=11), [7..=8, 10..=10]);
+    assert_eq!(sources.figures(BUDGETS).repeats, 3);
+}
+
+#[test]
+fn reservations_leave_no_gap_once_used_in_whatever_order() {
+    let (mut sources, name) = (Sources::default(), source("a"));
+    (1..=100).for_each(|number| sources.apply(3 * number, SourceChange::Reserve { source: name.clone(), count: 5 }));
+    assert_eq!(sources.figures(BUDGETS).gaps, 100);
+    for ids in (1..=100).rev().map(|number| reserved_ids(3 * number, 5)) {
+        assert!(sources.admit(&name, ids.start..=ids.end - 1).is_empty());
+    }
+    assert_eq!(sources.figures(BUDGETS).gaps, 0);
+}
+
+#[test]
+fn a_source_that_has_gone_is_saved_in_a_few_dozen_bytes() {
+    let mut sources = Sources::default();
+    for name in (0..1_000).map(|number| source(&format!("switch-{number}"))) {
+        (0..100).for_each(|number| _ = sources.admit(&name, number << 40..=number << 40));
+        sources.apply(1, SourceChange::Close { source: name, below: 100 << 40 });
+    }
+    assert!(saved(&sources).len() < 1_000 * 30);
+    assert!(sources.entries.values().all(|entry| matches!(entry.seen, Seen::Run(..))) && size_of::<Entry>() <= 48);
+}
+
+#[test]
+fn the_list_comes_in_pages() {
+    let mut sources = Sources::default();
+    ["a", "b", "b1", "b2", "c"].into_iter().for_each(|name| _ = sources.admit(&source(name), 0..=0));
+    let names = |prefix: Option<&str>, after: Option<&str>| {
+        let page = SourcePage { prefix: prefix.map(source), after: after.map(source), limit: 2 };
+        Vec::from_iter(sources.list(&page).iter().map(|report| report.source.as_str())).join(" ")
+    };
+    assert_eq!([names(None, None), names(None, Some("b2"))], ["a b", "c"]);
+    assert_eq!([None, Some("a"), Some("b1")].map(|after| names(Some("b"), after)), ["b b1", "b b1", "b2"]);
+}

@@ -1,0 +1,39 @@
+//! What can happen to a source besides its updates. None of it touches the graph.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Source};
+
+/// The most ids that one reservation may hold.
+pub const RESERVED_IDS_MAX: u32 = 1_000_000;
+/// Each position of the log stands for a block of this many ids. It leaves room for 2^44 positions.
+const RESERVATION_BLOCK: u64 = 1 << 20;
+const _: () = assert!((RESERVED_IDS_MAX as u64) < RESERVATION_BLOCK);
+
+/// A record about sources.
+///
+/// Owners and budgets decide only what gateways take. An update that is in the log applies, whoever sent it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum SourceChange {
+    /// Every `seq` below this one counts as seen from here on.
+    Close { source: Source, below: u64 },
+    /// Sets aside the ids that [`reserved_ids`] gives for this record's position, for a writer that keeps no count of
+    /// its own. Those between the source's highest and these count as seen, and so does the one after them. So a
+    /// reservation is one gap, and leaves nothing behind once it is used.
+    Reserve { source: Source, count: u32 },
+    /// Gives the token of this name those of the sources that have no owner. It does nothing at all if one of them is
+    /// another's, or if the token would then have more than `sources_max`. Without a token it only creates them.
+    Claim { token: Option<String>, sources: Vec<Source>, sources_max: u64 },
+    /// Gives a source to the token of this name, whoever had it.
+    HandOver { source: Source, token: String },
+}
+
+/// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a
+/// gateway knows them as soon as the record is durable.
+pub fn reserved_ids(position: Position, count: u32) -> Range<u64> {
+    let first = position.checked_mul(RESERVATION_BLOCK).expect("no log has 2^44 records");
+    first..first + u64::from(count.min(RESERVED_IDS_MAX))
+}
