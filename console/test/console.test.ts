@@ -66,7 +66,7 @@ test("a wrong token is asked for again, and a reader may look but not flag", asy
   await shows(page.getByRole("alert"), "unknown");
   await signIn(page, cluster.tokens.reader);
   await page.getByRole("button", { name: "Flag as fraud" }).click();
-  await shows(page.getByRole("status"), "needs the role writer");
+  await shows(page.getByRole("status"), "needs the role analyst");
 });
 
 test("the top ring opens by itself, drawn with its flagged members marked and its numbers whole", async () => {

@@ -10,6 +10,7 @@ mod imports;
 mod inquiry;
 mod limits;
 mod metrics;
+mod parameters;
 mod parse;
 mod pins;
 mod refusal;
@@ -35,6 +36,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 use crate::security::audit::Audit;
+use crate::security::browsers::Hosts;
 pub use crate::security::tls::TlsFiles;
 use crate::security::tokens::TokenFile;
 pub use crate::security::tokens::{Role, UnknownRole, issue_token};
@@ -47,8 +49,10 @@ pub struct GatewayConfig {
     pub tls: Option<TlsFiles>,
     /// Require the tokens that [`issue_token`] put in this file. Without it, anyone who can connect may do anything.
     pub tokens_file: Option<PathBuf>,
-    /// Where flags, exports and acts of administration are recorded.
+    /// Where reads, flags and acts of administration are recorded.
     pub audit_file: PathBuf,
+    /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.
+    pub insecure: bool,
 }
 
 /// A file that the configuration names, and that cannot be used.
@@ -69,16 +73,17 @@ impl FileError {
 pub struct Gateway {
     shared: Arc<Shared>,
     tls: Option<TlsAcceptor>,
-    tokens: Option<Arc<TokenFile>>,
+    insecure: bool,
 }
 
 impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
     pub fn new(host: Host, config: &GatewayConfig) -> Result<Self, FileError> {
+        let tokens = config.tokens_file.as_deref().map(TokenFile::open).transpose()?;
         Ok(Self {
             tls: config.tls.as_ref().map(TlsFiles::acceptor).transpose()?,
-            tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?.map(Arc::new),
-            shared: Arc::new(Shared::new(host, Audit::open(&config.audit_file)?)),
+            insecure: config.insecure,
+            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?)),
         })
     }
 
@@ -86,14 +91,21 @@ impl Gateway {
     ///
     /// It returns only if the control log can no longer be followed, and the process should then start afresh.
     pub async fn serve(self, listener: TcpListener) -> ControlError {
-        let router = routes::router(&self.shared, &self.tokens);
-        if let Some(tokens) = self.tokens {
-            tokio::spawn(async move { tokens.follow().await });
-        }
+        let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
+        let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
+        let router = routes::router(&self.shared, hosts, is_local || self.insecure);
         tokio::select! {
             failure = self.shared.follow_cluster() => failure,
-            never = server::serve(listener, self.tls, router) => match never {},
+            never = self.shared.follow_tokens() => match never {},
+            never = self.shared.audit.keep_writing_counts() => match never {},
+            never = server::serve(listener, self.tls.clone(), router) => match never {},
         }
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.shared.audit.write_last_counts();
     }
 }
 

@@ -80,9 +80,18 @@ pub const INQUIRY_ITEMS_MAX: usize = tidewater_programs::HUB_DEGREE;
 /// The ties that are read to explain one score.
 pub const EXPLANATION_TIES_MAX: usize = 250_000;
 
+/// What one token may add to the audit trail at once, which is about a million flags,
+pub const AUDIT_BURST_BYTES: u64 = 128 << 20;
+/// and from then on.
+pub const AUDIT_BYTES_PER_SECOND: u64 = 4 << 10;
+/// How often the audit trail gets a caller's counts. A gateway that is killed loses this much of them.
+pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
+/// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.
+pub const AUDIT_COUNTS_MAX: usize = 1024;
+
 /// Open feeds of alerts.
 pub const FEEDS_MAX: usize = 64;
 /// The pause between one feed's questions to the workers.
 pub const FEED_PAUSE: Duration = Duration::from_millis(100);
-/// How long a feed runs before its client must show its token again.
+/// How long a feed runs before its client must resume it.
 pub const FEED_LIFE: Duration = Duration::from_secs(300);

@@ -21,6 +21,7 @@ use crate::parse::Clock;
 use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::Audit;
+use crate::security::tokens::{TokenFault, TokenFile};
 use crate::shared_pins::SharedPins;
 use crate::streaming::Slots;
 use crate::timeline::Timeline;
@@ -31,6 +32,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Shared {
     pub host: Host,
+    pub tokens: Option<TokenFile>,
     pub audit: Audit,
     pub metrics: Metrics,
     pub batches: Intake,
@@ -52,10 +54,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(host: Host, audit: Audit) -> Self {
+    pub fn new(host: Host, tokens: Option<TokenFile>, audit: Audit) -> Self {
         let metrics = Metrics::new();
         Self {
             host,
+            tokens,
             audit,
             batches: Intake::new(BATCH_BODY),
             chunks: Intake::new(CHUNK_BODY),
@@ -86,6 +89,15 @@ impl Shared {
             failure = self.timeline.follow(&reader) => failure,
             never = self.sweep(&reader) => match never {},
         }
+    }
+
+    pub async fn follow_tokens(&self) -> Infallible {
+        let Some(tokens) = &self.tokens else { return std::future::pending().await };
+        tokens.follow().await
+    }
+
+    pub fn token_fault(&self) -> Option<TokenFault> {
+        self.tokens.as_ref()?.fault()
     }
 
     async fn sweep(&self, reader: &Reader) -> Infallible {

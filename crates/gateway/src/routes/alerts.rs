@@ -41,8 +41,8 @@ pub struct Subscription {
 
 /// A feed of the scores that cross a threshold
 ///
-/// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes, so
-/// that a revoked token does not go on working; clients then resume it.
+/// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes,
+/// and clients then resume it.
 #[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
     params(Subscription, ("Last-Event-ID" = Option<u64>, Header), Wanted),
     responses((status = OK, description = "The events", content((AlertEvent = "text/event-stream")))),

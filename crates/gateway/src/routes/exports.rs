@@ -135,9 +135,13 @@ fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send 
 #[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Wanted),
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
 )]
-pub async fn pin(State(shared): State<Arc<Shared>>, Query(wanted): Query<Wanted>) -> Result<Response, Refusal> {
+pub async fn pin(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
     let (_slot, pin) = new_pin(&shared, wanted).await?;
-    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin)? }))
+    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin, caller)? }))
 }
 
 /// Release a pin

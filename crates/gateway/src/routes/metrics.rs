@@ -1,4 +1,4 @@
-//! What monitors scrape. None of it names a subscriber, so it needs no token.
+//! What monitors scrape. None of it names a subscriber.
 
 use std::fmt;
 use std::sync::Arc;
@@ -19,7 +19,9 @@ use crate::refusal::Refusal;
 use crate::state::Shared;
 
 /// Metrics for Prometheus
-#[utoipa::path(get, path = "/metrics", tag = "Operations", security(()),
+///
+/// A gateway that listens beyond loopback wants a token, for which the role `monitor` is enough.
+#[utoipa::path(get, path = "/metrics", tag = "Operations", security((), ("token" = [])),
     responses((status = OK, description = "OpenMetrics text", body = String)),
 )]
 pub async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {
@@ -45,6 +47,12 @@ fn render(shared: &Shared) -> Result<String, fmt::Error> {
     gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
     gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
     gauge("halted", "1 if the cluster has stopped for good", shared.halted().is_some().into());
+    gauge(
+        "gateway_tokens_faulty",
+        "1 while the file of tokens has a bad line or cannot be read",
+        shared.token_fault().is_some().into(),
+    );
+    gauge("gateway_audit_failing", "1 while the audit trail cannot be written", shared.audit.is_failing().into());
     if let Some(latest) = shared.latest() {
         describe_cluster(&mut registry, &latest);
     }

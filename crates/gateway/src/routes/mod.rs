@@ -24,9 +24,11 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::parameters;
 use crate::refusal::Refusal;
+use crate::security::browsers::{Hosts, refuse_other_sites};
 use crate::security::require;
-use crate::security::tokens::{Role, TokenFile};
+use crate::security::tokens::Role;
 use crate::state::Shared;
 
 #[derive(utoipa::OpenApi)]
@@ -37,8 +39,10 @@ use crate::state::Shared;
 )]
 struct Preamble;
 
-pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
-    let needs = |role| from_fn_with_state((tokens.clone(), role), require);
+pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Router {
+    let needs = |role| from_fn_with_state((shared.clone(), role), require);
+    let monitors = OpenApiRouter::new().routes(routes!(metrics::metrics));
+    let monitors = if are_metrics_open { monitors } else { monitors.route_layer(needs(Role::Monitor)) };
     let readers = OpenApiRouter::new()
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
@@ -56,8 +60,9 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .routes(routes!(exports::pin))
         .routes(routes!(exports::release))
         .route_layer(needs(Role::Reader));
+    // A batch with calls in it needs a writer, which only its handler can tell.
+    let analysts = OpenApiRouter::new().routes(routes!(writes::updates)).route_layer(needs(Role::Analyst));
     let writers = OpenApiRouter::new()
-        .routes(routes!(writes::updates))
         .routes(routes!(writes::store_chunk))
         .routes(routes!(writes::log_chunk))
         .route_layer(needs(Role::Writer));
@@ -67,21 +72,23 @@ pub fn router(shared: &Arc<Shared>, tokens: &Option<Arc<TokenFile>>) -> Router {
         .routes(routes!(admin::migration))
         .routes(routes!(admin::recompute))
         .route_layer(needs(Role::Admin));
-    let anyone = OpenApiRouter::new()
-        .routes(routes!(health::alive))
-        .routes(routes!(health::ready))
-        .routes(routes!(metrics::metrics));
+    let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));
 
     let all = OpenApiRouter::with_openapi(<Preamble as utoipa::OpenApi>::openapi());
-    let (router, document) = all.merge(readers).merge(writers).merge(admins).merge(anyone).split_for_parts();
+    let groups = [anyone, monitors, readers, analysts, writers, admins];
+    let (router, document) = groups.into_iter().fold(all, OpenApiRouter::merge).split_for_parts();
     let document = Arc::new(completed(document));
-    router
+    let known_parameters = from_fn_with_state(document.clone(), parameters::refuse_unknown);
+    let mut router = router
         .merge(console::files())
         .route("/openapi.json", get(async move || Json(document)))
+        .route_layer(known_parameters)
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
-        .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"))
-        .layer(from_fn_with_state(shared.clone(), metrics::measure))
-        .with_state(shared.clone())
+        .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"));
+    if shared.tokens.is_none() {
+        router = router.layer(from_fn_with_state(hosts, refuse_other_sites));
+    }
+    router.layer(from_fn_with_state(shared.clone(), metrics::measure)).with_state(shared.clone())
 }
 
 /// Adds what all operations have in common.

@@ -22,11 +22,13 @@ use crate::parse::{Clock, Updates, parser_for};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
+use crate::security::tokens::Role;
 use crate::state::Shared;
 
 /// Write a batch of updates
 ///
 /// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once.
+/// The role `analyst` may send flags, and only `writer` may insert or expire.
 #[utoipa::path(post, path = "/v1/updates", tag = "Writes",
     request_body(
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`.",
@@ -49,9 +51,17 @@ pub async fn updates(
         let _turn = shared.parsers.acquire().await;
         offload(prepare).await??
     };
+    caller.ensure_role(role_for(&batch))?;
     admit(&shared, Kind::Batch, clock, latest_insert(&batch)).await?;
     shared.audit.record(&caller, flags(&batch)).await?;
+    let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
+    shared.audit.count_expiries(&caller, expiries.count() as u64);
     append(&shared, Kind::Batch, record, batch.updates.len() as u64).await
+}
+
+fn role_for(batch: &Batch) -> Role {
+    let only_flags = batch.updates.iter().all(|update| matches!(update.change, Change::Flag(_) | Change::Unflag(_)));
+    if only_flags { Role::Analyst } else { Role::Writer }
 }
 
 fn latest_insert(batch: &Batch) -> Option<Time> {

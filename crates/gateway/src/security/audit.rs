@@ -1,22 +1,41 @@
-//! The audit trail: a line of JSON for every flag, export and act of administration.
+//! The audit trail: lines of JSON that say who read or changed what.
 //!
-//! It is the only log that names subscribers, so it has a file of its own. A line is written before its deed, and a
-//! deed whose line cannot be written is refused; so a line may stand for a request that then failed or was a retry.
+//! It is the only log that names subscribers, so it has a file of its own. What is rare gets a line each time. That is
+//! written before its deed, and a deed whose line cannot be written is refused; so a line may stand for a request that
+//! then failed or was a retry. What is frequent is counted, so that the file grows with time and not with traffic.
 
+mod allowances;
+mod counts;
+
+use std::convert::Infallible;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
+use axum::body::HttpBody;
+use axum::extract::{MatchedPath, Request};
+use axum::middleware::Next;
+use axum::response::Response;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_model::{Position, Source, Superstep, VertexId};
 
+use self::allowances::Allowances;
+use self::counts::{Activity, Count, Counts, Subject};
 use super::Caller;
+use super::tokens::Role;
 use crate::FileError;
 use crate::http::offload;
+use crate::limits::AUDIT_COUNT_PERIOD;
 use crate::refusal::Refusal;
+
+/// How often counts are looked at, to see which are due.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Something that must be accounted for.
 #[derive(Serialize)]
@@ -24,10 +43,40 @@ use crate::refusal::Refusal;
 pub enum Deed<'a> {
     Flag { subscriber: VertexId, source: &'a Source, seq: u64 },
     Unflag { subscriber: VertexId, source: &'a Source, seq: u64 },
+    Expire { edges: u64 },
+    Request { route: &'a str, requests: u64, answer_bytes: u64 },
+    Administer { route: &'a str },
     Export { table: &'a str, superstep: Superstep },
     ExportLog { cutoff: Position },
     Retire { worker: &'a str, retired: bool },
     CapMigration { bytes_per_s: Option<u64> },
+}
+
+/// How the requests to a route are accounted for.
+#[derive(Debug, PartialEq, Eq)]
+enum Policy {
+    /// Not here: they show nothing of the graph, or their handler records each with its particulars.
+    Exempt,
+    /// They are counted, and never wait for the file, since calls and scores must flow whatever becomes of it.
+    Counted,
+    /// They are counted, and a caller's first must be in the file before it is served.
+    CountedAfterFirst,
+    /// Each must be in the file before it is served.
+    Each,
+}
+
+impl Policy {
+    /// Only exceptions are named, so a new route is audited unless someone decides otherwise.
+    fn of(route: &str, needed: Role) -> Self {
+        match route {
+            "/metrics" | "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => Self::Exempt,
+            "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
+            "/v1/subscribers/{id}" | "/v1/updates" => Self::Counted,
+            _ if needed == Role::Admin => Self::Each,
+            _ if needed == Role::Writer => Self::Counted,
+            _ => Self::CountedAfterFirst,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -41,29 +90,120 @@ struct Line<'a> {
 
 pub struct Audit {
     path: Arc<PathBuf>,
+    allowances: Mutex<Allowances>,
+    counts: Mutex<Counts>,
+    is_failing: AtomicBool,
 }
 
 impl Audit {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         open_private(path).map_err(|why| FileError::new(path, why))?;
-        Ok(Self { path: Arc::new(path.into()) })
+        let (allowances, counts) = Default::default();
+        Ok(Self { path: Arc::new(path.into()), allowances, counts, is_failing: AtomicBool::new(false) })
     }
 
+    /// Whether the last attempt to write to the file failed.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Serves a request, and accounts for it as its route's [`Policy`] says.
+    pub async fn around(
+        &self,
+        caller: &Caller,
+        needed: Role,
+        request: Request,
+        next: Next,
+    ) -> Result<Response, Refusal> {
+        let path = request.extensions().get::<MatchedPath>().expect("roles are required of routes").as_str();
+        let (policy, route) = (Policy::of(path, needed), format!("{} {path}", request.method()));
+        match policy {
+            Policy::Exempt => return Ok(next.run(request).await),
+            Policy::Each => {
+                self.record(caller, vec![Deed::Administer { route: &route }]).await?;
+                return Ok(next.run(request).await);
+            }
+            Policy::Counted | Policy::CountedAfterFirst => {}
+        }
+        let subject = Subject::new(caller, Activity::Requests(route));
+        let one = Count { times: 1, bytes: 0 };
+        if policy == Policy::CountedAfterFirst && (self.is_failing() || !self.counts.lock().knows(&subject)) {
+            self.record(caller, vec![subject.deed(one)]).await?;
+            self.counts.lock().add(&subject, Count::default(), Instant::now() + AUDIT_COUNT_PERIOD);
+        } else {
+            self.counts.lock().add(&subject, one, Instant::now());
+        }
+        let response = next.run(request).await;
+        self.counts.lock().add(
+            &subject,
+            Count { times: 0, bytes: response.body().size_hint().lower() },
+            Instant::now(),
+        );
+        Ok(response)
+    }
+
+    /// Counts edges that a caller is expiring. A stream may hold any number, and the log says which they were.
+    pub fn count_expiries(&self, caller: &Caller, edges: u64) {
+        if edges > 0 {
+            let subject = Subject::new(caller, Activity::Expiries);
+            self.counts.lock().add(&subject, Count { times: edges, bytes: 0 }, Instant::now());
+        }
+    }
+
+    /// Writes a line for each deed, within the caller's allowance.
     pub async fn record(&self, caller: &Caller, deeds: Vec<Deed<'_>>) -> Result<(), Refusal> {
         if deeds.is_empty() {
             return Ok(());
         }
-        let mut lines = Vec::new();
-        for deed in deeds {
-            let line = Line { time: crate::unix_time(), who: caller.name.as_deref(), from: caller.address, deed };
-            serde_json::to_writer(&mut lines, &line).expect("plain data always serialises");
-            lines.push(b'\n');
+        let lines = encode(deeds.into_iter().map(|deed| (caller.name.as_deref(), caller.address, deed)));
+        let Some(name) = &caller.name else { return self.append(lines).await };
+        let bytes = lines.len() as u64;
+        if !self.allowances.lock().take(name, bytes, Instant::now()) {
+            return Err(Refusal::busy("this token has used up its allowance of the audit trail"));
         }
+        self.append(lines).await.inspect_err(|_| self.allowances.lock().give_back(name, bytes))
+    }
+
+    /// Writes counts as they fall due. Those that the file refuses are kept until it takes them.
+    pub async fn keep_writing_counts(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let due = self.counts.lock().take_due(Instant::now());
+            if !due.is_empty() && self.append(encode_counts(&due)).await.is_err() {
+                let mut counts = self.counts.lock();
+                due.iter().for_each(|(subject, count)| counts.add(subject, *count, Instant::now()));
+            }
+        }
+    }
+
+    /// Writes all counts, for a gateway that is stopping. It blocks.
+    pub fn write_last_counts(&self) {
+        let due = self.counts.lock().take_due(Instant::now() + AUDIT_COUNT_PERIOD);
+        if let Err(error) = append_whole(&self.path, &encode_counts(&due)) {
+            tracing::error!(%error, "the last counts are missing from the audit trail");
+        }
+    }
+
+    async fn append(&self, lines: Vec<u8>) -> Result<(), Refusal> {
         // Opened afresh each time, so that the file can be rotated by renaming it.
         let path = self.path.clone();
         let written = offload(move || append_whole(&path, &lines)).await?;
+        self.is_failing.store(written.is_err(), Ordering::Relaxed);
         written.map_err(|why| Refusal::unavailable(format!("this gateway cannot write its audit trail: {why}")))
     }
+}
+
+fn encode_counts(counts: &[(Subject, Count)]) -> Vec<u8> {
+    encode(counts.iter().map(|(subject, count)| (subject.who.as_deref(), subject.from, subject.deed(*count))))
+}
+
+fn encode<'a>(deeds: impl Iterator<Item = (Option<&'a str>, IpAddr, Deed<'a>)>) -> Vec<u8> {
+    let (mut lines, time) = (Vec::new(), crate::unix_time());
+    for (who, from, deed) in deeds {
+        serde_json::to_writer(&mut lines, &Line { time, who, from, deed }).expect("plain data always serialises");
+        lines.push(b'\n');
+    }
+    lines
 }
 
 /// A full disk may take half a line, which would spoil the next one too, so that is taken back.
@@ -80,4 +220,16 @@ pub(super) fn open_private(path: &Path) -> io::Result<File> {
         std::fs::create_dir_all(folder)?;
     }
     OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_route_that_nobody_thought_about_is_audited() {
+        assert_eq!(Policy::of("/v1/new", Role::Reader), Policy::CountedAfterFirst);
+        assert_eq!(Policy::of("/v1/new", Role::Writer), Policy::Counted);
+        assert_eq!(Policy::of("/v1/new", Role::Admin), Policy::Each);
+    }
 }

@@ -25,7 +25,7 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
     let stop = stop_requested()?;
     let settings = shared.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
-    let config = config(settings.gateway.clone())?;
+    let config = config(settings.gateway.clone(), settings.security.insecure == Some(true))?;
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
 
@@ -42,12 +42,12 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
     }
 }
 
-fn config(settings: settings::Gateway) -> Result<GatewayConfig> {
+fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> {
     let tls = match (settings.certificate, settings.key) {
         (Some(certificate), Some(key)) => Some(TlsFiles { certificate, key }),
         (None, None) => None,
         _ => return Err(fatal(anyhow!("HTTPS needs both --certificate and --key"))),
     };
     let audit_file = settings.audit.unwrap_or("tidewater-audit.log".into());
-    Ok(GatewayConfig { tls, tokens_file: settings.tokens, audit_file })
+    Ok(GatewayConfig { tls, tokens_file: settings.tokens, audit_file, insecure })
 }

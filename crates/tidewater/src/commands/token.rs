@@ -9,7 +9,8 @@ use tidewater_gateway::{Role, issue_token};
 pub struct Arguments {
     /// Who it is for, as the audit trail will name them
     name: String,
-    /// reader (reads and exports), writer (also updates, flags and imports) or admin (everything)
+    /// monitor (metrics), reader (also reads and exports), analyst (also flags),
+    /// writer (also calls and imports) or admin (everything)
     #[arg(long)]
     role: Role,
     /// The gateways' file of tokens, to which its hash is added. They notice within a second

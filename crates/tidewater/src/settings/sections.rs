@@ -173,7 +173,7 @@ pub struct Gateway {
     /// Admit only the bearer tokens whose hashes are in this file
     #[arg(long, env = "TIDEWATER_TOKENS", value_name = "FILE")]
     pub tokens: Option<PathBuf>,
-    /// Where every flag and export is recorded [default: tidewater-audit.log]
+    /// Where reads, flags and administration are recorded [default: tidewater-audit.log]
     #[arg(long, env = "TIDEWATER_AUDIT", value_name = "FILE")]
     pub audit: Option<PathBuf>,
 }

@@ -23,6 +23,7 @@ struct Guarded {
     secrets: TempDir,
     /// A reader's, a writer's and an admin's.
     tokens: [String; 3],
+    analyst: String,
 }
 
 impl Guarded {
@@ -32,12 +33,13 @@ impl Guarded {
         make(folder, &["certificates", "--out", "."]);
         let token = |(name, role)| make(folder, &["token", name, "--role", role, "--tokens", "tokens"]);
         let tokens = [("Rae", "reader"), ("Wil", "writer"), ("Ada", "admin")].map(token);
+        let analyst = token(("Ann", "analyst"));
         let [certificate, key, file] = ["gateway.pem", "gateway.key", "tokens"].map(|name| folder.join(name));
         let settings = format!("[gateway]\ncertificate = {certificate:?}\nkey = {key:?}\ntokens = {file:?}");
         fs::write(folder.join("settings"), settings).unwrap();
         let cluster =
             Cluster::start(BINARY, &["--workers", "2", "--config", folder.join("settings").to_str().unwrap()]);
-        let guarded = Self { cluster, secrets, tokens };
+        let guarded = Self { cluster, secrets, tokens, analyst };
         guarded.client(Some(&guarded.tokens[0])).status(Wanted::LATEST).await.unwrap();
         guarded
     }
@@ -55,6 +57,30 @@ impl Guarded {
         let authority = reqwest::Certificate::from_pem(&self.authority()).unwrap();
         reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap()
     }
+
+    fn request(&self, method: Method, path: &str, token: &str) -> RequestBuilder {
+        self.http().request(method, format!("{}{path}", self.cluster.gateways()[0])).bearer_auth(token)
+    }
+
+    async fn write(&self, token: &str, rows: &str) -> Reply {
+        let request = self.request(Method::POST, "/v1/updates", token).header("content-type", "text/csv");
+        Reply::to(request.body(format!("{CSV_HEADER}{rows}"))).await
+    }
+
+    /// The first gateway's audit trail.
+    fn trail(&self) -> Vec<Value> {
+        let text = fs::read_to_string(self.cluster.dir().join("data/gateway-0.audit")).unwrap();
+        text.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(|line| line.parse().unwrap()).collect()
+    }
+}
+
+async fn eventually(what: &str, is_so: impl AsyncFn() -> bool) {
+    let polling = async {
+        while !is_so().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, polling).await.expect(what);
 }
 
 #[tokio::test]
@@ -125,7 +151,7 @@ async fn only_the_audit_trail_names_a_subscriber() {
         run(cluster, &[words, &access].concat())
     };
     let number = SUBSCRIBER.to_string();
-    assert!(command(reader, &["flag", &number]).unwrap_err().contains("needs the role writer"));
+    assert!(command(reader, &["flag", &number]).unwrap_err().contains("needs the role analyst"));
     for words in [["flag", &number], ["get", &number], ["unflag", &number]] {
         command(writer, &words).unwrap();
     }
@@ -134,7 +160,7 @@ async fn only_the_audit_trail_names_a_subscriber() {
     Reply::to(stray).await.assert_refused(404, "no such path");
 
     let audit = cluster.dir().join("data/gateway-0.audit");
-    let lines: Vec<Value> = fs::read_to_string(&audit).unwrap().lines().map(|line| line.parse().unwrap()).collect();
+    let lines = Vec::from_iter(guarded.trail().into_iter().filter(|line| line["action"] != "request"));
     let deeds: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
     assert_eq!(deeds, [["Wil", "flag"], ["Wil", "unflag"], ["Rae", "export"]]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
@@ -149,4 +175,128 @@ async fn only_the_audit_trail_names_a_subscriber() {
     let flag = Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)]);
     let unaudited = guarded.client(Some(writer)).with_patience(Duration::ZERO).write(&flag).await;
     assert!(unaudited.unwrap_err().to_string().contains("audit trail"));
+    Reply::to(guarded.request(Method::GET, "/v1/suspects", reader)).await.assert_refused(503, "audit trail");
+    assert_eq!(guarded.write(writer, "a,1,insert,1,2,1,\na,2,expire,3,4,,").await.status, 200);
+    assert_eq!(Reply::to(guarded.request(Method::GET, "/v1/subscribers/1?min_cutoff=3", reader)).await.status, 200);
+    fs::remove_dir(&audit).unwrap();
+    let is_counted = async || audit.exists() && guarded.trail().iter().any(|line| line["action"] == "expire");
+    eventually("the expiry is recorded once it can be", is_counted).await;
+}
+
+#[tokio::test]
+async fn revocation_ends_what_is_open_whatever_else_is_wrong_with_the_file() {
+    let guarded = Guarded::start().await;
+    let [reader, writer, _] = &guarded.tokens;
+    let ask = |method, path: &str, token| Reply::to(guarded.request(method, path, token));
+    let long_poll = tokio::spawn(ask(Method::GET, "/v1/status?min_cutoff=99&wait_ms=600000", reader));
+    let pin = ask(Method::POST, "/v1/pins", reader).await.json()["pin"].as_str().unwrap().to_owned();
+    let follow = async |token| guarded.request(Method::GET, "/v1/alerts?threshold=1", token).send().await.unwrap();
+    let (feed, mut others_feed) = (follow(reader).await, follow(writer).await);
+
+    let file = guarded.secrets.path().join("tokens");
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("a slip\n{}", text.split_once('\n').unwrap().1)).unwrap();
+    assert!(tokio::time::timeout(PATIENCE, feed.bytes()).await.unwrap().is_err());
+    tokio::time::timeout(PATIENCE, long_poll).await.unwrap().unwrap().assert_refused(401, "revoked");
+    let pinned = format!("/v1/export/edges?pin={pin}");
+    eventually("the pin goes", async || ask(Method::GET, &pinned, writer).await.status == 410).await;
+    assert!(others_feed.chunk().await.unwrap().is_some());
+    let ready = ask(Method::GET, "/readyz", "").await;
+    assert!(ready.status == 200 && ready.text().contains("line 1"), "{}", ready.text());
+    assert!(ask(Method::GET, "/metrics", "").await.text().contains("tidewater_gateway_tokens_faulty 1"));
+
+    fs::remove_file(&file).unwrap();
+    assert!(tokio::time::timeout(PATIENCE, others_feed.bytes()).await.unwrap().is_err());
+    for path in ["/v1/status", "/readyz"] {
+        ask(Method::GET, path, writer).await.assert_refused(503, "file of tokens");
+    }
+}
+
+#[tokio::test]
+async fn an_analyst_flags_but_writes_no_calls() {
+    let guarded = Guarded::start().await;
+    let analyst = &guarded.analyst;
+    for call in ["insert,1,2,1,", "expire,1,2,,"] {
+        guarded.write(analyst, &format!("a,1,flag,7,,,\na,2,{call}")).await.assert_refused(403, "role writer");
+    }
+    for path in ["/v1/imports", "/v1/imports/chunks"] {
+        Reply::to(guarded.request(Method::POST, path, analyst)).await.assert_refused(403, "role writer");
+    }
+    let authority = guarded.secrets.path().join("authority.pem");
+    let access = ["--ca", authority.to_str().unwrap(), "--token", analyst];
+    for words in [["flag", "8"], ["flag", "9"], ["unflag", "9"]] {
+        run(&guarded.cluster, &[&words[..], &access].concat()).unwrap();
+    }
+    assert_eq!(guarded.client(Some(analyst)).status(Wanted::including(3)).await.unwrap().value.vertices, 1);
+}
+
+#[tokio::test]
+async fn every_route_that_shows_or_changes_the_graph_is_audited() {
+    let mut guarded = Guarded::start().await;
+    let admin = &guarded.tokens[2];
+    assert_eq!(guarded.write(admin, "a,1,insert,1,2,1,\na,2,expire,3,4,,\na,3,expire,4,5,,").await.status, 200);
+    let document = Reply::to(guarded.request(Method::GET, "/openapi.json", "")).await.json();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            let (method, route) = (method.to_uppercase(), format!("{} {path}", method.to_uppercase()));
+            let (target, body, action) = match path.as_str() {
+                _ if operation["tags"][0] == "Operations" => continue,
+                "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => continue,
+                "/v1/export/{table}" => ("/v1/export/edges", "", "export"),
+                "/v1/log" => ("/v1/log?cutoff=1", "", "export_log"),
+                "/v1/admin/retire" => (&**path, r#"{"worker": "none", "retired": false}"#, "retire"),
+                "/v1/admin/migration" => (&**path, r#"{"bytes_per_s": 1000}"#, "cap_migration"),
+                _ => (&**path, "", ""),
+            };
+            let request = guarded.request(method.parse().unwrap(), target, admin);
+            Reply::to(request.header("content-type", "application/json").body(body)).await;
+            let is_it = |line: &Value| line["who"] == "Ada" && (line["route"] == *route || line["action"] == action);
+            eventually(&route, async || guarded.trail().iter().any(is_it)).await;
+        }
+    }
+    assert!(guarded.trail().iter().any(|line| line["action"] == "expire" && line["edges"] == 2));
+
+    // Reading one subscriber after another is counted in full, in few lines, even if the gateway then stops.
+    let client = guarded.client(Some(&guarded.tokens[0]));
+    for id in 0..500 {
+        client.subscriber(id, Wanted::LATEST).await.unwrap();
+    }
+    guarded.cluster.supervisor().stop();
+    let counts = guarded.trail().into_iter().filter(|line| line["who"] == "Rae").map(|line| line["requests"].as_u64());
+    let counts = Vec::from_iter(counts.flatten());
+    assert!(counts.iter().sum::<u64>() >= 500 && counts.len() < 50, "{counts:?}");
+}
+
+#[tokio::test]
+async fn without_tokens_no_web_page_is_answered_but_the_console() {
+    let cluster = start(&["--workers", "1"]).await;
+    let rebound = request(&cluster, Method::GET, "/v1/export/edges").header("host", "evil.example");
+    Reply::to(rebound).await.assert_refused(403, "localhost");
+    let from = |origin: &str| Reply::to(request(&cluster, Method::POST, "/v1/pins").header("origin", origin));
+    from("https://evil.example").await.assert_refused(403, "other site");
+    assert_eq!(from(&cluster.gateways()[0]).await.status, 200);
+}
+
+#[tokio::test]
+async fn with_tokens_a_proxy_may_use_any_name() {
+    let guarded = Guarded::start().await;
+    for (method, path) in [(Method::GET, "/console/console.js"), (Method::POST, "/v1/pins")] {
+        let request = guarded.request(method, path, &guarded.tokens[0]).header("host", "upstream");
+        assert_eq!(Reply::to(request.header("origin", "https://fraud.example")).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn every_route_refuses_a_parameter_that_it_does_not_know() {
+    let cluster = start(&["--workers", "1"]).await;
+    for (path, operations) in get(&cluster, "/openapi.json").await.json()["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            let request = request(&cluster, method.to_uppercase().parse().unwrap(), &format!("{path}?min_cutof=9"));
+            Reply::to(request).await.assert_refused(400, "min_cutof");
+        }
+    }
+    get(&cluster, "/v1/subscribers/1?id=2").await.assert_refused(400, "min_superstep, min_cutoff");
+    get(&cluster, "/openapi.json?x").await.assert_refused(400, "takes none");
+    get(&cluster, "/v1/updates?x").await.assert_refused(405, "");
+    assert_eq!(Reply::to(request(&cluster, Method::HEAD, "/v1/status?min%5Fcutoff=0&")).await.status, 200);
 }

@@ -80,13 +80,25 @@ async fn a_client_writes_and_reads_through_the_loss_of_either_gateway() {
 
 /// Requests made of pieces of good ones, so that many get past the first check.
 fn muddled_request() -> impl Strategy<Value = (String, &'static str, Vec<u8>)> {
-    let paths = "updates imports imports/chunks admin/retire subscribers/1 subscribers/%ff rings status log \
-                 export/subscribers export/rings export/%00";
-    let names = "limit program raw format pin cutoff source seq workers min_superstep";
+    // Each path with the parameters that it knows, since any other is refused before the route is reached.
+    let routes = vec![
+        ("updates imports admin/retire", ""),
+        ("imports/chunks", "source seq"),
+        ("log", "cutoff after"),
+        ("subscribers/1 subscribers/%ff", "program raw min_superstep"),
+        ("rings", "limit program raw min_superstep"),
+        ("status", "workers min_superstep"),
+        ("export/subscribers export/rings export/%00", "program raw format pin min_superstep"),
+    ];
     let values = "0 1 -1 true fraud cdlp parquet %ff 18446744073709551616";
     let words = |text: &'static str| select(Vec::from_iter(text.split(' ')));
-    let query = vec((words(names), words(values)).prop_map(|(name, value)| format!("&{name}={value}")), 0..3);
-    let path = (words(paths), query).prop_map(|(path, query)| format!("/v1/{path}?wait_ms=0{}", query.concat()));
+    let targets = routes.into_iter().flat_map(|(paths, names)| paths.split(' ').map(move |path| (path, names)));
+    let path = select(Vec::from_iter(targets)).prop_flat_map(move |(path, names)| {
+        let wait = if names.contains("min_superstep") { "wait_ms=0" } else { "" };
+        let parameter = (words(names), words(values)).prop_map(|(name, value)| format!("&{name}={value}"));
+        let query = vec(parameter, if names.is_empty() { 0..1 } else { 0..3 });
+        query.prop_map(move |query| format!("/v1/{path}?{wait}{}", query.concat()))
+    });
 
     let pieces = r#"{"updates":[ {"source":"a","seq":1,"op":"flag","src":1} ]} , {"worker": null } "\ud800" 1e999"#;
     let piece = prop_oneof![
