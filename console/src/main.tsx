@@ -20,6 +20,8 @@ function Pages() {
   const at = useSignal(route);
   const workers = String(at.page === "cluster");
   const status = useLive(`status ${workers}`, () => read<Status>("status", { workers }));
+  const health = status.value?.health;
+  const trouble = status.error?.message ?? (health?.state === "running" ? undefined : health?.detail);
   return (
     <>
       <header class="masthead">
@@ -35,9 +37,9 @@ function Pages() {
         <Search />
         <Pulse status={status} />
       </header>
-      {status.value?.halted && (
+      {trouble && (
         <p class="notice" role="alert">
-          The cluster has halted: {status.value.halted}
+          Results may be out of date: {trouble}.
         </p>
       )}
       {at.page === "cluster" ? <Cluster status={status} /> : <Investigate subscriber={at.subscriber} />}
@@ -82,7 +84,7 @@ function Search() {
 function Pulse({ status: { value, error } }: { status: Live<Status & Stamp> }) {
   const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
   return (
-    <span class={`pulse ${value && !error ? "good" : "raised"}`} title={error?.message}>
+    <span class={`pulse ${value?.health.state === "running" && !error ? "good" : "raised"}`} title={error?.message}>
       {text}
     </span>
   );

@@ -74,7 +74,8 @@ export interface Alert extends Profile {
 export type AlertEvent =
   | { type: "alerts"; superstep: number; alerts: Alert[] }
   | { type: "gap"; superstep: number; after: number }
-  | { type: "progress"; superstep: number };
+  | { type: "progress"; superstep: number }
+  | ({ type: "delayed"; superstep: number } & Health);
 
 export interface Worker {
   name: string;
@@ -85,7 +86,13 @@ export interface Worker {
   resident_bytes: number;
 }
 
+export interface Health {
+  state: string;
+  detail: string;
+}
+
 export interface Status {
+  health: Health;
   vertices: number;
   edges: number;
   cut: number;
@@ -93,7 +100,6 @@ export interface Status {
   moves: number;
   worker_count: number;
   resident_bytes: number;
-  halted: string | null;
   workers?: Worker[];
 }
 

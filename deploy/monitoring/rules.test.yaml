@@ -8,8 +8,9 @@ tests:
       - { series: 'up{job="tidewater", instance="b"}', values: 1x60 }
       - { series: 'tidewater_superstep{instance="a"}', values: 1+60x60 }
       - { series: 'tidewater_superstep{instance="b"}', values: 1+60x60 }
-      - { series: 'tidewater_halted', values: 0x60 }
-      - { series: 'tidewater_gateway_lag_seconds', values: 0.1x60 }
+      - { series: 'tidewater_state{state="halted"}', values: 0x60 }
+      - { series: 'tidewater_state{state="running"}', values: 1x57 0 0 1 }
+      - { series: 'tidewater_behind_seconds', values: 0.1x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="1"}', values: 0+100x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="16"}', values: 0+100x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="+Inf"}', values: 0+100x60 }
@@ -33,8 +34,10 @@ tests:
     input_series:
       - { series: 'up{job="tidewater", instance="a"}', values: 1x60 }
       - { series: 'up{job="tidewater", instance="b"}', values: 0x60 }
-      - { series: 'tidewater_halted', values: 1x60 }
-      - { series: 'tidewater_gateway_lag_seconds', values: 0+60x60 }
+      - { series: 'tidewater_state{state="halted"}', values: 1x60 }
+      - { series: 'tidewater_state{state="running"}', values: 0x60 }
+      - { series: 'tidewater_state{state="cut_off", instance="c"}', values: 1x60 }
+      - { series: 'tidewater_behind_seconds', values: 0+60x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="1"}', values: 0+90x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="16"}', values: 0+100x60 }
       - { series: 'tidewater_gateway_freshness_seconds_bucket{le="+Inf"}', values: 0+100x60 }
@@ -54,6 +57,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterHalted"}', value: 1 }
           - { labels: '{alertname="TidewaterGatewayDown"}', value: 1 }
+          - { labels: '{alertname="TidewaterGatewayCutOff"}', value: 1 }
+          - { labels: '{alertname="TidewaterNotRunning"}', value: 1 }
           - { labels: '{alertname="TidewaterNoResults"}', value: 1 }
           - { labels: '{alertname="TidewaterStalled"}', value: 1 }
           - { labels: '{alertname="TidewaterStale"}', value: 1 }

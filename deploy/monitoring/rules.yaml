@@ -5,7 +5,7 @@ groups:
   - name: tidewater
     rules:
       - alert: TidewaterHalted
-        expr: max(tidewater_halted) == 1
+        expr: max(tidewater_state{state="halted"}) == 1
         labels: { severity: critical }
         annotations:
           summary: The cluster has stopped rather than give a wrong answer. A gateway's /readyz says why.
@@ -24,6 +24,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: TidewaterGatewayCutOff
+        expr: tidewater_state{state="cut_off"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the workers or a log. Its /readyz says which."
+
+      # A loop of failures moves from state to state, so this asks only that no gateway sees the cluster run.
+      - alert: TidewaterNotRunning
+        expr: max(tidewater_state{state="running"}) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster has been recovering, degraded, stale or unstable for five minutes. A gateway's /readyz says why.
+
       - alert: TidewaterNoResults
         expr: up{job="tidewater"} == 1 unless on (instance) tidewater_superstep
         for: 5m
@@ -33,11 +48,11 @@ groups:
 
       # The histogram hears of a write only once it shows, so it is blind to a cluster that has stalled.
       - alert: TidewaterStalled
-        expr: max(tidewater_gateway_lag_seconds) > 30
+        expr: max(tidewater_behind_seconds unless on (instance) tidewater_state{state="cut_off"} == 1) > 30
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Acknowledged updates are not reaching the scores, so writes are being refused.
+          summary: Acknowledged updates are not reaching the scores, whichever gateway took them.
 
       - alert: TidewaterStale
         expr: histogram_quantile(0.99, sum by (le) (rate(tidewater_gateway_freshness_seconds_bucket[5m]))) > 5

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import Cluster
 
-from tidewater import Alerts, Client, Edge, Gap, Progress, Refused, Ring
+from tidewater import Alerts, Client, Delayed, Edge, Gap, Progress, Refused, Ring
 
 
 def test_every_question_is_answered(client: Client) -> None:
@@ -61,7 +61,7 @@ def test_a_gateway_that_is_behind_is_never_believed(start: Callable[..., Cluster
 
 def test_alerts_resume_on_another_gateway_and_admit_to_a_gap(cluster: Cluster) -> None:
     client = cluster.client()
-    events = (event for event in client.alerts(900) if not isinstance(event, Progress))
+    events = (event for event in client.alerts(900) if not isinstance(event, Progress | Delayed))
 
     def crossings() -> list[tuple[int, int, int]]:
         event = next(events)

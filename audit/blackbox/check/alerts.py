@@ -7,13 +7,15 @@ them must be just those who are above the threshold in one and not in the other.
 from ..model.scoring import mix
 from .protocol import stamps
 
+QUIET = ("progress", "delayed")
+
 
 def judge_feed(history, alarming, verdict):
     feed = history.events["alert"]
     if not feed:
         return
     _order(feed, history.settings["threshold"], verdict)
-    told = {alert["event"]["superstep"]: alert["event"] for alert in feed if alert["event"]["type"] != "progress"}
+    told = {alert["event"]["superstep"]: alert["event"] for alert in feed if alert["event"]["type"] not in QUIET}
     known = {superstep: (cutoff, event) for superstep, cutoff, event in stamps(history)}
     gaps = [(event["after"], event["superstep"]) for event in told.values() if event["type"] == "gap"]
     first, last = feed[0]["event"]["superstep"], feed[-1]["event"]["superstep"]
@@ -37,7 +39,7 @@ def _order(feed, threshold, verdict):
     reached = feed[0]["event"]["superstep"]
     for alert in feed:
         event = alert["event"]
-        onwards = event["superstep"] >= reached if event["type"] == "progress" else event["superstep"] > reached
+        onwards = event["superstep"] >= reached if event["type"] in QUIET else event["superstep"] > reached
         in_order = onwards and event.get("after", reached) >= reached
         verdict.expect("alerts", in_order, alert, f"{event['type']} of {event['superstep']} came after {reached}")
         reached = event["superstep"]

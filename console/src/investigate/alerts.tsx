@@ -22,6 +22,7 @@ function entriesOf(event: AlertEvent): Entry[] {
 function useFeed(threshold: number) {
   const [entries, setEntries] = useState<Entry[]>([]);
   const [isConnected, setConnected] = useState(false);
+  const [delay, setDelay] = useState<string>();
   useEffect(() => {
     const stop = new AbortController();
     (async () => {
@@ -30,6 +31,7 @@ function useFeed(threshold: number) {
           for await (const event of alerts(threshold, after, stop.signal)) {
             after = event.superstep;
             setConnected(true);
+            setDelay(event.type === "delayed" ? event.detail : undefined);
             setEntries((older) => [...entriesOf(event), ...older].slice(0, KEPT));
           }
         } catch {
@@ -39,7 +41,7 @@ function useFeed(threshold: number) {
     })();
     return () => stop.abort();
   }, [threshold]);
-  return { entries, isConnected };
+  return { entries, isConnected, delay };
 }
 
 export function Alerts() {
@@ -65,11 +67,12 @@ export function Alerts() {
 }
 
 function Feed({ threshold }: { threshold: number }) {
-  const { entries, isConnected } = useFeed(threshold);
+  const { entries, isConnected, delay } = useFeed(threshold);
   return (
     <div class="scroll">
       {!isConnected && <Empty>Connecting…</Empty>}
-      {isConnected && entries.length === 0 && <Empty>Watching. No score has crossed {threshold} yet.</Empty>}
+      {isConnected && delay && <p class="notice">Alerts may be late: {delay}.</p>}
+      {isConnected && !delay && entries.length === 0 && <Empty>Watching. No score has crossed {threshold} yet.</Empty>}
       <table>
         <tbody>
           {entries.map((entry) => (

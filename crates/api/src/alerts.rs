@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Profile;
+use crate::{Health, Profile};
 
 /// One event of the feed. Its `type` is the event's name too, and its `superstep` is the event's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,10 +18,19 @@ pub enum AlertEvent {
         /// By number.
         alerts: Vec<Alert>,
     },
-    /// There is nothing more to tell up to here. The feed opens with this, and repeats it when it is quiet.
+    /// There is nothing more to tell up to here. The feed opens with this, and repeats it while it is quiet and
+    /// results are up to date.
     Progress {
         /// Resume after this.
         superstep: u64,
+    },
+    /// Results are held up, so quiet does not mean that nothing has happened. It is repeated while they are.
+    Delayed {
+        /// Resume after this. Nothing is lost meanwhile.
+        superstep: u64,
+        /// Why.
+        #[serde(flatten)]
+        health: Health,
     },
     /// The crossings of some supersteps are not known. Read the present scores to catch up.
     Gap {
@@ -35,7 +44,10 @@ pub enum AlertEvent {
 impl AlertEvent {
     /// Where to resume after this event.
     pub fn superstep(&self) -> u64 {
-        let (Self::Alerts { superstep, .. } | Self::Progress { superstep } | Self::Gap { superstep, .. }) = self;
+        let (Self::Alerts { superstep, .. }
+        | Self::Progress { superstep }
+        | Self::Delayed { superstep, .. }
+        | Self::Gap { superstep, .. }) = self;
         *superstep
     }
 
@@ -44,6 +56,7 @@ impl AlertEvent {
         match self {
             Self::Alerts { .. } => "alerts",
             Self::Progress { .. } => "progress",
+            Self::Delayed { .. } => "delayed",
             Self::Gap { .. } => "gap",
         }
     }

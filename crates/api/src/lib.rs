@@ -2,6 +2,7 @@
 
 mod admin;
 mod alerts;
+mod health;
 mod inquiries;
 mod problem;
 mod reads;
@@ -11,6 +12,7 @@ mod writes;
 
 pub use admin::{MigrationCap, Orders, Recomputation, Retirement};
 pub use alerts::{Alert, AlertEvent};
+pub use health::{Health, State};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
     Neighbourhood, Neighbourhoods, Profile, RingParts, Suspects,

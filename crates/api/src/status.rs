@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Orders;
+use crate::{Health, Orders};
 
 /// The state of the cluster at one superstep. Counters start again with each epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// Whether that superstep is keeping up. Unlike the figures, this is as of now.
+    pub health: Health,
+    /// How long the oldest update that no superstep has is known to have waited, whichever gateway took it.
+    pub behind_ms: u64,
     /// The ends of edges, and flagged ids.
     pub vertices: u64,
     /// Directed edges.

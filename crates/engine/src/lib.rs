@@ -4,7 +4,8 @@
 //!   Worker 0 is also the *lead*: it reads the update log, and declares each superstep.
 //! - A [`Coordinator`] decides which workers make up the cluster. Whenever anything goes wrong it ends the *epoch* and
 //!   claims a new one, which starts from a checkpoint and the log. It takes no part in supersteps.
-//! - A [`Reader`] answers questions from completed supersteps, and never goes back.
+//! - A [`Reader`] answers questions from completed supersteps, and never goes back. A [`Monitor`] beside it says
+//!   whether those are keeping up.
 //!
 //! All three agree through the *control log*, whose rules are in `control/state.rs`.
 
@@ -18,6 +19,7 @@ mod coordinator;
 mod epoch;
 mod error;
 mod exchange;
+mod health;
 mod lead;
 mod protocol;
 mod reader;
@@ -33,6 +35,7 @@ pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
 pub use exchange::{Route, Traffic};
+pub use health::{Dependency, Health, Monitor};
 pub use reader::{Answer, Pages, Pin, ReadError, Reader, Wanted};
 pub use results::{
     Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, Summary, Threshold, VertexResult, WorkerReport,

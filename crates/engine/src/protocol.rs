@@ -72,4 +72,6 @@ pub(crate) enum ToWorker {
     Judge { position: Position, intent: Intent, budgets: SourceBudgets },
     /// Likewise a `Vec<SourceReport>`.
     Sources { position: Position, page: SourcePage },
+    /// Whether it takes part in the newest epoch that it knows, or else why not, as a `Result<(), String>`.
+    IsAtWork,
 }

@@ -86,6 +86,10 @@ impl AlertFeed {
     async fn publish(&self, producer: &FutureProducer, event: &AlertEvent) -> Result<(), Error> {
         let records: Vec<_> = match *event {
             AlertEvent::Progress { .. } => Vec::new(),
+            AlertEvent::Delayed { ref health, .. } => {
+                tracing::warn!("alerts are delayed; {health}");
+                Vec::new()
+            }
             AlertEvent::Alerts { superstep, cutoff, ref alerts } => {
                 let record =
                     |&alert: &Alert| (None, alert.profile.id.to_string(), json(&Crossing { superstep, cutoff, alert }));

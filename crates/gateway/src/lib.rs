@@ -5,6 +5,7 @@
 
 mod admission;
 mod entries;
+mod health;
 mod http;
 mod imports;
 mod inquiry;

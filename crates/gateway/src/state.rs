@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::Wanted;
-use tidewater_engine::{self as engine, Answer, ControlError, ReadError, Reader, Summary};
+use tidewater_engine::{self as engine, Answer, ControlError, Health, Monitor, ReadError, Reader, Summary};
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
@@ -51,6 +51,7 @@ pub struct Shared {
     pub shared_pins: SharedPins,
     admission: Mutex<Admission>,
     reader: SetOnce<Reader>,
+    monitor: SetOnce<Monitor>,
 }
 
 impl Shared {
@@ -75,6 +76,7 @@ impl Shared {
             shared_pins: SharedPins::default(),
             admission: Mutex::default(),
             reader: SetOnce::new(),
+            monitor: SetOnce::new(),
         }
     }
 
@@ -84,7 +86,8 @@ impl Shared {
             Ok(reader) => reader,
             Err(error) => return error,
         };
-        assert!(self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
+        let is_first = self.monitor.set(Monitor::start(&self.host, &reader)).is_ok();
+        assert!(is_first && self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
         tokio::select! {
             failure = self.timeline.follow(&reader) => failure,
             never = self.sweep(&reader) => match never {},
@@ -126,7 +129,10 @@ impl Shared {
         let reader = self.reader(wait).await?;
         let Wanted { min_superstep, min_cutoff, .. } = wanted;
         let wanted = engine::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
-        question(reader, wanted).await.map_err(|error| self.ensure_running().err().unwrap_or_else(|| error.into()))
+        question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
+            (ReadError::UnknownProgram(_), _) | (_, Health::Running) => error.into(),
+            (_, health) => Refusal::unavailable(format!("{error}; {health}")),
+        })
     }
 
     /// The newest figures at hand. They are for gauges and back-pressure, never for an answer.
@@ -140,12 +146,25 @@ impl Shared {
         Ok(self.reader(START_WAIT).await?.summary(wanted).await?.value)
     }
 
-    pub fn halted(&self) -> Option<String> {
-        self.reader.get()?.control().read(|state| state.halted.clone())
+    pub fn health(&self) -> Health {
+        self.monitor.get().map_or(Health::Starting, Monitor::health)
+    }
+
+    /// How long the oldest update that no superstep has is known to have waited.
+    pub fn behind(&self) -> Duration {
+        self.monitor.get().map_or(Duration::ZERO, Monitor::behind)
+    }
+
+    /// The newest epoch, whether or not it has completed a superstep.
+    pub fn claimed_epoch(&self) -> u64 {
+        self.reader.get().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
     }
 
     pub fn ensure_running(&self) -> Result<(), Refusal> {
-        self.halted().map_or(Ok(()), |why| Err(Refusal::unavailable(format!("the cluster has halted: {why}"))))
+        match self.health() {
+            halted @ Health::Halted(_) => Err(Refusal::unavailable(halted)),
+            _ => Ok(()),
+        }
     }
 
     /// No write is taken until it is known whether the cluster has a window,

@@ -84,6 +84,11 @@ fn losing_the_active_coordinator_costs_no_epoch() {
 }
 
 #[test]
+fn gateways_say_what_is_wrong_even_on_an_idle_cluster() {
+    passes(Scenario::HonestGateways, 70, &[]);
+}
+
+#[test]
 fn a_dead_store_does_not_stop_supersteps() {
     passes(Scenario::DeadStore, 20, &[]);
 }

@@ -1,6 +1,6 @@
 """A client for Tidewater that retries safely, fails over between gateways and never reads backwards."""
 
-from .alerts import Alert, Alerts, Event, Gap, Progress
+from .alerts import Alert, Alerts, Delayed, Event, Gap, Progress
 from .answers import (
     Community,
     Contact,
@@ -9,6 +9,7 @@ from .answers import (
     Edge,
     Explanation,
     Found,
+    Health,
     Profile,
     Ring,
     RingParts,
@@ -30,6 +31,7 @@ __all__ = [
     "Contact",
     "Contacts",
     "Contributor",
+    "Delayed",
     "Edge",
     "Event",
     "Expire",
@@ -37,6 +39,7 @@ __all__ = [
     "Flag",
     "Found",
     "Gap",
+    "Health",
     "Insert",
     "Profile",
     "Progress",

@@ -29,6 +29,14 @@ class Progress(msgspec.Struct, frozen=True, tag="progress"):
     superstep: int
 
 
+class Delayed(msgspec.Struct, frozen=True, tag="delayed"):
+    """Results are held up, so quiet does not mean that nothing has happened. It comes in place of `Progress`."""
+
+    superstep: int
+    state: str
+    detail: str
+
+
 class Gap(msgspec.Struct, frozen=True, tag="gap"):
     """The crossings after `after`, up to `superstep`, are not known. Read the present scores to catch up."""
 
@@ -36,7 +44,7 @@ class Gap(msgspec.Struct, frozen=True, tag="gap"):
     superstep: int
 
 
-Event = Alerts | Progress | Gap
+Event = Alerts | Progress | Delayed | Gap
 
 _DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

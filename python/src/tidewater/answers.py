@@ -10,9 +10,18 @@ class Stamp(Struct, frozen=True):
     cutoff: int
 
 
+class Health(Struct, frozen=True):
+    """Whether results are keeping up. `state` is "running" if so, and docs/operations.md lists the others."""
+
+    state: str
+    detail: str
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
+    health: Health
+    behind_ms: int
     vertices: int
     edges: int
     cut: float

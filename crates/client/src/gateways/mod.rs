@@ -12,7 +12,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tidewater_api::Problem;
 
-use self::pulse::Pulse;
+use self::pulse::{Condition, Pulse};
 use crate::{Client, Credentials, Error};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -163,7 +163,9 @@ impl Client {
                     Ok(answer) => return Ok(answer),
                     Err(failure) => failure,
                 },
-                () = gateway.outlived(&self.gateways.all) => silent("it seems to be frozen"),
+                condition = gateway.outdone(&self.gateways.all) => {
+                    silent(if condition == Condition::Silent { "it seems to be frozen" } else { "it is not ready" })
+                }
                 () = tokio::time::sleep(limit) => silent("timed out"),
             };
             if matches!(error, Error::Unreachable { .. }) {

@@ -1,13 +1,13 @@
-//! Telling a frozen gateway from a slow request.
+//! Telling a frozen or cut-off gateway from a slow request.
 //!
 //! A request may rightly take long, waiting for a superstep or for the log, so its own time limit has to be generous.
-//! But a gateway that runs answers `/healthz` at once. So a request that is overdue has its gateway's pulse taken.
+//! But a gateway that runs answers `/readyz` at once. So a request that is overdue has its gateway's pulse taken.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
 use super::Gateway;
 
@@ -15,17 +15,25 @@ use super::Gateway;
 const INTERVAL: Duration = Duration::from_millis(300);
 const PULSE_LIMIT: Duration = Duration::from_secs(1);
 
-/// What is known of whether one gateway runs.
+/// How a gateway is, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    Silent,
+    Unready,
+    Ready,
+}
+
+/// What is known of how one gateway is.
 #[derive(Default)]
 pub struct Pulse {
-    /// When it was last taken, and whether there was one. Locked meanwhile, so that overdue requests share the answer.
-    taken: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    /// When it was last taken, and what it showed. Locked meanwhile, so that overdue requests share the answer.
+    taken: tokio::sync::Mutex<Option<(Instant, Condition)>>,
     /// Set while others are preferred: when to ask again.
     avoided_until: Mutex<Option<Instant>>,
 }
 
 impl Gateway {
-    /// Prefers other gateways until this one has a pulse again.
+    /// Prefers other gateways until this one is ready again.
     pub fn avoid(&self) {
         *self.pulse.avoided_until.lock() = Some(Instant::now() + PULSE_LIMIT);
     }
@@ -37,39 +45,45 @@ impl Gateway {
         if *until <= Instant::now() {
             *until = Instant::now() + PULSE_LIMIT;
             let gateway = Arc::clone(self);
-            tokio::spawn(async move { gateway.has_pulse().await });
+            tokio::spawn(async move { gateway.condition().await });
         }
         true
     }
 
-    /// Returns once this gateway has no pulse and one of `all` has. If none has, it may be the client that is slow.
-    pub async fn outlived(&self, all: &[Arc<Self>]) {
+    /// Returns how this gateway is, once one of `all` is better. If none is, it may be the client that is slow.
+    pub async fn outdone(&self, all: &[Arc<Self>]) -> Condition {
         let others = || all.iter().filter(|other| !std::ptr::eq(other.as_ref(), self));
         loop {
             tokio::time::sleep(INTERVAL).await;
-            if others().next().is_some() && !self.has_pulse().await {
+            if others().next().is_some()
+                && let own @ (Condition::Silent | Condition::Unready) = self.condition().await
+            {
                 for other in others() {
-                    if other.has_pulse().await {
-                        return;
+                    if other.condition().await > own {
+                        return own;
                     }
                 }
             }
         }
     }
 
-    async fn has_pulse(&self) -> bool {
+    async fn condition(&self) -> Condition {
         let mut taken = self.pulse.taken.lock().await;
-        if let Some((_, has_pulse)) = taken.filter(|(at, _)| at.elapsed() < INTERVAL) {
-            return has_pulse;
+        if let Some((_, condition)) = taken.filter(|(at, _)| at.elapsed() < INTERVAL) {
+            return condition;
         }
-        let has_pulse = self.request(Method::GET, "/healthz").timeout(PULSE_LIMIT).send().await.is_ok();
-        *taken = Some((Instant::now(), has_pulse));
-        if has_pulse {
+        let condition = match self.request(Method::GET, "/readyz").timeout(PULSE_LIMIT).send().await {
+            Err(_) => Condition::Silent,
+            Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Condition::Unready,
+            Ok(_) => Condition::Ready,
+        };
+        *taken = Some((Instant::now(), condition));
+        if condition == Condition::Ready {
             *self.pulse.avoided_until.lock() = None;
         } else {
             self.avoid();
         }
-        has_pulse
+        condition
     }
 }
 
@@ -97,6 +111,35 @@ mod tests {
         let batch = Batch::numbered(Source::new("test").unwrap(), 0, [Change::Flag(1)]);
         let outcome = client.write(&batch).await;
         assert!(matches!(&outcome, Err(Error::Unreachable { reason, .. }) if reason.contains("frozen")), "{outcome:?}");
+        for _ in 0..4 {
+            assert!(matches!(client.status(crate::Wanted::LATEST).await, Err(Error::Refused(it)) if it.status == 418));
+        }
+    }
+
+    /// Answers `/readyz` with one status, and anything else with another, or never.
+    fn gateway(ready: u16, other: Option<u16>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let mut unanswered = Vec::new();
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                match if head.contains("/readyz") { Some(ready) } else { other } {
+                    Some(status) => write!(stream, "HTTP/1.1 {status} \r\nconnection: close\r\n\r\n").unwrap(),
+                    None => unanswered.push(stream),
+                }
+            }
+        });
+        url
+    }
+
+    #[tokio::test]
+    async fn a_gateway_that_is_cut_off_is_left_for_one_that_is_ready() {
+        let client = Client::new([gateway(503, None), gateway(200, Some(418))]).unwrap();
+        let client = client.with_patience(std::time::Duration::ZERO);
+        let outcome = client.status(crate::Wanted::LATEST).await;
+        assert!(matches!(&outcome, Err(Error::Unreachable { reason, .. }) if reason.contains("ready")), "{outcome:?}");
         for _ in 0..4 {
             assert!(matches!(client.status(crate::Wanted::LATEST).await, Err(Error::Refused(it)) if it.status == 418));
         }

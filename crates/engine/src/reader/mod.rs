@@ -77,6 +77,7 @@ pub struct Reader {
 struct Shared {
     host: Host,
     control: Control,
+    first_floor: Superstep,
     view: Watched<View>,
 }
 
@@ -110,7 +111,7 @@ impl Reader {
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
         let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
-        let shared = Arc::new(Shared { host, control, view });
+        let shared = Arc::new(Shared { host, control, first_floor: view.with(|view| view.floor), view });
         let watcher = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).watch());
         Ok(Self { shared, _watcher: Arc::new(watcher) })
     }
@@ -125,6 +126,11 @@ impl Reader {
     pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
         let newest = self.shared.view.with(|view| view.newest.clone())?;
         Some(Answer { stamp: newest.summary.stamp, layout: newest.layout, value: newest.summary })
+    }
+
+    /// It has nothing to answer from until this superstep or a later one has completed.
+    pub(crate) fn first_floor(&self) -> Superstep {
+        self.shared.first_floor
     }
 
     /// A superstep's figures.

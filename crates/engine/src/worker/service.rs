@@ -40,6 +40,7 @@ impl Shared {
                 respond(&())
             }
             ToWorker::ReachesLogs => respond(&self.reaches_logs().await),
+            ToWorker::IsAtWork => respond(&self.is_at_work()),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
             ToWorker::Vertex { proof, id } => {
                 respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))
@@ -67,6 +68,14 @@ impl Shared {
                 None => respond(&None::<()>),
             },
         }
+    }
+
+    fn is_at_work(&self) -> Result<(), String> {
+        self.status.with(|status| match (&status.control.epoch, &status.trouble) {
+            (_, Some(trouble)) => Err(format!("has given up ({})", trouble.reason)),
+            (Some(epoch), None) if epoch.members.contains(&self.config.member) => Ok(()),
+            _ => Err("has restarted or been left out".into()),
+        })
     }
 
     async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {

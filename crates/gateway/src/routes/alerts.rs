@@ -13,12 +13,13 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{Alert, AlertEvent, Wanted};
-use tidewater_engine::{self as engine, Crossing, Crossings, Layout, ReadError, Reader, Threshold};
+use tidewater_engine::{self as engine, Crossing, Crossings, Health, Layout, ReadError, Reader, Threshold};
 use tidewater_model::Superstep;
 use tidewater_programs::scoring::SCORE_MAX;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
+use crate::health::describe;
 use crate::http::Query;
 use crate::inquiry::{SCORE, fraud_program, profile};
 use crate::limits::{FEED_LIFE, FEED_PAUSE, FEEDS_MAX};
@@ -42,7 +43,8 @@ pub struct Subscription {
 /// A feed of the scores that cross a threshold
 ///
 /// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes,
-/// and clients then resume it.
+/// and clients then resume it. It also ends, and is refused, while this gateway cannot hear from every worker, so
+/// that clients try another.
 #[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
     params(Subscription, ("Last-Event-ID" = Option<u64>, Header), Wanted),
     responses((status = OK, description = "The events", content((AlertEvent = "text/event-stream")))),
@@ -60,15 +62,20 @@ pub async fn alerts(
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     fraud_program(&newest.layout)?;
+    let health = shared.health();
+    if !can_follow(&health) {
+        return Err(Refusal::unavailable(health));
+    }
     let busy = |_| Refusal::busy(format!("this gateway is serving {FEEDS_MAX} feeds"));
     let feed = Feed {
         _room: Arc::clone(&shared.feeds).try_acquire_owned().map_err(busy)?,
         reader: shared.reader(wanted.wait()).await?.clone(),
+        shared: Arc::clone(&shared),
         threshold,
         told: after.unwrap_or(newest.stamp.superstep),
         opened: Instant::now(),
     };
-    let opening = vec![AlertEvent::Progress { superstep: feed.told }];
+    let opening = [AlertEvent::Progress { superstep: feed.told }].into_iter().chain(feed.delay(&health)).collect();
     let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
     let events = stream::iter([opening]).chain(rest).flat_map(stream::iter);
     let frame =
@@ -82,7 +89,13 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Superstep>, Refusal> {
     superstep.map(Some).ok_or_else(|| Refusal::malformed("Last-Event-ID is the number of a superstep"))
 }
 
+/// Crossings need every home. If one is out of this gateway's reach, it may not be out of another's.
+fn can_follow(health: &Health) -> bool {
+    health.is_ready() && !matches!(health, Health::WorkerDown { .. })
+}
+
 struct Feed {
+    shared: Arc<Shared>,
     reader: Reader,
     threshold: u64,
     /// The client has been told all that there is to tell up to here.
@@ -99,8 +112,9 @@ impl Feed {
         let wanted = engine::Wanted { wait: QUIET_LIMIT, ..engine::Wanted::default() };
         while self.opened.elapsed() < FEED_LIFE {
             tokio::time::sleep(FEED_PAUSE).await;
-            let events = match self.reader.crossings(self.told, wanted, threshold).await {
-                Ok(run) => self.tell(&run),
+            let outcome = self.reader.crossings(self.told, wanted, threshold).await;
+            let events = match &outcome {
+                Ok(run) => self.tell(run),
                 Err(ReadError::NotYet | ReadError::Unavailable) => Vec::new(),
                 Err(ReadError::UnknownProgram(_)) => return None,
             };
@@ -108,10 +122,18 @@ impl Feed {
                 return Some(events);
             }
             if began.elapsed() >= QUIET_LIMIT {
-                return Some(vec![AlertEvent::Progress { superstep: self.told }]);
+                let health = Some(self.shared.health()).filter(can_follow)?;
+                // Homes that withhold their crossings are no sign of progress, whatever the probes have found so far.
+                let progress = || AlertEvent::Progress { superstep: self.told };
+                let is_heard = !matches!(outcome, Err(ReadError::Unavailable));
+                return self.delay(&health).or_else(|| is_heard.then(progress)).map(|event| vec![event]);
             }
         }
         None
+    }
+
+    fn delay(&self, health: &Health) -> Option<AlertEvent> {
+        (*health != Health::Running).then(|| AlertEvent::Delayed { superstep: self.told, health: describe(health) })
     }
 
     fn tell(&mut self, run: &Crossings) -> Vec<AlertEvent> {

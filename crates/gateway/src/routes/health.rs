@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use tidewater_api::Wanted;
+use serde::Deserialize;
+use tidewater_engine::Health;
+use utoipa::IntoParams;
 
+use crate::health::describe;
+use crate::http::Query;
 use crate::refusal::Refusal;
 use crate::security::tokens::TokenFault;
 use crate::state::Shared;
@@ -17,17 +21,34 @@ pub async fn alive() -> &'static str {
     "ok\n"
 }
 
-/// Whether this gateway knows a completed superstep of a running cluster
-#[utoipa::path(get, path = "/readyz", tag = "Operations", security(()),
-    responses((status = OK, description = "It does")),
+/// How much to ask of the cluster.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Standard {
+    /// Answer 503 in every state but `running`. That suits a monitor, and not a load balancer.
+    #[serde(default)]
+    strict: bool,
+}
+
+/// Whether clients should be sent to this gateway
+///
+/// Not while it is starting or cut off, or the cluster has halted. Trouble that every gateway shares, such as a
+/// recovery, leaves it ready, since reads and writes go on. Either way the answer names the state, as the status does.
+#[utoipa::path(get, path = "/readyz", tag = "Operations", security(()), params(Standard),
+    responses((status = OK, description = "They should. The state, and why", body = String)),
 )]
-pub async fn ready(State(shared): State<Arc<Shared>>) -> Result<String, Refusal> {
-    shared.ensure_running()?;
-    shared.read(Wanted { wait_ms: 500, ..Wanted::LATEST }, |reader, wanted| reader.summary(wanted)).await?;
+pub async fn ready(
+    State(shared): State<Arc<Shared>>,
+    Query(Standard { strict }): Query<Standard>,
+) -> Result<String, Refusal> {
+    let health = shared.health();
+    let is_well = if strict { health == Health::Running } else { health.is_ready() };
+    let health = describe(&health);
     match shared.token_fault() {
-        None => Ok("ok\n".into()),
+        _ if !is_well => Err(Refusal::unavailable(health)),
+        None => Ok(format!("{health}\n")),
         // Every gateway has the same file, so one slip in it must not take them all out of service.
-        Some(fault @ TokenFault::BadLines { .. }) => Ok(format!("ok, but {fault}\n")),
-        Some(fault @ TokenFault::Unreadable(_)) => Err(Refusal::unavailable(fault)),
+        Some(fault @ TokenFault::BadLines { .. }) if !strict => Ok(format!("{health}, but {fault}\n")),
+        Some(fault) => Err(Refusal::unavailable(fault)),
     }
 }

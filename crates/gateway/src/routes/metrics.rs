@@ -11,10 +11,11 @@ use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidewater_engine::{Answer, Summary, Traffic};
 
+use crate::health;
 use crate::refusal::Refusal;
 use crate::state::Shared;
 
@@ -40,19 +41,26 @@ pub async fn measure(State(shared): State<Arc<Shared>>, request: Request, next: 
 fn render(shared: &Shared) -> Result<String, fmt::Error> {
     let mut registry = Registry::with_prefix("tidewater");
     let (age, updates) = shared.admission().lag(Instant::now());
+    let behind = shared.behind().as_secs_f64();
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
     gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
     let (checkpoint_cutoff, checkpoint_age) = shared.metrics.checkpoint();
     gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
     gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
-    gauge("halted", "1 if the cluster has stopped for good", shared.halted().is_some().into());
     gauge(
         "gateway_tokens_faulty",
         "1 while the file of tokens has a bad line or cannot be read",
         shared.token_fault().is_some().into(),
     );
     gauge("gateway_audit_failing", "1 while the audit trail cannot be written", shared.audit.is_failing().into());
+    gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
+    gauge("epoch", "Counts recoveries and changes of workers, as they begin", shared.claimed_epoch() as f64);
+    let (present, states) = (health::state(&shared.health()), Family::<[(&str, &str); 1], Gauge>::default());
+    for state in tidewater_api::State::ALL {
+        states.get_or_create(&[("state", state.name())]).set((state == present).into());
+    }
+    registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
     if let Some(latest) = shared.latest() {
         describe_cluster(&mut registry, &latest);
     }
@@ -61,14 +69,13 @@ fn render(shared: &Shared) -> Result<String, fmt::Error> {
     shared.metrics.conclude(text)
 }
 
-fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summary }: &Answer<Arc<Summary>>) {
+fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. }: &Answer<Arc<Summary>>) {
     let mebibytes = || summary.workers.iter().map(|worker| worker.resident_mebibytes);
     let largest = mebibytes().max().unwrap_or(0);
     for (name, help, value) in [
         ("superstep", "The newest completed superstep", stamp.superstep as f64),
         ("cutoff", "Its cutoff", stamp.cutoff as f64),
         ("superstep_seconds", "How long it took", summary.duration.as_secs_f64()),
-        ("epoch", "Counts recoveries and changes of workers", layout.epoch.number as f64),
         ("workers", "Workers that share the graph", summary.workers.len() as f64),
         ("vertices", "Vertices in the graph", stamp.vertices as f64),
         ("edges", "Directed edges in the graph", summary.edges() as f64),

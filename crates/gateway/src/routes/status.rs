@@ -1,13 +1,14 @@
 //! The state of the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus};
-use tidewater_engine::{Answer, ControlState, Layout, Member, Summary, Traffic, WorkerReport};
+use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
 use utoipa::IntoParams;
 
 use crate::http::Query;
@@ -34,7 +35,8 @@ pub async fn status(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value: summary } = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let mut status = shared.reader(wanted.wait()).await?.control().read(|state| describe(&summary, &layout, state));
+    let (control, health) = (shared.reader(wanted.wait()).await?.control(), (shared.health(), shared.behind()));
+    let mut status = control.read(|state| describe(&summary, &layout, state, health));
     if detail.workers {
         status.workers = layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect();
     }
@@ -60,13 +62,20 @@ pub async fn timeline(State(shared): State<Arc<Shared>>, Query(since): Query<Sin
     Json(shared.timeline.since(since.after_ms))
 }
 
-fn describe(summary: &Summary, layout: &Layout, control: &ControlState) -> Status {
+fn describe(
+    summary: &Summary,
+    layout: &Layout,
+    control: &ControlState,
+    (health, behind): (Health, Duration),
+) -> Status {
     let programs = layout.schemas.iter().map(|schema| ProgramInfo {
         name: schema.name.clone(),
         rounds: schema.rounds,
         columns: schema.columns.iter().map(|column| column.name.clone()).collect(),
     });
     Status {
+        health: crate::health::describe(&health),
+        behind_ms: behind.as_millis() as u64,
         vertices: summary.stamp.vertices,
         edges: summary.edges(),
         cut: summary.cut(),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use self::drills::{nodes, storage};
+use self::drills::{health, nodes, storage};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -47,6 +47,8 @@ pub enum Scenario {
     CrashLoop,
     /// Losing the active coordinator costs no epoch
     LostCoordinator,
+    /// Gateways say what is wrong, with the cluster or with their way to it
+    HonestGateways,
     /// A dead store does not stop supersteps
     DeadStore,
     /// Full memory is reported, migration pauses, and a worker retires
@@ -82,6 +84,7 @@ impl Scenario {
             Self::LateFrames => nodes::late_frames(load).await,
             Self::CrashLoop => nodes::crash_loop(load).await,
             Self::LostCoordinator => nodes::lost_coordinator(load).await,
+            Self::HonestGateways => health::honest_gateways(load).await,
             Self::DeadStore => storage::dead_store(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::ChangedLog => storage::changed_log(load).await,

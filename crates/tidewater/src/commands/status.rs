@@ -3,7 +3,7 @@
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
-use tidewater_client::{Stamped, Status, Wanted, WorkerStatus};
+use tidewater_client::{Stamped, State, Status, Wanted, WorkerStatus};
 
 use super::migration::describe_cap;
 use crate::connection::Connection;
@@ -31,11 +31,11 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
 }
 
 fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> String {
-    let state = match &status.halted {
-        Some(why) => format!("HALTED: {why}"),
-        None if status.memory_full => "refusing inserts, because memory is full".into(),
-        None if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
-        None => "running".into(),
+    let state = match status.health.state {
+        state if state != State::Running => format!("{}: {}", state.name().to_uppercase(), status.health.detail),
+        _ if status.memory_full => "refusing inserts, because memory is full".into(),
+        _ if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
+        _ => "running".into(),
     };
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");
     let window = |seconds: u32| humantime::format_duration(std::time::Duration::from_secs(seconds.into())).to_string();

@@ -26,7 +26,7 @@ async fn news(feed: &mut Alerts) -> AlertEvent {
     let first_news = async {
         loop {
             match feed.next().await.unwrap() {
-                AlertEvent::Progress { .. } => {}
+                AlertEvent::Progress { .. } | AlertEvent::Delayed { .. } => {}
                 event => return event,
             }
         }

@@ -42,6 +42,41 @@ async fn every_metric_that_is_named_is_served() {
 }
 
 #[tokio::test]
+async fn every_report_says_that_results_have_stopped_though_no_coordinator_does() {
+    let cluster = start(&["--workers", "2"]).await;
+    await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
+    let other = Client::new(&cluster.gateways()[1..]).unwrap();
+
+    let frozen = ["coordinator-0", "coordinator-1", "worker-1"].map(|name| cluster.node(name));
+    frozen.iter().for_each(|node| node.freeze());
+    await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
+    other.write(&Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)])).await.unwrap();
+    await_metric(&cluster, "tidewater_behind_seconds", |behind| behind > 1.0).await;
+    let (ready, words) = (get(&cluster, "/readyz").await, "worker-1 does not answer");
+    assert!(ready.status == 200 && ready.text().starts_with("degraded"), "{}", ready.text());
+    get(&cluster, "/readyz?strict=true").await.assert_refused(503, words);
+    get(&cluster, "/v1/alerts?threshold=900").await.assert_refused(503, words);
+    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=0").await.assert_refused(503, words);
+    assert_eq!(get(&cluster, "/v1/status").await.json()["health"]["state"], "degraded");
+    assert!(run(&cluster, &["status"]).unwrap().contains("DEGRADED"));
+
+    frozen.iter().for_each(|node| node.thaw());
+    await_position(&cluster, 1).await;
+    await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
+}
+
+#[tokio::test]
+async fn a_feed_ends_when_its_gateway_hears_no_worker() {
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = request(&cluster, Method::GET, "/v1/alerts?threshold=900").send().await.unwrap();
+    assert_eq!(feed.status(), 200);
+    cluster.node("worker-0").freeze();
+    tokio::time::timeout(PATIENCE, feed.text()).await.expect("the feed goes on").unwrap();
+    get(&cluster, "/readyz").await.assert_refused(503, "cut_off");
+    cluster.node("worker-0").thaw();
+}
+
+#[tokio::test]
 async fn checkpoints_age_while_the_store_refuses_them_and_reads_stay_fresh() {
     let cluster = start(&["--workers", "2", "--checkpoint-interval", "100ms"]).await;
     let position = apply(&cluster, "a", &test_vector()).await as f64;

@@ -64,7 +64,7 @@ async fn monitors_and_generators_find_what_they_need() {
     apply(&cluster, "a", &test_vector()).await;
     assert_eq!([get(&cluster, "/healthz").await.status, get(&cluster, "/readyz").await.status], [200, 200]);
     let metrics = get(&cluster, "/metrics").await;
-    for expected in ["\ntidewater_edges 10.0\n", r#"_count{route="/readyz",status="200"} 1"#, "{kind=\"values\"}"] {
+    for expected in ["\ntidewater_edges 10.0\n", r#"_count{route="/healthz",status="200"} 1"#, "{kind=\"values\"}"] {
         assert!(metrics.text().contains(expected), "{expected} is not in {}", metrics.text());
     }
 

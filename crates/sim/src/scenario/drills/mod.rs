@@ -1,5 +1,6 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
+pub(super) mod health;
 pub(super) mod nodes;
 pub(super) mod storage;
 

@@ -1,0 +1,191 @@
+//! Whether results are keeping up, as one gateway sees it. Every report of the cluster's state comes from here.
+//!
+//! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
+//! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
+//! `evidence.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision of the engine's.
+
+mod evidence;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all, join4};
+use parking_lot::Mutex;
+use tidewater_host::{Host, Log};
+
+use self::evidence::{Evidence, Known, Reach, RollCall};
+use crate::calls::ask;
+use crate::protocol::ToWorker;
+use crate::tasks::Task;
+use crate::{Epoch, Reader};
+
+const PROBE_PAUSE: Duration = Duration::from_secs(1);
+const PROBE_LIMIT: Duration = Duration::from_secs(3);
+
+/// The state of the cluster and of the way to it. Where several of these hold, the first is reported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Health {
+    /// It has stopped until an operator acts.
+    Halted(String),
+    /// This gateway reaches no worker, or cannot reach a log that workers can.
+    CutOff(Dependency),
+    /// This gateway has no superstep to answer from yet.
+    Starting,
+    /// An epoch has been claimed, and has completed no superstep yet.
+    Recovering { epoch: u64, reason: String },
+    /// A log does not answer this gateway, and is not known to answer anyone else.
+    LogDown(Dependency),
+    /// A worker is not at work or does not answer, and has not been replaced.
+    WorkerDown { name: String, why: String },
+    /// An update has waited this long for a superstep.
+    Stale(Duration),
+    /// It runs, but has needed so many epochs lately that it will hardly last.
+    Unstable { epochs: usize, reason: String },
+    /// None of the above.
+    Running,
+}
+
+/// Something that a gateway needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Dependency {
+    Workers,
+    UpdateLog,
+    ControlLog,
+}
+
+impl Health {
+    /// Whether clients should be sent to this gateway.
+    ///
+    /// Trouble that all gateways share, and through which they still answer, leaves them ready. Otherwise a load
+    /// balancer would drop them all at once, and turn every recovery into an outage.
+    pub fn is_ready(&self) -> bool {
+        !matches!(self, Self::Halted(_) | Self::CutOff(_) | Self::Starting)
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Halted(reason) => write!(out, "the cluster has halted: {reason}"),
+            Self::CutOff(Dependency::Workers) => write!(out, "this gateway can reach no worker"),
+            Self::CutOff(log) => write!(out, "this gateway cannot reach {log}, though workers can"),
+            Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
+            Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
+            Self::LogDown(log) => write!(out, "{log} does not answer"),
+            Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
+            Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
+            Self::Unstable { epochs, reason } => write!(out, "{epochs} epochs began lately, the last because {reason}"),
+            Self::Running => write!(out, "results are up to date"),
+        }
+    }
+}
+
+impl fmt::Display for Dependency {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Workers => "the workers",
+            Self::UpdateLog => "the update log",
+            Self::ControlLog => "the control log",
+        })
+    }
+}
+
+/// Keeps a [`Health`] at hand, so that asking for it never waits and never loads the cluster.
+pub struct Monitor {
+    shared: Arc<Shared>,
+    _probes: Task,
+}
+
+struct Shared {
+    host: Host,
+    reader: Reader,
+    evidence: Mutex<Evidence>,
+}
+
+impl Monitor {
+    /// Starts to probe the cluster that `reader` reads.
+    pub fn start(host: &Host, reader: &Reader) -> Self {
+        let shared = Arc::new(Shared { host: host.clone(), reader: reader.clone(), evidence: Mutex::default() });
+        let probing = Arc::clone(&shared);
+        let probes = Task::spawn(&*host.runtime, async move {
+            let updates = probing.probe_log(Dependency::UpdateLog, &*probing.host.updates);
+            let control = probing.probe_log(Dependency::ControlLog, &*probing.host.control);
+            join4(updates, control, probing.call_roll(), probing.count_epochs()).await;
+        });
+        Self { shared, _probes: probes }
+    }
+
+    /// The state just now. It can lag the truth by a probe: about a second, or four if the probe goes unanswered.
+    pub fn health(&self) -> Health {
+        let known = self.shared.known();
+        self.shared.evidence.lock().judge(&known, self.shared.host.runtime.now())
+    }
+
+    /// How long the oldest update that no superstep has is known to have been in the log, whoever wrote it.
+    pub fn behind(&self) -> Duration {
+        let known = self.shared.known();
+        self.shared.evidence.lock().behind(&known, self.shared.host.runtime.now())
+    }
+}
+
+impl Shared {
+    fn known(&self) -> Known {
+        let latest = self.reader.latest().filter(|latest| latest.stamp.superstep >= self.reader.first_floor());
+        self.reader.control().read(|state| Known {
+            completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
+            cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
+            claimed: state.epoch.clone(),
+            halted: state.halted.clone(),
+            control_position: state.position,
+        })
+    }
+
+    async fn probe_log(&self, which: Dependency, log: &dyn Log) {
+        let (runtime, mut do_workers_reach_it) = (&self.host.runtime, false);
+        loop {
+            let reach = match runtime.within(PROBE_LIMIT, log.end()).await {
+                Some(Ok(end)) => Reach::EndsAt(end),
+                // Failing both before and after a worker's success is what tells this from an outage that just ended.
+                _ if do_workers_reach_it => Reach::CutOff,
+                _ => Reach::Down,
+            };
+            let known = self.known();
+            self.evidence.lock().note_log(which, reach, &known, runtime.now());
+            let second_opinion = async {
+                let Some(epoch) = known.claimed.filter(|_| !matches!(reach, Reach::EndsAt(_))) else { return false };
+                self.does_any_worker_reach_logs(&epoch).await
+            };
+            (do_workers_reach_it, ()) = join(second_opinion, runtime.sleep(PROBE_PAUSE)).await;
+        }
+    }
+
+    async fn does_any_worker_reach_logs(&self, epoch: &Epoch) -> bool {
+        let question = |rank: usize| ask(&self.host, &epoch.members[rank].address, &ToWorker::ReachesLogs, PROBE_LIMIT);
+        join_all(epoch.witnesses(&[]).map(question)).await.contains(&Some(true))
+    }
+
+    async fn call_roll(&self) {
+        loop {
+            let Known { claimed, completed_epoch, .. } = self.known();
+            if let Some(epoch) = claimed {
+                let members = epoch.members.iter();
+                let asking = members.map(|member| ask(&self.host, &member.address, &ToWorker::IsAtWork, PROBE_LIMIT));
+                let answers = join_all(asking).await;
+                self.evidence.lock().note_roll_call(RollCall::new(&epoch, completed_epoch, answers));
+            }
+            self.host.runtime.sleep(PROBE_PAUSE).await;
+        }
+    }
+
+    async fn count_epochs(&self) {
+        let control = self.reader.control();
+        // The first epoch is no recovery, and of those before this gateway started, the times are not known.
+        for number in control.read(|state| state.epoch_number()).max(1).. {
+            control.epoch_after(number).await;
+            self.evidence.lock().note_epoch(self.host.runtime.now());
+        }
+    }
+}
