@@ -27,6 +27,7 @@ mod results;
 mod settings;
 mod sources;
 mod tasks;
+mod turns;
 mod watched;
 mod worker;
 

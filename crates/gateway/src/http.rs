@@ -1,7 +1,10 @@
 //! Taking requests apart, with every failure a [`Refusal`].
 
+use std::convert::Infallible;
+use std::sync::Arc;
+
 use axum::body::Body;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
@@ -9,9 +12,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use tidewater_model::VertexId;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::limits::BodyLimits;
+use crate::budget::{Account, Lease};
+use crate::limits::{BodyLimits, SMALL_BODY};
 use crate::refusal::Refusal;
 
 /// The query string, or the part of it that `T` names.
@@ -61,19 +64,28 @@ pub fn media_type(headers: &HeaderMap) -> String {
     value.split(';').next().unwrap_or_default().trim().to_ascii_lowercase()
 }
 
-/// Receives bodies of one kind within its limits.
-pub struct Intake {
-    limits: BodyLimits,
-    room: Semaphore,
+/// A request's body, which has yet to arrive.
+pub struct Upload {
+    body: Body,
+    account: Arc<Account>,
 }
 
-/// A whole body. It counts against its [`Intake`] until it is dropped.
-pub struct Received<'a> {
+impl<S: Send + Sync> FromRequest<S> for Upload {
+    type Rejection = Infallible;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Infallible> {
+        let account = request.extensions().get::<Arc<Account>>().expect("every request is metered").clone();
+        Ok(Self { body: request.into_body(), account })
+    }
+}
+
+/// A whole body. It counts against its sender's budget until it is dropped.
+pub struct Received {
     pub bytes: Bytes,
-    _held: SemaphorePermit<'a>,
+    _held: Lease,
 }
 
-impl Received<'_> {
+impl Received {
     pub fn json<T: DeserializeOwned>(&self, headers: &HeaderMap) -> Result<T, Refusal> {
         if media_type(headers) != "application/json" {
             return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body as application/json"));
@@ -82,39 +94,38 @@ impl Received<'_> {
     }
 }
 
-impl Intake {
-    pub fn new(limits: BodyLimits) -> Self {
-        Self { limits, room: Semaphore::new(limits.held_bytes_max) }
-    }
-
-    pub async fn receive(&self, body: Body) -> Result<Received<'_>, Refusal> {
-        let late = || format!("the body did not arrive within {:?}; send less at a time", self.limits.arrival);
-        let whole = tokio::time::timeout(self.limits.arrival, self.collect(body)).await;
+impl Upload {
+    pub async fn receive(self, limits: BodyLimits) -> Result<Received, Refusal> {
+        let late = || format!("the body did not arrive within {:?}; send less at a time", limits.arrival);
+        let whole = tokio::time::timeout(limits.arrival, self.collect(limits)).await;
         whole.map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, late()))?
     }
 
-    pub async fn receive_json<T: DeserializeOwned>(&self, headers: &HeaderMap, body: Body) -> Result<T, Refusal> {
-        self.receive(body).await?.json(headers)
+    /// Receives a line of JSON.
+    pub async fn json<T: DeserializeOwned>(self, headers: &HeaderMap) -> Result<T, Refusal> {
+        self.receive(SMALL_BODY).await?.json(headers)
     }
 
     /// Room is taken as bytes arrive, not as they are promised, so that a slow sender holds only what it has sent.
-    async fn collect(&self, body: Body) -> Result<Received<'_>, Refusal> {
-        let take = |bytes: usize| {
-            let room = self.room.try_acquire_many(bytes as u32);
-            room.map_err(|_| Refusal::busy("this gateway is holding too many requests"))
-        };
-        let (mut bytes, mut held) = (Vec::new(), take(0)?);
-        let mut parts = body.into_data_stream();
+    /// If there is none, the rest is read and thrown away, since many clients hear no refusal while they are sending.
+    async fn collect(self, limits: BodyLimits) -> Result<Received, Refusal> {
+        let take = |bytes: usize| self.account.take(limits.resource, bytes);
+        let (mut length, mut received) = (0, take(0).map(|held| (Vec::new(), held)));
+        let mut parts = self.body.into_data_stream();
         while let Some(part) = parts.next().await {
             let part = part.map_err(|_| Refusal::malformed("the body was cut short"))?;
-            if bytes.len() + part.len() > self.limits.bytes_max {
-                let detail = format!("the body is larger than {} bytes; split it", self.limits.bytes_max);
+            length += part.len();
+            if length > limits.bytes_max {
+                let detail = format!("the body is larger than {} bytes; split it", limits.bytes_max);
                 return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
             }
-            held.merge(take(part.len())?);
-            bytes.extend_from_slice(&part);
+            received = received.and_then(|(mut bytes, mut held)| {
+                held.merge(take(part.len())?);
+                bytes.extend_from_slice(&part);
+                Ok((bytes, held))
+            });
         }
-        Ok(Received { bytes: bytes.into(), _held: held })
+        received.map(|(bytes, held)| Received { bytes: bytes.into(), _held: held })
     }
 }
 

@@ -4,6 +4,8 @@
 //! workers, so any number of gateways can serve one cluster and any of them can die.
 
 mod admission;
+mod background;
+mod budget;
 mod entries;
 mod health;
 mod http;
@@ -16,6 +18,7 @@ mod parse;
 mod pins;
 mod refusal;
 mod routes;
+mod seats;
 mod security;
 mod server;
 mod shared_pins;

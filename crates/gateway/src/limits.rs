@@ -1,46 +1,117 @@
 //! Every bound on what a client can make a gateway hold or wait for.
 //!
-//! Writes, bulk imports, exports and inquiries each have a budget of their own, and point reads need none of them, so
-//! that no kind of request can starve another.
+//! Each kind of request has a budget of its own, so that none can starve another, and each token a share of it.
 
 use std::time::Duration;
 
 use tidewater_api::CHUNK_ROWS_MAX;
 
-/// Open connections.
-pub const CONNECTIONS_MAX: usize = 16_384;
-/// Open connections from one address.
-pub const PEER_CONNECTIONS_MAX: usize = CONNECTIONS_MAX / 4;
+/// Something that requests hold, of which a gateway has only so much.
+#[derive(Clone, Copy, Debug)]
+pub enum Resource {
+    /// Those that have shown a token.
+    Connections,
+    /// Reads of a superstep that is still to come.
+    Waits,
+    /// Bodies count from their first byte until they are answered.
+    BatchBytes,
+    ChunkBytes,
+    QuestionBytes,
+    /// Answers that their clients have yet to read.
+    AnswerBytes,
+    /// Each of the next three makes workers keep an old view of the graph.
+    Inquiries,
+    Exports,
+    Pins,
+    Feeds,
+}
+
+/// How much there is of a [`Resource`].
+#[derive(Clone, Copy)]
+pub struct Budget {
+    /// For one token.
+    pub share: usize,
+    /// For all together.
+    pub total: usize,
+    pub unit: &'static str,
+}
+
+impl Resource {
+    pub const ALL: [Self; 10] = [
+        Self::Connections,
+        Self::Waits,
+        Self::BatchBytes,
+        Self::ChunkBytes,
+        Self::QuestionBytes,
+        Self::AnswerBytes,
+        Self::Inquiries,
+        Self::Exports,
+        Self::Pins,
+        Self::Feeds,
+    ];
+
+    pub const fn budget(self) -> Budget {
+        let (share, total, unit) = match self {
+            Self::Connections => (2048, 16_384, "connections"),
+            Self::Waits => (256, 4096, "reads that wait for a superstep"),
+            Self::BatchBytes => (128 << 20, 256 << 20, "bytes of batches"),
+            Self::ChunkBytes => (128 << 20, 256 << 20, "bytes of chunks"),
+            Self::QuestionBytes => (8 << 20, 64 << 20, "bytes of questions"),
+            Self::AnswerBytes => (64 << 20, 512 << 20, "bytes of unread answers"),
+            Self::Inquiries => (4, 64, "inquiries in progress"),
+            Self::Exports => (4, 16, "exports"),
+            Self::Pins => (2, 8, "pins"),
+            Self::Feeds => (16, 64, "feeds of alerts"),
+        };
+        Budget { share, total, unit }
+    }
+}
+
+/// What a request costs of its token's time, which makes 10,000 requests a second.
+pub const REQUEST_COST: Duration = Duration::from_micros(100);
+/// What each KiB of a large answer adds to that, which makes 100 MB a second.
+pub const ANSWER_KIB_COST: Duration = Duration::from_micros(10);
+/// What a new pin costs besides the work that is done with it: supersteps must copy each page that they change.
+pub const PIN_COST: Duration = Duration::from_millis(20);
+/// How far a token's costs may run ahead of the clock before its requests wait.
+pub const PACE_BURST: Duration = Duration::from_millis(50);
+
+/// Connections that have shown no token.
+pub const STRANGERS_MAX: usize = 4096;
 /// The time for a TLS handshake, and for the head of a request. It therefore also ends idle connections.
 pub const HEAD_LIMIT: Duration = Duration::from_secs(30);
 /// A connection's buffer, and so the head of a request.
 pub const HEAD_BYTES_MAX: usize = 128 << 10;
 /// How long a client may take none of its answer.
 pub const SEND_STALL_LIMIT: Duration = Duration::from_secs(30);
+/// An answer up to this size is bounded well enough by the number of connections.
+pub const SMALL_ANSWER_BYTES_MAX: u64 = 4 << 10;
+/// How long a client may take over the whole of a larger one, streams aside.
+pub const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 
 /// The bounds on one kind of request body.
 #[derive(Clone, Copy)]
 pub struct BodyLimits {
     /// One body.
     pub bytes_max: usize,
-    /// All bodies of this kind, from their first byte until they are answered.
-    pub held_bytes_max: usize,
+    /// The budget that it counts against.
+    pub resource: Resource,
     /// The time for a whole body to arrive.
     pub arrival: Duration,
 }
 
 /// Batches of updates. The largest one fits even as indented JSON.
 pub const BATCH_BODY: BodyLimits =
-    BodyLimits { bytes_max: 4 << 20, held_bytes_max: 256 << 20, arrival: Duration::from_secs(10) };
+    BodyLimits { bytes_max: 4 << 20, resource: Resource::BatchBytes, arrival: Duration::from_secs(10) };
 /// Chunks of bulk imports. An insert takes at most 30 bytes.
 pub const CHUNK_BODY: BodyLimits =
-    BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, held_bytes_max: 256 << 20, arrival: Duration::from_secs(60) };
+    BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, resource: Resource::ChunkBytes, arrival: Duration::from_secs(60) };
 /// The ids of a lookup.
 pub const LOOKUP_BODY: BodyLimits =
-    BodyLimits { bytes_max: 512 << 10, held_bytes_max: 32 << 20, arrival: Duration::from_secs(10) };
+    BodyLimits { bytes_max: 512 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };
 /// Everything else, which is a line of JSON.
 pub const SMALL_BODY: BodyLimits =
-    BodyLimits { bytes_max: 4 << 10, held_bytes_max: 4 << 20, arrival: Duration::from_secs(10) };
+    BodyLimits { bytes_max: 4 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };
 
 /// A batch up to this size is parsed in less time than it takes to hand it to another thread.
 pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
@@ -60,22 +131,22 @@ pub const ROW_BYTES: u64 = 1024;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);
-/// A ring list longer than this counts as an export.
+/// A ring list longer than this counts as an inquiry.
 pub const INLINE_RINGS_MAX: usize = 1000;
-/// Exports in progress.
-pub const EXPORTS_MAX: usize = 16;
+/// The threads that inquiries and exports share.
+pub const BACKGROUND_THREADS: usize = 4;
+/// The longest that an export or a pin lasts, however it is used.
+pub const EXPORT_LIFE: Duration = Duration::from_secs(6 * 3600);
 /// How much of the log an export gathers before it sends it.
 pub const LOG_PIECE_BYTES: usize = 256 << 10;
-/// Pins held for clients. Each makes workers keep an old view of the graph.
-pub const PINS_MAX: usize = 8;
 /// How long a pin outlives its last use.
 pub const PIN_IDLE_LIMIT: Duration = Duration::from_secs(120);
 
-/// The analysts' reads in progress.
-pub const INQUIRIES_MAX: usize = 64;
-/// The pins that they share.
-pub const INQUIRY_PINS_MAX: usize = 4;
-/// The longest list in their answers. It has room for all the contacts of anyone but a hub.
+/// How long an inquiry or an export may wait for its token's earlier ones.
+pub const QUEUEING_LIMIT: Duration = Duration::from_secs(5);
+/// How long an inquiry may work once it has its superstep.
+pub const INQUIRY_LIMIT: Duration = Duration::from_secs(30);
+/// The longest list in its answer. It has room for all the contacts of anyone but a hub.
 pub const INQUIRY_ITEMS_MAX: usize = tidewater_programs::HUB_DEGREE;
 /// The ties that are read to explain one score.
 pub const EXPLANATION_TIES_MAX: usize = 250_000;
@@ -89,8 +160,6 @@ pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 /// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.
 pub const AUDIT_COUNTS_MAX: usize = 1024;
 
-/// Open feeds of alerts.
-pub const FEEDS_MAX: usize = 64;
 /// The pause between one feed's questions to the workers.
 pub const FEED_PAUSE: Duration = Duration::from_millis(100);
 /// How long a feed runs before its client must resume it.

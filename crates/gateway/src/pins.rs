@@ -7,24 +7,29 @@ use axum::http::StatusCode;
 use parking_lot::Mutex;
 use tidewater_engine::Pin;
 
-use crate::limits::{PIN_IDLE_LIMIT, PINS_MAX};
+use crate::budget::Lease;
+use crate::limits::{EXPORT_LIFE, PIN_IDLE_LIMIT};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 
-/// Each pin, when it was last used, and who made it.
 /// An export has its own clone, so it outlasts the release of its pin.
 #[derive(Default)]
-pub struct Pins(Mutex<HashMap<String, (Pin, Instant, Caller)>>);
+pub struct Pins(Mutex<HashMap<String, Held>>);
+
+struct Held {
+    pin: Pin,
+    made_at: Instant,
+    used_at: Instant,
+    maker: Caller,
+    _lease: Lease,
+}
 
 impl Pins {
-    pub fn hold(&self, pin: Pin, holder: Caller) -> Result<String, Refusal> {
+    pub fn hold(&self, pin: Pin, maker: Caller, lease: Lease) -> Result<String, Refusal> {
         let mut secret = [0; 16];
         getrandom::fill(&mut secret).map_err(Refusal::unavailable)?;
-        let mut pins = self.0.lock();
-        if pins.len() >= PINS_MAX {
-            return Err(Refusal::busy(format!("this gateway holds {PINS_MAX} pins")));
-        }
-        pins.insert(hex::encode(secret), (pin, Instant::now(), holder));
+        let now = Instant::now();
+        self.0.lock().insert(hex::encode(secret), Held { pin, made_at: now, used_at: now, maker, _lease: lease });
         Ok(hex::encode(secret))
     }
 
@@ -32,7 +37,7 @@ impl Pins {
     pub fn renew(&self, name: &str) -> Result<Pin, Refusal> {
         let gone = || Refusal::new(StatusCode::GONE, "this pin has lapsed, or is another gateway's; make a new one");
         let mut pins = self.0.lock();
-        let (pin, used_at, _) = pins.get_mut(name).ok_or_else(gone)?;
+        let Held { pin, used_at, .. } = pins.get_mut(name).ok_or_else(gone)?;
         *used_at = Instant::now();
         Ok(pin.clone())
     }
@@ -43,6 +48,8 @@ impl Pins {
 
     /// Releases the pins that have lapsed, and those of revoked tokens.
     pub fn release_idle(&self, now: Instant) {
-        self.0.lock().retain(|_, (_, used_at, holder)| now - *used_at < PIN_IDLE_LIMIT && !holder.is_revoked());
+        self.0.lock().retain(|_, held| {
+            now - held.used_at < PIN_IDLE_LIMIT && now - held.made_at < EXPORT_LIFE && !held.maker.is_revoked()
+        });
     }
 }

@@ -13,9 +13,9 @@ use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
-use crate::http::Intake;
+use crate::budget::Budgets;
 use crate::imports::Unapplied;
-use crate::limits::{BATCH_BODY, CHUNK_BODY, CHUNK_CHECKS_MAX, FEEDS_MAX, LOOKUP_BODY, SMALL_BODY, WAIT_MAX};
+use crate::limits::{CHUNK_CHECKS_MAX, WAIT_MAX};
 use crate::metrics::Metrics;
 use crate::parse::Clock;
 use crate::pins::Pins;
@@ -23,7 +23,6 @@ use crate::refusal::Refusal;
 use crate::security::audit::Audit;
 use crate::security::tokens::{TokenFault, TokenFile};
 use crate::shared_pins::SharedPins;
-use crate::streaming::Slots;
 use crate::timeline::Timeline;
 
 /// How long a write waits for a cluster that is just starting.
@@ -35,17 +34,12 @@ pub struct Shared {
     pub tokens: Option<TokenFile>,
     pub audit: Audit,
     pub metrics: Metrics,
-    pub batches: Intake,
-    pub chunks: Intake,
-    pub lookups: Intake,
-    pub small_bodies: Intake,
+    pub budgets: Budgets,
     /// Half the cores, so that parsing leaves room for reads.
     pub parsers: Semaphore,
     pub chunk_checks: Semaphore,
     /// Held until a chunk is in the log, where the next will find it.
     pub unapplied: tokio::sync::Mutex<Unapplied>,
-    pub exports: Slots,
-    pub feeds: Arc<Semaphore>,
     pub timeline: Timeline,
     pub pins: Pins,
     pub shared_pins: SharedPins,
@@ -61,15 +55,10 @@ impl Shared {
             host,
             tokens,
             audit,
-            batches: Intake::new(BATCH_BODY),
-            chunks: Intake::new(CHUNK_BODY),
-            lookups: Intake::new(LOOKUP_BODY),
-            small_bodies: Intake::new(SMALL_BODY),
+            budgets: Budgets::default(),
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             unapplied: tokio::sync::Mutex::default(),
-            exports: Slots::default(),
-            feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
             timeline: Timeline::new(metrics.freshness.clone()),
             metrics,
             pins: Pins::default(),
@@ -107,6 +96,7 @@ impl Shared {
         loop {
             sleep(SWEEP_EVERY).await;
             self.pins.release_idle(Instant::now());
+            self.budgets.forget_idle();
             if let (Ok(mut unapplied), Some(latest)) = (self.unapplied.try_lock(), reader.latest()) {
                 unapplied.forget_until(latest.stamp.cutoff);
             }

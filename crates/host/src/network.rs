@@ -35,6 +35,7 @@ pub trait Service: Send + Sync {
     /// Takes a message from [`Network::send`]. It never blocks.
     fn receive(&self, message: Bytes);
 
-    /// Answers a [`Network::call`]. It may wait for seconds, but never blocks its thread.
+    /// Answers a [`Network::call`]. It may wait for seconds, but never blocks its thread. If the caller gives up,
+    /// the future may be dropped wherever it waits.
     async fn answer(&self, request: Bytes) -> Bytes;
 }

@@ -33,10 +33,14 @@ impl dyn Runtime {
         }
     }
 
-    /// [`Runtime::spawn_blocking`], with a result.
+    /// [`Runtime::spawn_blocking`], with a result. Work that has not begun when this is dropped is left undone.
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || drop(sender.send(work()))));
+        self.spawn_blocking(Box::new(move || {
+            if !sender.is_canceled() {
+                drop(sender.send(work()));
+            }
+        }));
         match receiver.await {
             Ok(output) => output,
             // Work is dropped undone only when the node is shutting down.

@@ -16,6 +16,7 @@ mod client;
 mod cluster;
 mod echo;
 mod faults;
+mod greed;
 mod history;
 mod load;
 mod poll;

@@ -29,6 +29,7 @@ fn storms_break_no_promise_and_are_recovered_from() {
     let reached = [
         "moves",
         "records trimmed",
+        "exports abandoned",
         "failed appends that landed later",
         "fallbacks to an older checkpoint",
         "epochs given up: a frame was lost",
@@ -96,6 +97,11 @@ fn a_dead_store_does_not_stop_supersteps() {
 #[test]
 fn full_memory_is_reported_and_operators_are_obeyed() {
     passes(Scenario::Operations, 20, &[]);
+}
+
+#[test]
+fn what_a_reader_abandons_is_dropped_and_its_pins_give_way() {
+    passes(Scenario::GreedyReader, 10, &["requests for pins abandoned"]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::limits::{CONNECT_TIME, HANDSHAKE_BYTES, HANDSHAKE_TIME, PROBE_INTERVA
 use crate::tls::Tls;
 
 /// Its version covers everything in this crate that goes on the wire.
-const HELLO: Format = Format { name: "handshake", tag: *b"TWhi", version: 1 };
+const HELLO: Format = Format { name: "handshake", tag: *b"TWhi", version: 2 };
 const VERDICT: Format = Format { name: "handshake reply", tag: *b"TWok", version: 1 };
 
 pub type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;

@@ -9,6 +9,8 @@ use crate::error::Failure;
 use crate::limits::{TURN_BYTES, UNPROVEN_BYTES};
 
 pub const HEADER_BYTES: usize = 12;
+/// The bit that makes of a call's number the word that its caller has given up.
+const CANCELLED: u64 = 1 << 63;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -21,6 +23,16 @@ impl Frame {
     /// A frame that belongs to no call.
     pub fn message(payload: Bytes) -> Self {
         Self { call: 0, payload }
+    }
+
+    /// Says that nobody waits for a call's answer any more.
+    pub fn cancellation(call: u64) -> Self {
+        Self { call: call | CANCELLED, payload: Bytes::new() }
+    }
+
+    /// The call that this cancels, if it is a cancellation.
+    pub fn cancels(&self) -> Option<u64> {
+        (self.call & CANCELLED != 0).then_some(self.call & !CANCELLED)
     }
 
     /// What precedes the payload on the wire.

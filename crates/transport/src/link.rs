@@ -76,7 +76,7 @@ impl Link {
     }
 }
 
-/// Forgets a call whose caller has given up, so that a frozen peer leaks nothing.
+/// Forgets a call whose caller has given up, so that a frozen peer leaks nothing, and spares the peer the work.
 struct Waiting<'a> {
     link: &'a Link,
     call: u64,
@@ -84,7 +84,9 @@ struct Waiting<'a> {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.link.take_caller(self.call);
+        if self.link.take_caller(self.call).is_some() {
+            self.link.outbox.queue(Frame::cancellation(self.call));
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidewater_host::Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use crate::connection::{Connection, Identity, Purpose, Reader};
@@ -114,15 +114,28 @@ impl Shared {
     async fn answer_calls(&self, Connection { mut reader, writer }: Connection) -> Result<Infallible, Failure> {
         let outbox = Arc::new(Outbox::new(BACKLOG_BYTES));
         let places = Arc::new(Semaphore::new(CONCURRENT_CALLS));
+        // A call is cancelled by dropping its entry, so the end of the connection cancels them all.
+        let awaited = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<Infallible>>::new()));
         let hear_requests = async {
             loop {
                 let place = places.clone().acquire_owned().await;
-                let Frame { call, payload } = Frame::read(&mut reader, FRAME_BYTES).await?;
-                let (service, outbox) = (self.service.clone(), Arc::downgrade(&outbox));
-                // Never cancelled, so a service need not be safe to interrupt.
+                let frame = Frame::read(&mut reader, FRAME_BYTES).await?;
+                if let Some(call) = frame.cancels() {
+                    awaited.lock().remove(&call);
+                    continue;
+                }
+                let (Frame { call, payload }, (entry, cancelled)) = (frame, oneshot::channel());
+                awaited.lock().insert(call, entry);
+                let (service, outbox, awaited) =
+                    (self.service.clone(), Arc::downgrade(&outbox), Arc::downgrade(&awaited));
                 tokio::spawn(async move {
-                    let payload = service.answer(payload).await;
-                    if let Some(outbox) = outbox.upgrade() {
+                    let payload = tokio::select! {
+                        biased;
+                        payload = service.answer(payload) => payload,
+                        _ = cancelled => return,
+                    };
+                    if let Some((outbox, awaited)) = outbox.upgrade().zip(awaited.upgrade()) {
+                        awaited.lock().remove(&call);
                         outbox.queue(Frame { call, payload });
                     }
                     drop(place);

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// Passes messages on, and echoes every call but `never`.
+/// Passes messages on, and echoes every call but `never`. Of that it tells when it begins and is dropped.
 struct Echo(mpsc::UnboundedSender<Bytes>);
 
 #[async_trait::async_trait]
@@ -29,9 +29,18 @@ impl Service for Echo {
     async fn answer(&self, request: Bytes) -> Bytes {
         if request == "never" {
             self.receive(request);
+            let _farewell = Farewell(self.0.clone());
             return std::future::pending().await;
         }
         request
+    }
+}
+
+struct Farewell(mpsc::UnboundedSender<Bytes>);
+
+impl Drop for Farewell {
+    fn drop(&mut self) {
+        self.0.send("dropped".into()).ok();
     }
 }
 
@@ -179,6 +188,19 @@ fn garbage_harms_only_its_own_connection() {
         });
         prop_assert!(peer.inbox.is_empty());
     });
+}
+
+#[tokio::test]
+async fn a_call_that_nobody_waits_for_is_dropped_by_the_peer() {
+    let identity = Identity { cluster: "test".into(), tls: None };
+    let (mut peer, network) = (Peer::start(identity.clone()), TcpNetwork::new(identity));
+    tokio::select! {
+        _ = network.call(&peer.address, "never".into()) => panic!("it is never answered"),
+        begun = peer.inbox.recv() => assert_eq!(begun.unwrap(), "never"),
+    }
+    let ended = tokio::time::timeout(Duration::from_secs(60), peer.inbox.recv()).await;
+    assert_eq!(ended.unwrap().unwrap(), "dropped");
+    assert_eq!(network.call(&peer.address, "next".into()).await.unwrap(), "next");
 }
 
 #[tokio::test]

@@ -126,7 +126,7 @@ impl Lead {
     pub(crate) fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox) {
         for request in self.pin_requests.drain(..) {
             self.pins_granted += 1;
-            // A reader that has given up leaves its pin to lapse.
+            // A gateway that has died or been cut off leaves its pin to lapse.
             drop(
                 request
                     .reply

@@ -22,6 +22,7 @@ use crate::epoch::home;
 use crate::protocol::ToWorker;
 use crate::results::{News, Proof, Stamped};
 use crate::tasks::{Task, race};
+use crate::turns::Turns;
 use crate::watched::Watched;
 use crate::{Control, ControlError, Epoch, Layout, Stamp, Summary, VertexResult};
 
@@ -30,6 +31,8 @@ const WATCH_LIMIT: Duration = Duration::from_millis(1200);
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// Requests for pins that the lead has yet to answer, whether or not anyone still wants them.
+const PIN_REQUESTS_MAX: usize = 16;
 
 /// How recent an answer must be.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +65,9 @@ pub enum ReadError {
     /// The workers that have the answer did not give it.
     #[error("the workers that hold these results cannot be reached, or are recovering")]
     Unavailable,
+    /// A worker no longer holds the pinned superstep.
+    #[error("a worker has let go of this superstep, because it restarted or its memory is short")]
+    PinLost,
     /// The cluster does not run this program.
     #[error("this cluster does not run the program \"{0}\"")]
     UnknownProgram(String),
@@ -79,6 +85,7 @@ struct Shared {
     control: Control,
     first_floor: Superstep,
     view: Watched<View>,
+    pin_requests: Turns,
 }
 
 struct View {
@@ -111,7 +118,8 @@ impl Reader {
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
         let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
-        let shared = Arc::new(Shared { host, control, first_floor: view.with(|view| view.floor), view });
+        let (first_floor, pin_requests) = (view.with(|view| view.floor), Turns::new(PIN_REQUESTS_MAX));
+        let shared = Arc::new(Shared { host, control, first_floor, view, pin_requests });
         let watcher = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).watch());
         Ok(Self { shared, _watcher: Arc::new(watcher) })
     }

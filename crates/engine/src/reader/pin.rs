@@ -1,18 +1,19 @@
 //! Reading many things from one superstep, however long it takes. This needs every worker, so it fails in a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
 use tidewater_model::{Edge, Rank, VertexId};
 use tidewater_programs::Row;
 
-use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Wanted};
+use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Shared, Wanted};
 use crate::calls::ask;
 use crate::epoch::home;
 use crate::protocol::ToWorker;
@@ -69,21 +70,32 @@ impl Reader {
         let began = runtime.now();
         loop {
             let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
-            let (epoch, lead) = (layout.epoch.number, &layout.epoch.members[Epoch::LEAD].address);
-            let request = ToWorker::Pin { epoch, is_afresh };
-            let limit = if is_afresh { AFRESH_LIMIT } else { PINNING_LIMIT };
-            let superseded = shared.control.epoch_after(epoch).map(|_| None);
-            let granted: Option<Option<(PinId, Arc<Summary>)>> =
-                race(superseded, ask(&shared.host, lead, &request, limit)).await;
-            if let Some((id, summary)) = granted.flatten() {
-                shared.raise_floor(&layout, summary.stamp);
-                return Ok(Pin::new(Handle { host: shared.host.clone(), layout, id }, summary));
+            // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
+            let (turn, (sender, outcome)) = (shared.pin_requests.take().await, oneshot::channel());
+            let asking = Arc::clone(shared).ask_lead_to_pin(layout, is_afresh);
+            runtime.spawn(asking.map(move |pin| drop((sender.send(pin), turn))).boxed());
+            if let Ok(Some(pin)) = outcome.await {
+                return Ok(pin);
             }
             if runtime.now() >= began + wanted.wait.max(READ_LIMIT) {
                 return Err(ReadError::Unavailable);
             }
             runtime.sleep(READ_RETRY_PAUSE * 5).await;
         }
+    }
+}
+
+impl Shared {
+    async fn ask_lead_to_pin(self: Arc<Self>, layout: Arc<Layout>, is_afresh: bool) -> Option<Pin> {
+        let (epoch, lead) = (layout.epoch.number, &layout.epoch.members[Epoch::LEAD].address);
+        let request = ToWorker::Pin { epoch, is_afresh };
+        let limit = if is_afresh { AFRESH_LIMIT } else { PINNING_LIMIT };
+        let superseded = self.control.epoch_after(epoch).map(|_| None);
+        let granted: Option<Option<(PinId, Arc<Summary>)>> =
+            race(superseded, ask(&self.host, lead, &request, limit)).await;
+        let (id, summary) = granted.flatten()?;
+        self.raise_floor(&layout, summary.stamp);
+        Some(Pin::new(Handle { host: self.host.clone(), layout, id }, summary))
     }
 }
 
@@ -166,15 +178,23 @@ impl Pin {
         from: VertexId,
         limit: usize,
     ) -> Result<Vec<Contacts>, ReadError> {
-        let mut by_owner = BTreeMap::<Rank, Vec<VertexId>>::new();
-        vertices.iter().for_each(|vertex| by_owner.entry(vertex.owner).or_default().push(vertex.id));
-        let asking = by_owner.into_iter().map(|(owner, ids)| {
-            let answer = self.handle.ask::<Vec<Option<Contacts>>>(owner, PinnedQuery::Contacts { ids, from, limit });
-            answer.map_ok(move |answers| (owner, answers.into_iter()))
+        let mut by_owner = BTreeMap::<Rank, BTreeSet<VertexId>>::new();
+        vertices.iter().for_each(|vertex| _ = by_owner.entry(vertex.owner).or_default().insert(vertex.id));
+        // An owner answers a page at a time, so that others' questions get their turns in between.
+        let asking = by_owner.into_iter().map(async |(owner, ids)| {
+            let (mut ids, mut found) = (Vec::from_iter(ids), Vec::new());
+            while !ids.is_empty() {
+                let query = PinnedQuery::Contacts { ids: ids.clone(), from, limit };
+                let page: Vec<Option<Contacts>> = self.handle.ask(owner, query).await?;
+                if !(1..=ids.len()).contains(&page.len()) {
+                    return Err(ReadError::Unavailable);
+                }
+                found.extend(ids.drain(..page.len()).zip(page));
+            }
+            Ok(found)
         });
-        let mut answers = BTreeMap::from_iter(try_join_all(asking).await?);
-        let in_turn = vertices.iter().map(|vertex| answers.get_mut(&vertex.owner)?.next()?);
-        in_turn.collect::<Option<_>>().ok_or(ReadError::Unavailable)
+        let found = BTreeMap::from_iter(try_join_all(asking).await?.into_iter().flatten());
+        vertices.iter().map(|vertex| found[&vertex.id].clone()).collect::<Option<_>>().ok_or(ReadError::Unavailable)
     }
 
     /// A checksum of all results that does not depend on placement.
@@ -206,7 +226,8 @@ impl Handle {
 
     async fn ask<T: DeserializeOwned>(&self, rank: Rank, query: PinnedQuery) -> Result<T, ReadError> {
         let (address, request) = (&self.layout.epoch.members[rank].address, ToWorker::Pinned { pin: self.id, query });
-        ask::<Option<T>>(&self.host, address, &request, QUERY_LIMIT).await.flatten().ok_or(ReadError::Unavailable)
+        let answer = ask::<Option<T>>(&self.host, address, &request, QUERY_LIMIT).await;
+        answer.ok_or(ReadError::Unavailable)?.ok_or(ReadError::PinLost)
     }
 
     /// A worker that misses this lets the pin lapse, which is the worst that can happen.

@@ -15,7 +15,7 @@ use tidewater_programs::{Row, Schema};
 
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
-pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
+pub(crate) use self::pins::{Cursor, Footprint, PIN_LEASE, PINS_MAX, Page, PinId, Pinned, PinnedQuery, Pins};
 pub(crate) use self::shelf::{News, Proof, Published, Shelf};
 pub(crate) use self::table::Table;
 use crate::{Epoch, SourceFigures, Traffic};

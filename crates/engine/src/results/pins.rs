@@ -1,7 +1,8 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
 //! Every worker pins the same superstep because the lead's agenda says so. A pin costs only the pages that change while
-//! it is held, and it lapses unless its reader keeps renewing it.
+//! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it also gives way
+//! when memory is short.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,14 +15,21 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Graph, Link, Slot, Tie};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Edge, Rank, VertexId};
+use tidewater_model::{Edge, Position, Rank, VertexId};
 
 use super::{Published, VertexResult};
 use crate::calls::respond;
 use crate::epoch::home;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
-pub(crate) const PINS_MAX: usize = 32;
+/// Enough for the budgets of several gateways. What pins cost is bounded by their giving way, not by this.
+pub(crate) const PINS_MAX: usize = 256;
+/// Memory is short from this share of its limit, in percent, which is a little before inserts are refused.
+const MEMORY_SHORT_PERCENT: u64 = 75;
+/// However short memory is, it may grow this much under a pin, so that a full cluster can still be read.
+const GROWTH_BYTES_MIN: u64 = 16 << 20;
+/// A pin also keeps what expiry would free, so while memory is full it gives way at this age.
+const FULL_AGE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PinId {
@@ -53,7 +61,7 @@ pub(crate) enum PinnedQuery {
     Ranking { program: usize },
     /// An `Option<Row>` from that ranking.
     RankedGroup { program: usize, key: u64 },
-    /// An `Option<Contacts>` for each id.
+    /// An `Option<Contacts>` for each of the first ids: as many as make about a page of work, and at least one.
     Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize },
     /// A `u64`.
     Digest,
@@ -106,15 +114,39 @@ pub(crate) struct Pinned {
     graph: Graph,
 }
 
-/// A worker's pins, each with the time at which it lapses.
+/// A worker's memory at the end of a superstep.
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint {
+    pub at: Duration,
+    pub cutoff: Position,
+    pub resident_bytes: u64,
+}
+
+impl Footprint {
+    /// Whether a pin that was made at this footprint must give way at a later one. While the graph stays as it was, the
+    /// pin shares all its pages, and nothing would be gained.
+    fn must_give_way(self, now: Self, limit_bytes: u64, is_full: bool) -> bool {
+        let ceiling = (limit_bytes / 100 * MEMORY_SHORT_PERCENT).max(self.resident_bytes + GROWTH_BYTES_MIN);
+        now.cutoff > self.cutoff && (now.resident_bytes > ceiling || (is_full && now.at > self.at + FULL_AGE_MAX))
+    }
+}
+
+struct Held {
+    pinned: Arc<Pinned>,
+    made: Footprint,
+    lapses_at: Duration,
+}
+
+/// A worker's pins. Those that are taken out are handed to the caller, who knows where they can be freed.
 #[derive(Default)]
-pub(crate) struct Pins(Mutex<BTreeMap<PinId, (Arc<Pinned>, Duration)>>);
+pub(crate) struct Pins(Mutex<BTreeMap<PinId, Held>>);
 
 impl Pins {
-    pub(crate) fn add(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, now: Duration) {
+    pub(crate) fn add(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, made: Footprint) {
         if !ids.is_empty() {
             let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone() });
-            self.0.lock().extend(ids.iter().map(|&id| (id, (Arc::clone(&pinned), now + PIN_LEASE))));
+            let held = || Held { pinned: Arc::clone(&pinned), made, lapses_at: made.at + PIN_LEASE };
+            self.0.lock().extend(ids.iter().map(|&id| (id, held())));
         }
     }
 
@@ -122,18 +154,29 @@ impl Pins {
         self.0.lock().len()
     }
 
-    /// The pin that a query is about. Any query but a release renews it.
-    pub(crate) fn find(&self, id: PinId, query: &PinnedQuery, now: Duration) -> Option<Arc<Pinned>> {
+    /// Finds a pin, and keeps it for a while longer.
+    pub(crate) fn renew(&self, id: PinId, now: Duration) -> Option<Arc<Pinned>> {
         let mut pins = self.0.lock();
-        let (pinned, _) = pins.remove(&id)?;
-        if !matches!(query, PinnedQuery::Release) {
-            pins.insert(id, (Arc::clone(&pinned), now + PIN_LEASE));
-        }
-        Some(pinned)
+        let held = pins.get_mut(&id)?;
+        held.lapses_at = now + PIN_LEASE;
+        Some(Arc::clone(&held.pinned))
+    }
+
+    pub(crate) fn take(&self, id: PinId) -> Vec<Arc<Pinned>> {
+        self.take_where(|other, _| other == id)
     }
 
     pub(crate) fn take_lapsed(&self, now: Duration) -> Vec<Arc<Pinned>> {
-        self.0.lock().extract_if(.., |_, (_, lapse)| *lapse < now).map(|(_, (pinned, _))| pinned).collect()
+        self.take_where(|_, held| held.lapses_at < now)
+    }
+
+    /// Takes the pins that must give way for want of memory.
+    pub(crate) fn take_costly(&self, now: Footprint, limit_bytes: u64, is_full: bool) -> Vec<Arc<Pinned>> {
+        self.take_where(|_, held| held.made.must_give_way(now, limit_bytes, is_full))
+    }
+
+    fn take_where(&self, test: impl Fn(PinId, &Held) -> bool) -> Vec<Arc<Pinned>> {
+        self.0.lock().extract_if(.., |&id, held| test(id, held)).map(|(_, held)| held.pinned).collect()
     }
 }
 
@@ -160,7 +203,12 @@ impl Pinned {
             PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
             PinnedQuery::RankedGroup { program, key } => found(table.ranked_group(program, key)),
             PinnedQuery::Contacts { ref ids, from, limit } => {
-                found(ids.iter().map(|&id| self.contacts(id, from, limit)).collect::<Vec<_>>())
+                let (mut ties, ties_max) = (0, self.page_items_max());
+                let page = ids.iter().map(|&id| self.contacts(id, from, limit)).take_while_inclusive(|contacts| {
+                    ties += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
+                    ties < ties_max
+                });
+                found(page.collect::<Vec<_>>())
             }
             PinnedQuery::Digest => {
                 let results = self.homed_from(0).map(|slot| table.result(slot));
@@ -171,9 +219,12 @@ impl Pinned {
         }
     }
 
+    fn page_items_max(&self) -> usize {
+        self.published.table.layout().epoch.settings.limits.page_items_max
+    }
+
     fn page<T>(&self, mut items: impl Iterator<Item = (Cursor, T)>) -> Page<T> {
-        let limit = self.published.table.layout().epoch.settings.limits.page_items_max;
-        let page = items.by_ref().take(limit).map(|(_, item)| item).collect();
+        let page = items.by_ref().take(self.page_items_max()).map(|(_, item)| item).collect();
         (page, items.next().map(|(cursor, _)| cursor))
     }
 
@@ -218,5 +269,26 @@ impl Pinned {
             contacts.extend(wanted.k_smallest_by_key(limit, |contact| contact.id));
         }
         Some(Contacts { degree: self.graph.degree(slot), contacts })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pin_gives_way_only_if_memory_is_short_and_it_may_be_to_blame() {
+        let at = |seconds, cutoff, mebibytes: u64| Footprint {
+            at: Duration::from_secs(seconds),
+            cutoff,
+            resident_bytes: mebibytes << 20,
+        };
+        let gives_way =
+            |made: Footprint, now: Footprint| made.must_give_way(now, 1000 << 20, now.resident_bytes >= 800 << 20);
+        assert!(!gives_way(at(0, 1, 300), at(999, 2, 740)), "there is room");
+        assert!(gives_way(at(0, 1, 300), at(1, 2, 760)), "it goes before inserts are refused");
+        assert!(!gives_way(at(0, 1, 300), at(999, 1, 900)), "it shares all its pages");
+        assert!(!gives_way(at(0, 1, 900), at(5, 2, 905)), "a full cluster can be read");
+        assert!(gives_way(at(0, 1, 900), at(31, 2, 900)), "but not kept full");
     }
 }

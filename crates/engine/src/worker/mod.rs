@@ -31,8 +31,9 @@ use crate::error::EpochError;
 use crate::exchange::Mailbox;
 use crate::lead::Desk;
 use crate::protocol::{Heartbeat, ToCoordinator, Trouble};
-use crate::results::{Pins, Shelf};
+use crate::results::{Pinned, Pins, Shelf};
 use crate::tasks::{RETRY_PAUSE, Task, race};
+use crate::turns::Turns;
 use crate::watched::Watched;
 use crate::{Catalog, ControlState, Epoch, Member};
 
@@ -71,6 +72,10 @@ struct Shared {
     desk: Arc<Desk>,
     shelf: Shelf,
     pins: Pins,
+    /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
+    /// for the other, and checkpoints wait for neither.
+    scans: Turns,
+    alert_searches: Turns,
 }
 
 #[derive(Default)]
@@ -88,7 +93,8 @@ impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let (status, mailbox, desk, shelf, pins) = Default::default();
-        Self(Arc::new(Shared { host, config, status, mailbox, desk, shelf, pins }))
+        let (scans, alert_searches) = (Turns::new(1), Turns::new(1));
+        Self(Arc::new(Shared { host, config, status, mailbox, desk, shelf, pins, scans, alert_searches }))
     }
 
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
@@ -185,10 +191,14 @@ impl Shared {
     async fn let_pins_lapse(self: Arc<Self>) {
         loop {
             self.host.runtime.sleep(PIN_SWEEP_INTERVAL).await;
-            let lapsed = self.pins.take_lapsed(self.host.runtime.now());
-            if !lapsed.is_empty() {
-                self.host.runtime.offload(move || drop(lapsed)).await;
-            }
+            self.free(self.pins.take_lapsed(self.host.runtime.now()));
+        }
+    }
+
+    /// A pin may be the last holder of a great many pages, which take a while to free.
+    fn free(&self, pins: Vec<Arc<Pinned>>) {
+        if !pins.is_empty() {
+            self.host.runtime.spawn_blocking(Box::new(move || drop(pins)));
         }
     }
 }

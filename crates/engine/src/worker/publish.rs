@@ -9,7 +9,7 @@ use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
 use crate::lead::{Agenda, Lead};
-use crate::results::Published;
+use crate::results::{Footprint, Published};
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
@@ -63,6 +63,21 @@ impl Run {
         let mut table = self.recycled.take().unwrap_or_else(|| self.table.clone());
         table.catch_up(&self.table);
         Ok(Arc::new(Published { summary: Arc::clone(summary), table }))
+    }
+
+    /// Lets go of the pins that memory is too short for, and makes those that the agenda asks for.
+    pub(super) fn tend_pins(&self, agenda: &Agenda, published: &Arc<Published>) {
+        let (shared, summary) = (&self.shared, &published.summary);
+        let resident_bytes = summary.workers[self.partition.rank()].resident_mebibytes << 20;
+        let now = Footprint { at: shared.host.runtime.now(), cutoff: agenda.cutoff, resident_bytes };
+        if let Some(limit) = shared.config.memory_limit {
+            let costly = shared.pins.take_costly(now, limit, summary.is_memory_full);
+            if !costly.is_empty() {
+                tracing::info!(pins = costly.len(), "memory is short, so the reads of some pinned supersteps end");
+            }
+            shared.free(costly);
+        }
+        shared.pins.add(&agenda.pins, published, &self.partition, now);
     }
 
     /// Keeps the table of the superstep before, unless a reader still has it, to make the next copy from.

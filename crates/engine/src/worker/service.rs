@@ -11,10 +11,13 @@ use tidewater_model::Superstep;
 use super::Shared;
 use crate::calls::{respond, serve};
 use crate::protocol::ToWorker;
-use crate::results::{News, Proof};
+use crate::results::{News, PinId, PinnedQuery, Proof};
+use crate::turns::Turn;
 
 /// How long a watch is held before the reader is told that there is nothing new.
 const WATCH_HOLD: Duration = Duration::from_millis(500);
+/// A longer ranking is too much work for the network's thread, which supersteps need.
+const INLINE_RANKING_MAX: usize = 1000;
 
 #[async_trait]
 impl Service for Shared {
@@ -46,13 +49,19 @@ impl Shared {
                 respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))
             }
             ToWorker::Ranking { proof, program, limit } => {
+                let turn = if limit > INLINE_RANKING_MAX { Some(self.scans.take().await) } else { None };
                 let published = self.shelf.at_least(proof);
-                respond(&published.map(|published| (published.summary.stamp, published.table.ranking(program, limit))))
+                let list = move || respond(&published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
+                match turn {
+                    Some(turn) => self.in_background(turn, list).await,
+                    None => list(),
+                }
             }
             ToWorker::Crossings { proof, threshold, after } => {
+                let turn = self.alert_searches.take().await;
                 let history = self.shelf.at_least(proof).map(|published| published.table.history.clone());
                 let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
-                self.host.runtime.offload(search).await
+                self.in_background(turn, search).await
             }
             ToWorker::Judge { position, intent, budgets } => {
                 let verdict = self.desk.consult(position, |sources| sources.judge(&intent, budgets));
@@ -63,10 +72,7 @@ impl Shared {
                 respond(&self.host.runtime.within(WATCH_HOLD, reports).await)
             }
             ToWorker::Pin { epoch, is_afresh } => respond(&self.desk.pin(epoch, is_afresh, self.pins.count()).await),
-            ToWorker::Pinned { pin, query } => match self.pins.find(pin, &query, self.host.runtime.now()) {
-                Some(pinned) => self.host.runtime.offload(move || pinned.answer(&query)).await,
-                None => respond(&None::<()>),
-            },
+            ToWorker::Pinned { pin, query } => self.query_pin(pin, query).await,
         }
     }
 
@@ -76,6 +82,32 @@ impl Shared {
             (Some(epoch), None) if epoch.members.contains(&self.config.member) => Ok(()),
             _ => Err("has restarted or been left out".into()),
         })
+    }
+
+    async fn query_pin(&self, pin: PinId, query: PinnedQuery) -> Bytes {
+        let renew = || self.pins.renew(pin, self.host.runtime.now());
+        match query {
+            PinnedQuery::Renew => respond(&renew().map(drop)),
+            PinnedQuery::Release => {
+                self.free(self.pins.take(pin));
+                respond(&Some(()))
+            }
+            query => {
+                // The pin is looked up afterwards, so that a question in the queue does not keep it from giving way.
+                let turn = self.scans.take().await;
+                let Some(pinned) = renew() else { return respond(&None::<()>) };
+                self.in_background(turn, move || pinned.answer(&query)).await
+            }
+        }
+    }
+
+    /// The turn lasts as long as the work, even if the caller gives up meanwhile.
+    async fn in_background(&self, turn: Turn, work: impl FnOnce() -> Bytes + Send + 'static) -> Bytes {
+        let work = move || {
+            let _turn = turn;
+            work()
+        };
+        self.host.runtime.offload(work).await
     }
 
     async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {

@@ -48,7 +48,7 @@ impl Run {
     async fn publish(&mut self, agenda: &Agenda, summary: &Arc<Summary>, inbox: Inbox) -> Result<(), EpochError> {
         let published = self.take_in_results(summary, &inbox)?;
         self.shared.shelf.stage(Arc::clone(&published));
-        self.shared.pins.add(&agenda.pins, &published, &self.partition, self.shared.host.runtime.now());
+        self.tend_pins(agenda, &published);
         if let Some(lead) = &mut self.lead {
             lead.confirm().await?;
         }

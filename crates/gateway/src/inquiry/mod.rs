@@ -6,14 +6,17 @@ mod community;
 mod explanation;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_api::{Contact, Contacts, Found, MAIN_PROGRAM, Neighbourhood, Neighbourhoods, Profile, Suspects, Wanted};
 use tidewater_engine::{self as engine, Layout, Pin, ReadError, Selection, Stamp, VertexResult};
 use tidewater_model::VertexId;
 use tidewater_programs::Row;
+use tokio::time::timeout;
 
-use crate::limits::INQUIRY_ITEMS_MAX;
+use crate::budget::{Account, Lease};
+use crate::limits::{INQUIRY_ITEMS_MAX, INQUIRY_LIMIT, PIN_COST, QUEUEING_LIMIT, Resource};
 use crate::refusal::Refusal;
 use crate::shared_pins::Lent;
 use crate::state::Shared;
@@ -37,15 +40,44 @@ impl Shared {
     /// Works out an answer from one superstep.
     pub async fn inquire<T>(
         &self,
+        account: &Account,
         wanted: Wanted,
         work: impl AsyncFnOnce(Inquiry) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        // Waiting for a superstep takes no turn, so that requests for the far future cannot use them up.
-        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
-        let _turn = self.shared_pins.turn()?;
+        let (_turn, recent) = self.turn_to_scan(account, Resource::Inquiries, wanted).await?;
         let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
-        let lent = self.shared_pins.lend(wanted, self.read(wanted, |reader, wanted| reader.pin(wanted))).await?;
-        work(Inquiry::new(lent)?).await
+        let lent = self.shared_pins.lend(wanted, self.new_pin(account, wanted)).await?;
+        let (late, _timer) =
+            (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
+        timeout(INQUIRY_LIMIT, work(Inquiry::new(lent)?)).await.map_err(late).map_err(Refusal::unavailable)?
+    }
+
+    /// Waits for the wanted superstep, and only then for the account's turn, so that requests for the far future cannot
+    /// use turns up.
+    pub async fn turn_to_scan(
+        &self,
+        account: &Account,
+        resource: Resource,
+        wanted: Wanted,
+    ) -> Result<(Lease, Stamp), Refusal> {
+        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
+        let turn = async {
+            // Inquiries are soon over, so they are worth queueing for. Exports and pins are not.
+            let lease = match resource {
+                Resource::Inquiries => account.queue_for(resource).await,
+                _ => account.take(resource, 1)?,
+            };
+            account.scans.admit(Duration::ZERO).await;
+            Ok((lease, recent))
+        };
+        timeout(QUEUEING_LIMIT, turn)
+            .await
+            .map_err(|_| Refusal::busy("earlier inquiries and exports have used up the budget"))?
+    }
+
+    pub async fn new_pin(&self, account: &Account, wanted: Wanted) -> Result<Pin, Refusal> {
+        account.scans.charge(PIN_COST);
+        self.read(wanted, |reader, wanted| reader.pin(wanted)).await
     }
 }
 

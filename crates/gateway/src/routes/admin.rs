@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement};
 use tidewater_engine::{self as engine, ControlState, Pin, Wanted};
 
+use crate::http::Upload;
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
@@ -32,9 +32,9 @@ pub async fn retire(
     State(shared): State<Arc<Shared>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
-    let Retirement { worker, retired } = shared.small_bodies.receive_json(&headers, body).await?;
+    let Retirement { worker, retired } = body.json(&headers).await?;
     if retired {
         shared.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
     }
@@ -72,9 +72,9 @@ pub async fn migration(
     State(shared): State<Arc<Shared>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
-    let MigrationCap { bytes_per_s } = shared.small_bodies.receive_json(&headers, body).await?;
+    let MigrationCap { bytes_per_s } = body.json(&headers).await?;
     shared.audit.record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
     change_orders(&shared, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
@@ -16,13 +17,13 @@ use tidewater_api::{Alert, AlertEvent, Wanted};
 use tidewater_engine::{self as engine, Crossing, Crossings, Health, Layout, ReadError, Reader, Threshold};
 use tidewater_model::Superstep;
 use tidewater_programs::scoring::SCORE_MAX;
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
+use crate::budget::{Account, Lease};
 use crate::health::describe;
 use crate::http::Query;
 use crate::inquiry::{SCORE, fraud_program, profile};
-use crate::limits::{FEED_LIFE, FEED_PAUSE, FEEDS_MAX};
+use crate::limits::{FEED_LIFE, FEED_PAUSE, Resource};
 use crate::refusal::Refusal;
 use crate::state::Shared;
 
@@ -51,6 +52,7 @@ pub struct Subscription {
 )]
 pub async fn alerts(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(Subscription { threshold, after }): Query<Subscription>,
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
@@ -66,9 +68,8 @@ pub async fn alerts(
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
     }
-    let busy = |_| Refusal::busy(format!("this gateway is serving {FEEDS_MAX} feeds"));
     let feed = Feed {
-        _room: Arc::clone(&shared.feeds).try_acquire_owned().map_err(busy)?,
+        _lease: account.take(Resource::Feeds, 1)?,
         reader: shared.reader(wanted.wait()).await?.clone(),
         shared: Arc::clone(&shared),
         threshold,
@@ -101,7 +102,7 @@ struct Feed {
     /// The client has been told all that there is to tell up to here.
     told: Superstep,
     opened: Instant,
-    _room: OwnedSemaphorePermit,
+    _lease: Lease,
 }
 
 impl Feed {
@@ -115,7 +116,7 @@ impl Feed {
             let outcome = self.reader.crossings(self.told, wanted, threshold).await;
             let events = match &outcome {
                 Ok(run) => self.tell(run),
-                Err(ReadError::NotYet | ReadError::Unavailable) => Vec::new(),
+                Err(ReadError::NotYet | ReadError::Unavailable | ReadError::PinLost) => Vec::new(),
                 Err(ReadError::UnknownProgram(_)) => return None,
             };
             if !events.is_empty() {

@@ -1,6 +1,7 @@
 //! Whole tables of one superstep, which the workers hold still while later ones go on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -9,15 +10,17 @@ use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
-use tidewater_engine::{Pages, Pin};
+use tidewater_engine::{Pages, Pin, ReadError};
 
+use crate::budget::Account;
 use crate::http::{Query, Segment};
+use crate::limits::Resource;
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::stamps::{stamp_headers, stamped};
 use crate::state::Shared;
-use crate::streaming::{Slot, ensure_framed};
+use crate::streaming::{self, ensure_framed};
 use crate::table::{Column, Encoder};
 use crate::view::View;
 
@@ -30,6 +33,7 @@ use crate::view::View;
 )]
 pub async fn export(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Extension(caller): Extension<Caller>,
     Segment(table): Segment,
     Query(options): Query<ExportOptions>,
@@ -39,41 +43,42 @@ pub async fn export(
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
-    let (slot, pin) = match &options.pin {
-        Some(name) => (shared.exports.take()?, held_pin(&shared, name, wanted)?),
-        None => new_pin(&shared, wanted).await?,
+    let held = options.pin.as_deref().map(|name| held_pin(&shared, name, wanted)).transpose()?;
+    let (lease, _) = shared.turn_to_scan(&account, Resource::Exports, wanted).await?;
+    let pin = match held {
+        Some(pin) => pin,
+        None => shared.new_pin(&account, wanted).await?,
     };
     let (columns, mut pages) = cells(&pin, table, &options)?;
     let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
     // The first page is fetched while a failure can still be put in words.
-    let mut next_page = pages.try_next().await?;
+    let timer = account.scans.timer();
+    let mut next_page = pages.try_next().await.map_err(|error| match (&error, &options.pin) {
+        (ReadError::PinLost, Some(_)) => Refusal::new(StatusCode::GONE, format!("{error}; make a new pin")),
+        _ => error.into(),
+    })?;
+    drop(timer);
     shared.audit.record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }]).await?;
 
-    let body = slot.stream(async move |outlet| {
-        // Unlike a request's own parsing, this can wait, so it gives way to supersteps on the same machine.
-        let background = &shared.host.runtime;
+    let body = streaming::stream(lease, async move |outlet| {
         while let Some(page) = next_page {
-            let bytes;
-            (bytes, encoder) = background.offload(move || (encoder.push(&page), encoder)).await;
-            outlet.send(bytes.map_err(Refusal::unavailable)?).await?;
+            account.scans.admit(Duration::ZERO).await;
+            let timer = account.scans.timer();
+            let bytes = encoder.push(&page).map_err(Refusal::unavailable)?;
+            drop(timer);
+            outlet.send(bytes).await?;
             // A long export keeps its pin alive for the next one.
             options.pin.as_deref().map(|name| shared.pins.renew(name));
+            let _timer = account.scans.timer();
             next_page = pages.try_next().await?;
         }
-        outlet.send(background.offload(move || encoder.finish()).await.map_err(Refusal::unavailable)?).await
+        outlet.send(encoder.finish().map_err(Refusal::unavailable)?).await
     });
     let media_type = match options.format {
         ExportFormat::Csv => "text/csv",
         ExportFormat::Parquet => "application/vnd.apache.parquet",
     };
     Ok((stamp_headers(pin.stamp().superstep, pin.stamp().cutoff), [(CONTENT_TYPE, media_type)], body).into_response())
-}
-
-/// Pinning costs a superstep, so it takes a slot. Waiting does not, or requests for the far future would use them up.
-async fn new_pin(shared: &Shared, wanted: Wanted) -> Result<(Slot, Pin), Refusal> {
-    shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let slot = shared.exports.take()?;
-    Ok((slot, shared.read(wanted, |reader, wanted| reader.pin(wanted)).await?))
 }
 
 fn held_pin(shared: &Shared, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
@@ -131,17 +136,19 @@ fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send 
 /// Pin a superstep
 ///
 /// Exports on this gateway that name the pin all come from its superstep. It lapses two minutes after its last use,
-/// and does not survive a recovery.
+/// or six hours after it was made. It does not survive a recovery, and gives way when a worker's memory is short.
 #[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Wanted),
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
 )]
 pub async fn pin(
     State(shared): State<Arc<Shared>>,
     Extension(caller): Extension<Caller>,
+    Extension(account): Extension<Arc<Account>>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let (_slot, pin) = new_pin(&shared, wanted).await?;
-    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin, caller)? }))
+    let (lease, _) = shared.turn_to_scan(&account, Resource::Pins, wanted).await?;
+    let pin = shared.new_pin(&account, wanted).await?;
+    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin, caller, lease)? }))
 }
 
 /// Release a pin

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::Extension;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
@@ -13,9 +13,10 @@ use tidewater_api::{
 };
 use utoipa::IntoParams;
 
-use crate::http::{Id, Query, offload};
+use crate::budget::Account;
+use crate::http::{Id, Query, Upload};
 use crate::inquiry::Inquiry;
-use crate::limits::INQUIRY_ITEMS_MAX;
+use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 use crate::state::Shared;
@@ -44,13 +45,14 @@ impl Length {
 )]
 pub async fn lookup(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Response, Refusal> {
-    let received = shared.lookups.receive(body).await?;
+    let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.lookup(&ids).await?))).await
+    shared.inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.lookup(&ids).await?))).await
 }
 
 /// How many contacts of each subscriber.
@@ -70,18 +72,16 @@ pub struct Breadth {
 )]
 pub async fn neighbourhoods(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(Breadth { limit }): Query<Breadth>,
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Response, Refusal> {
-    let (received, limit) = (shared.lookups.receive(body).await?, limit.unwrap_or(100).min(NEIGHBOURS_MAX));
+    let (received, limit) = (body.receive(LOOKUP_BODY).await?, limit.unwrap_or(100).min(NEIGHBOURS_MAX));
     let ids = at_most(LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1)), received.json(&headers)?)?;
-    let answer = async |inquiry: Inquiry| {
-        let (stamp, found) = (inquiry.stamp(), inquiry.neighbourhoods(&ids, limit).await?);
-        offload(move || stamped(stamp, found)).await
-    };
-    shared.inquire(wanted, answer).await
+    let answer = async |inquiry: Inquiry| Ok(stamped(inquiry.stamp(), inquiry.neighbourhoods(&ids, limit).await?));
+    shared.inquire(&account, wanted, answer).await
 }
 
 fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> {
@@ -98,11 +98,12 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
 )]
 pub async fn suspects(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(length): Query<Length>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.suspects(limit).await?))).await
+    shared.inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.suspects(limit).await?))).await
 }
 
 /// Where a page starts.
@@ -123,13 +124,18 @@ pub struct Start {
 )]
 pub async fn contacts(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(Start { from }): Query<Start>,
     Query(length): Query<Length>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.contacts(id, from, limit).await?))).await
+    shared
+        .inquire(&account, wanted, async |inquiry| {
+            Ok(stamped(inquiry.stamp(), inquiry.contacts(id, from, limit).await?))
+        })
+        .await
 }
 
 /// Why a subscriber's score is what it is
@@ -141,12 +147,15 @@ pub async fn contacts(
 )]
 pub async fn explanation(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.explain(id, limit).await?))).await
+    shared
+        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.explain(id, limit).await?)))
+        .await
 }
 
 /// The community that a subscriber is in
@@ -157,12 +166,15 @@ pub async fn explanation(
 )]
 pub async fn ring_of(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community_of(id, limit).await?))).await
+    shared
+        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community_of(id, limit).await?)))
+        .await
 }
 
 /// The community with a label
@@ -171,10 +183,13 @@ pub async fn ring_of(
 )]
 pub async fn ring(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Id(label): Id,
     Query(length): Query<Length>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community(label, limit).await?))).await
+    shared
+        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community(label, limit).await?)))
+        .await
 }

@@ -16,14 +16,15 @@ use tidewater_model::export::frame_length;
 use tidewater_model::{Position, Record};
 use utoipa::IntoParams;
 
+use crate::budget::Account;
 use crate::entries::next_entry;
 use crate::http::Query;
-use crate::limits::LOG_PIECE_BYTES;
+use crate::limits::{LOG_PIECE_BYTES, Resource};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::state::Shared;
-use crate::streaming::{Outlet, ensure_framed};
+use crate::streaming::{Outlet, ensure_framed, stream};
 
 /// How much of the log.
 #[derive(Deserialize, IntoParams)]
@@ -45,18 +46,19 @@ pub struct Extent {
 )]
 pub async fn log(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Extension(caller): Extension<Caller>,
     Query(Extent { after, cutoff }): Query<Extent>,
     version: Version,
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
-    let slot = shared.exports.take()?;
+    let lease = account.take(Resource::Exports, 1)?;
     let mut reader = shared.host.updates.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
     shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
-    let body = slot.stream(async move |outlet| match first {
+    let body = stream(lease, async move |outlet| match first {
         Some(first) => send_records(&shared, first, reader, cutoff, &outlet).await,
         None => Ok(()),
     });

@@ -15,7 +15,7 @@ mod writes;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
 use tidewater_api::Problem;
@@ -30,6 +30,7 @@ use crate::security::browsers::{Hosts, refuse_other_sites};
 use crate::security::require;
 use crate::security::tokens::Role;
 use crate::state::Shared;
+use crate::{background, budget};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -43,9 +44,7 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
     let needs = |role| from_fn_with_state((shared.clone(), role), require);
     let monitors = OpenApiRouter::new().routes(routes!(metrics::metrics));
     let monitors = if are_metrics_open { monitors } else { monitors.route_layer(needs(Role::Monitor)) };
-    let readers = OpenApiRouter::new()
-        .routes(routes!(reads::subscriber))
-        .routes(routes!(reads::rings))
+    let scans = OpenApiRouter::new()
         .routes(routes!(inquiries::lookup))
         .routes(routes!(inquiries::neighbourhoods))
         .routes(routes!(inquiries::suspects))
@@ -53,10 +52,15 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(inquiries::explanation))
         .routes(routes!(inquiries::ring_of))
         .routes(routes!(inquiries::ring))
+        .routes(routes!(exports::export))
+        .route_layer(from_fn(background::route));
+    let readers = OpenApiRouter::new()
+        .routes(routes!(reads::subscriber))
+        .routes(routes!(reads::rings))
+        .merge(scans)
         .routes(routes!(alerts::alerts))
         .routes(routes!(status::status))
         .routes(routes!(status::timeline))
-        .routes(routes!(exports::export))
         .routes(routes!(exports::pin))
         .routes(routes!(exports::release))
         .route_layer(needs(Role::Reader));
@@ -88,6 +92,7 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
     if shared.tokens.is_none() {
         router = router.layer(from_fn_with_state(hosts, refuse_other_sites));
     }
+    let router = router.layer(from_fn_with_state(shared.clone(), budget::meter));
     router.layer(from_fn_with_state(shared.clone(), metrics::measure)).with_state(shared.clone())
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,10 @@ use tidewater_engine::Answer;
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
-use crate::http::{Id, Query, offload};
-use crate::limits::INLINE_RINGS_MAX;
+use crate::background;
+use crate::budget::Account;
+use crate::http::{Id, Query};
+use crate::limits::{INLINE_RINGS_MAX, Resource};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 use crate::state::Shared;
@@ -73,16 +76,28 @@ struct Listed<T> {
 )]
 pub async fn rings(
     State(shared): State<Arc<Shared>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(Head { limit }): Query<Head>,
-    Query(Choice { program, raw }): Query<Choice>,
+    Query(choice): Query<Choice>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let (name, limit) = (program.as_deref().unwrap_or(MAIN_PROGRAM), limit.unwrap_or(100));
-    // A very long list is an export in all but name.
-    let slot = (limit > INLINE_RINGS_MAX).then(|| shared.exports.take()).transpose()?;
+    let limit = limit.unwrap_or(100);
+    if limit <= INLINE_RINGS_MAX {
+        return list_rings(&shared, choice, limit, wanted).await;
+    }
+    // A very long list is an inquiry in all but name.
+    let listing = async move {
+        let _turn = shared.turn_to_scan(&account, Resource::Inquiries, wanted).await?;
+        let _timer = account.scans.timer();
+        list_rings(&shared, choice, limit, wanted).await
+    };
+    background::run(listing).await
+}
+
+async fn list_rings(shared: &Shared, choice: Choice, limit: usize, wanted: Wanted) -> Result<Response, Refusal> {
+    let name = choice.program.as_deref().unwrap_or(MAIN_PROGRAM);
     let Answer { stamp, layout, value } =
         shared.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
-    let view = View::of_groups(&layout, stamp, Some(name), raw)?;
-    let answer = move || stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() });
-    if slot.is_some() { offload(answer).await } else { Ok(answer()) }
+    let view = View::of_groups(&layout, stamp, Some(name), choice.raw)?;
+    Ok(stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() }))
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
@@ -16,8 +15,8 @@ use tidewater_model::{Batch, BulkChunk, Change, Record, Source, Time};
 use utoipa::IntoParams;
 
 use crate::admission::{Denial, Kind};
-use crate::http::{Query, media_type, offload};
-use crate::limits::INLINE_PARSE_BYTES_MAX;
+use crate::http::{Query, Upload, media_type, offload};
+use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
 use crate::parse::{Clock, Updates, parser_for};
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -40,9 +39,9 @@ pub async fn updates(
     State(shared): State<Arc<Shared>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let body = shared.batches.receive(body).await?;
+    let body = body.receive(BATCH_BODY).await?;
     let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, shared.clock().await?, body.bytes.clone());
     let prepare = move || parse(&bytes, clock).map(|batch| (Record::Batch(batch.clone()).encode(), batch));
     let (record, batch) = if body.bytes.len() <= INLINE_PARSE_BYTES_MAX {
@@ -123,9 +122,9 @@ pub struct ChunkId {
 pub async fn store_chunk(
     State(shared): State<Arc<Shared>>,
     Query(ChunkId { source, seq }): Query<ChunkId>,
-    body: Body,
+    body: Upload,
 ) -> Result<Json<StoredChunk>, Refusal> {
-    let body = shared.chunks.receive(body).await?;
+    let body = body.receive(CHUNK_BODY).await?;
     let _turn = shared.chunk_checks.acquire().await;
     let (clock, object) = (shared.clock().await?, body.bytes.clone());
     let (stored, chunk) = offload(move || {
@@ -150,9 +149,9 @@ pub async fn store_chunk(
 pub async fn log_chunk(
     State(shared): State<Arc<Shared>>,
     headers: HeaderMap,
-    body: Body,
+    body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let stored: StoredChunk = shared.small_bodies.receive_json(&headers, body).await?;
+    let stored: StoredChunk = body.json(&headers).await?;
     let _turn = shared.chunk_checks.acquire().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
     let object = match shared.host.store.get(&unexamined(&stored).key()).await {

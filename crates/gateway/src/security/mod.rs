@@ -84,7 +84,8 @@ pub async fn require(
     }
 }
 
-fn find(tokens: &TokenFile, header: Option<&str>) -> Result<Grant, Refusal> {
+/// The grant of the token in an `Authorization` header.
+pub fn find(tokens: &TokenFile, header: Option<&str>) -> Result<Grant, Refusal> {
     let unauthorised = |detail| Refusal::new(StatusCode::UNAUTHORIZED, detail);
     let (_, token) = header
         .and_then(|value| value.split_once(' '))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use self::drills::{health, nodes, storage};
+use self::drills::{health, nodes, readers, storage};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -53,6 +53,8 @@ pub enum Scenario {
     DeadStore,
     /// Full memory is reported, migration pauses, and a worker retires
     Operations,
+    /// What a reader abandons is dropped, and its pins give way when memory is short
+    GreedyReader,
     /// A changed or truncated update log halts the cluster
     ChangedLog,
     /// A missing import halts the cluster
@@ -87,6 +89,7 @@ impl Scenario {
             Self::HonestGateways => health::honest_gateways(load).await,
             Self::DeadStore => storage::dead_store(load).await,
             Self::Operations => nodes::operations(load).await,
+            Self::GreedyReader => readers::greedy_reader(load).await,
             Self::ChangedLog => storage::changed_log(load).await,
             Self::LostImport => storage::lost_import(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,

@@ -1,11 +1,13 @@
 //! Several faults that overlap, under load; then everything heals, and the cluster must recover by itself.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, pending, select};
 
 use crate::checks::{Verdict, recovery};
 use crate::faults::Fault;
+use crate::greed;
 use crate::load::Load;
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
@@ -30,6 +32,9 @@ pub(super) async fn run(load: &Load) -> Verdict {
         }
     };
     let mut dice = world.dice();
-    load.during(join_all((0..dice.usize(1..=3)).map(|_| series(dice.usize(2..=5))))).await;
+    let faults = join_all((0..dice.usize(1..=3)).map(|_| series(dice.usize(2..=5))));
+    let is_greedy = dice.u8(..4) == 0;
+    let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
+    load.during(async { drop(select(pin!(faults), pin!(greed)).await) }).await;
     recovery(load).await
 }

@@ -24,7 +24,7 @@ use self::garbler::Garbler;
 pub use self::garbler::{Channel, Fuzz, Garble};
 pub(crate) use self::log::{Ledger, Logged};
 use self::network::Switchboard;
-pub(crate) use self::process::Process;
+pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 use self::scheduler::{Scheduler, Thread};
 pub(crate) use self::store::{CHECKPOINTS, Shelves};
 use self::weather::Weather;

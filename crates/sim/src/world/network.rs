@@ -1,12 +1,15 @@
 //! Messages that keep their order but may be lost, and calls that may be carried out long after their caller gave up.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
+use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Network, Service, Unreachable};
@@ -102,19 +105,39 @@ impl Network for Wires {
 
     async fn call(&self, address: &Address, request: Bytes) -> Result<Bytes, Unreachable> {
         let (reply, response) = oneshot::channel();
-        let calling = carry_call(Arc::clone(&self.world), self.party, address.clone(), request);
+        let (_waiting, gave_up) = oneshot::channel();
+        let calling = carry_call(Arc::clone(&self.world), self.party, address.clone(), request, gave_up);
         self.world.spawn(calling.map(|response| drop(reply.send(response))));
         let response = response.await.ok().flatten();
         response.ok_or_else(|| Unreachable { address: address.clone(), reason: String::new() })
     }
 }
 
-async fn carry_call(world: Arc<World>, from: Parties, address: Address, request: Bytes) -> Option<Bytes> {
+async fn carry_call(
+    world: Arc<World>,
+    from: Parties,
+    address: Address,
+    request: Bytes,
+    gave_up: oneshot::Receiver<Infallible>,
+) -> Option<Bytes> {
     let to = world.switchboard.party(&address);
     world.travel(from, to).await.then_some(())?;
     let (request, (reply, response)) = (world.garbler.pass(Channel::Requests, request), oneshot::channel());
     let answering = world.switchboard.listener(&address).map(|Listener { thread, service, .. }| {
-        world.scheduler.spawn(thread, async move { drop(reply.send(service.answer(request).await)) }.boxed());
+        let network = Arc::clone(&world);
+        // Word that the caller has given up travels like any other, and may be lost.
+        let cancelled = async move {
+            let Err(oneshot::Canceled) = gave_up.await;
+            if !network.travel(from, to).await {
+                std::future::pending::<()>().await;
+            }
+        };
+        let answering = async move {
+            if let Either::Left((response, _)) = select(service.answer(request), pin!(cancelled)).await {
+                drop(reply.send(response));
+            }
+        };
+        world.scheduler.spawn(thread, answering.boxed());
         response
     });
     let response = answering?.await.ok().map(|response| world.garbler.pass(Channel::Responses, response));

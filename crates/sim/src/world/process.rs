@@ -14,6 +14,7 @@ use super::scheduler::Thread;
 use super::store::StoreClient;
 use super::{Ledger, Parties, Shelves, World};
 
+pub(crate) const BACKGROUND_JOBS: &str = "background jobs";
 const BLOCKING_TIMES: (Duration, Duration) = (Duration::from_micros(10), Duration::from_millis(2));
 
 pub(crate) struct Process {
@@ -94,6 +95,7 @@ impl Runtime for Process {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.world.witness.count(BACKGROUND_JOBS, 1_u64);
         self.spawn(self.world.sleep_between(BLOCKING_TIMES.0, BLOCKING_TIMES.1).map(|()| work()).boxed());
     }
 

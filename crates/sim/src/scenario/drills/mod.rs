@@ -2,6 +2,7 @@
 
 pub(super) mod health;
 pub(super) mod nodes;
+pub(super) mod readers;
 pub(super) mod storage;
 
 use std::time::Duration;

@@ -1,0 +1,81 @@
+//! What every request is charged for, whatever its route: its connection, its turn, its wait and its answer.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::{Query, Request, State};
+use axum::http::header::{AUTHORIZATION, CONNECTION};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use tidewater_api::Wanted;
+use tokio::task::JoinSet;
+
+use super::{Account, Holder, Lease};
+use crate::limits::{ANSWER_KIB_COST, ANSWER_LIMIT, REQUEST_COST, Resource, SMALL_ANSWER_BYTES_MAX};
+use crate::refusal::Refusal;
+use crate::seats::Seat;
+use crate::security;
+use crate::server::Peer;
+use crate::state::Shared;
+
+/// Runs a request on its caller's [`Account`], which handlers find among its extensions. This comes before any check of
+/// the caller's rights, since being refused costs something too.
+pub async fn meter(
+    State(shared): State<Arc<Shared>>,
+    Extension(Peer(address)): Extension<Peer>,
+    Extension(seat): Extension<Arc<Seat>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let account = shared.budgets.account(match &shared.tokens {
+        Some(tokens) => security::find(tokens, header).map_or(Holder::Stranger(address), |it| Holder::Token(it.name)),
+        None => Holder::Everyone,
+    });
+    if let Err(refusal) = seat.assign(&account) {
+        return Ok(([(CONNECTION, "close")], refusal).into_response());
+    }
+    account.requests.admit(REQUEST_COST).await;
+    let _waiting = will_wait(&shared, &request).then(|| account.take(Resource::Waits, 1)).transpose()?;
+    request.extensions_mut().insert(account.clone());
+    hold_until_read(next.run(request).await, &account, seat).await
+}
+
+/// Whether it asks for a superstep that is still to come. Every superstep wakes all such requests.
+fn will_wait(shared: &Shared, request: &Request) -> bool {
+    let Ok(Query(wanted)) = Query::<Wanted>::try_from_uri(request.uri()) else { return false };
+    let latest = shared.latest().map(|latest| latest.stamp).unwrap_or_default();
+    wanted.min_superstep > latest.superstep || wanted.min_cutoff > latest.cutoff
+}
+
+/// Counts a large answer against the account until its last byte has been sent. Streams have budgets of their own.
+async fn hold_until_read(response: Response, account: &Account, seat: Arc<Seat>) -> Result<Response, Refusal> {
+    if response.body().size_hint().exact().is_none_or(|bytes| bytes <= SMALL_ANSWER_BYTES_MAX) {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(Refusal::unavailable)?;
+    account.requests.charge(ANSWER_KIB_COST.mul_f64(bytes.len() as f64 / 1024.0));
+    // An answer that is larger than the whole share takes all of it, and is not refused for ever.
+    let lease = account.take(Resource::AnswerBytes, bytes.len().min(Resource::AnswerBytes.budget().share))?;
+    let mut deadline = JoinSet::new();
+    deadline.spawn(async move {
+        tokio::time::sleep(ANSWER_LIMIT).await;
+        seat.close();
+    });
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Unread { bytes, _lease: lease, _deadline: deadline }))))
+}
+
+struct Unread {
+    bytes: Bytes,
+    _lease: Lease,
+    _deadline: JoinSet<()>,
+}
+
+impl AsRef<[u8]> for Unread {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
