@@ -72,12 +72,14 @@ class Checks(unittest.TestCase):
         self.found("pins")
 
     def test_a_lost_update(self):
-        self.events["all edges"]["lines"].remove("20,21,1,1001")
+        lines = self.events["all edges"]["lines"]
+        lines.remove(next(line for line in lines if line.startswith("20,21,1,")))
         self.found("graph")
 
     def test_a_repeated_id_that_was_applied_again(self):
         lines = self.events["all edges"]["lines"]
-        lines[lines.index("1,2,4,1000")] = "1,2,8,1000"
+        (index,) = (index for index, line in enumerate(lines) if line.startswith("1,2,4,"))
+        lines[index] = lines[index].replace("1,2,4,", "1,2,8,")
         self.found("graph")
 
     def test_a_score_that_is_one_out(self):

@@ -40,9 +40,15 @@ class Model(unittest.TestCase):
             self.assertEqual(len(scores.live[0]), live)
 
     def test_the_window_and_the_edge_cases_of_an_insert(self):
-        rows = [insert(1, 2, 5, 900), insert(3, 4, HEAVIEST, 901), insert(3, 4, 2, 100), insert(5, 6, 1, 1000)]
-        rows += [insert(7, 7, 1, 5000), insert(8, 9, 1, 900), insert(1, 2, None, 950)]
-        self.assertEqual(scored(rows).graph.edges, {(3, 4): (HEAVIEST, 901), (5, 6): (1, 1000), (1, 2): (1, 950)})
+        # The step is 15 s. Subscriber 0 has its turns at 1000, 1015 and so on, and calls from 886 to 900 end at 1000.
+        self.assertEqual(mix(0) % 15, 1000 % 15)
+        rows = [insert(0, 2, 5, 900), insert(0, 2, 3, 901), insert(0, 4, HEAVIEST, 901), insert(0, 4, 2, 916)]
+        rows += [insert(7, 7, 1, 5000), insert(0, 6, 1, 999)]
+        self.assertEqual(scored(rows).graph.edges, {(0, 2): (8, 901), (0, 4): (HEAVIEST, 916), (0, 6): (1, 991)})
+        rows += [insert(0, 6, None, 1000), insert(0, 9, 1, 900)]
+        self.assertEqual(scored(rows).graph.edges, {(0, 2): (3, 901), (0, 4): (HEAVIEST, 916), (0, 6): (2, 991)})
+        rows += [insert(0, 6, 1, 1015)]
+        self.assertEqual(scored(rows).graph.edges, {(0, 4): (2, 916), (0, 6): (3, 1006)})
 
     def test_catching_up_and_taking_back_equal_starting_again(self):
         dice, rows, scores = random.Random(1), [], scored([])

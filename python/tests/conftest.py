@@ -70,6 +70,6 @@ def client(cluster: Cluster) -> tidewater.Client:
     client = cluster.client()
     first_ring = [(1, 2, 4), (2, 1, 1), (2, 3, 2), (3, 1, 1), (1, 4, 3), (3, 4, 1)]
     calls = [*first_ring, (4, 5, 1), (5, 6, 9), (6, 7, 2), (7, 5, 1)]
-    client.write(tidewater.Insert(src, dst, weight, time=50) for src, dst, weight in calls)
+    client.write(tidewater.Insert(src, dst, weight, time=60) for src, dst, weight in calls)
     client.flag(1, 6, 9)
     return client

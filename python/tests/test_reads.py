@@ -19,7 +19,7 @@ def test_every_question_is_answered(client: Client) -> None:
     assert subscriber.score == why.score == why.risk + why.ring_share == 217
     assert why.contributors[0].id == 1 and why.contributors[0].flagged
     assert client.rings().rings[0] == Ring(label=1, score=153, size=4, flagged=1)
-    assert {member.id for member in ring.members} == {1, 2, 3, 4} and Edge(1, 2, 4, 50) in ring.edges
+    assert {member.id for member in ring.members} == {1, 2, 3, 4} and Edge(1, 2, 4, 60) in ring.edges
     by_label = client.ring(1)
     assert by_label and by_label.members == ring.members
 

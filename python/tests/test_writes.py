@@ -23,12 +23,12 @@ def edges(client: Client) -> list[tuple[int, ...]]:
 def test_an_id_applies_once_and_a_bad_batch_not_at_all(cluster: Cluster) -> None:
     client = cluster.client()
     for first_seq in (0, 0, 5_000):
-        cluster.client().write([Insert(0, LAST_ID, time=7)] * 25_000, source="switch", first_seq=first_seq)
+        cluster.client().write([Insert(0, LAST_ID, time=67)] * 25_000, source="switch", first_seq=first_seq)
     with pytest.raises(Refused) as refusal:
         client.write([Insert(3, 4), Insert(3, 4, weight=0)])
     assert (refusal.value.status, refusal.value.row) == (422, 2)
     client.write([Insert(5, 6), Expire(5, 6)])
-    assert edges(client) == [(0, LAST_ID, 30_000, 7)]
+    assert edges(client) == [(0, LAST_ID, 30_000, 60)]
 
 
 def test_writes_and_reads_go_on_through_the_loss_of_either_gateway(cluster: Cluster) -> None:
@@ -36,8 +36,8 @@ def test_writes_and_reads_go_on_through_the_loss_of_either_gateway(cluster: Clus
     for count in range(1, 21):
         if count in faults:
             cluster.signal(f"gateway-{client._gateways._turn}", faults[count])
-        client.write([Insert(1, 2, time=7)])
-        assert edges(client) == [(1, 2, count, 7)]
+        client.write([Insert(1, 2, time=67)])
+        assert edges(client) == [(1, 2, count, 60)]
 
 
 def test_frames_and_tables_go_in_and_come_out_whole(start: Callable[..., Cluster]) -> None:

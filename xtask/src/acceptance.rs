@@ -19,7 +19,8 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--workers", "1"],
     &[CALLS, "--workers", "4", "--require", "moves>=1"],
     &[CALLS, "--workers", "13", "--require", "moves>=1"],
-    &[CALLS, "--workers", "5", "--window", "200000"],
+    &[CALLS, "--workers", "5", "--window", "200000", "--sliding"],
+    &["sliding", "--workers", "5"],
     &[CALLS, "--workers", "4", "--faults", "crash"],
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];

@@ -3,18 +3,22 @@
 from collections import defaultdict
 from contextlib import contextmanager
 
+from .scoring import mix
+
 HEAVIEST = 2**32 - 1
 
 
 class Graph:
     def __init__(self, window):
         self.window = window
-        self.edges = {}  # (src, dst) -> (weight, time)
+        self.step = -(-window // 7)
+        self.edges = {}  # (src, dst) -> (weight, time), as an export gives them
         self.flagged = set()
         self.stream_time = 0
         self.touched_edges = set()
         self.touched_flags = set()
-        self._by_time = defaultdict(list)  # may still name edges that have since changed
+        self._calls = {}  # (src, dst) -> {end: weight}
+        self._by_end = defaultdict(list)  # may still name edges that have since changed
         self._undo = None
 
     def apply(self, rows):
@@ -23,7 +27,7 @@ class Graph:
             if op == "insert":
                 self._insert(src, dst, weight or 1, time)
             elif op == "expire":
-                self._set_edge((src, dst), None)
+                self._set_calls((src, dst), {})
             else:
                 self._set_flag(src, op == "flag")
 
@@ -40,29 +44,31 @@ class Graph:
     def _insert(self, src, dst, weight, time):
         if src == dst:
             return
-        old_weight, old_time = self.edges.get((src, dst), (0, 0))
-        time_now = max(old_time, time)
-        if time_now > self.stream_time - self.window:
-            self._set_edge((src, dst), (min(old_weight + weight, HEAVIEST), time_now))
+        end = time + self.window + (mix(src) - time - self.window) % self.step
+        if end > self.stream_time:
+            calls = self._calls.get((src, dst), {})
+            self._set_calls((src, dst), calls | {end: calls.get(end, 0) + weight})
         if time > self.stream_time:
             self.stream_time = time
-            self._forget_up_to(time - self.window)
+            self._end_calls()
 
-    def _forget_up_to(self, horizon):
-        for time in [time for time in self._by_time if time <= horizon]:
-            for key in self._by_time.pop(time):
-                if key in self.edges and self.edges[key][1] <= horizon:
-                    self._set_edge(key, None)
+    def _end_calls(self):
+        for end in [end for end in self._by_end if end <= self.stream_time]:
+            for key in self._by_end.pop(end):
+                if end in self._calls.get(key, ()):
+                    self._set_calls(key, {other: weight for other, weight in self._calls[key].items() if other != end})
 
-    def _set_edge(self, key, value):
+    def _set_calls(self, key, calls):
+        before = self._calls.pop(key, {})
         if self._undo is not None:
-            self._undo.append((self._set_edge, key, self.edges.get(key)))
+            self._undo.append((self._set_calls, key, before))
         self.touched_edges.add(key)
-        if value is None:
-            self.edges.pop(key, None)
-        else:
-            self.edges[key] = value
-            self._by_time[value[1]].append(key)
+        self.edges.pop(key, None)
+        if calls:
+            self._calls[key] = calls
+            self.edges[key] = min(sum(calls.values()), HEAVIEST), max(0, max(calls) - self.window - self.step + 1)
+            for end in calls.keys() - before.keys():
+                self._by_end[end].append(key)
 
     def _set_flag(self, vertex, flagged):
         if self._undo is not None:

@@ -60,7 +60,7 @@ pub struct Contact {
     pub calls_made: u32,
     /// The weight of the edge from this contact.
     pub calls_received: u32,
-    /// The later time of the two edges.
+    /// The later time of the two edges, rounded down to the minute, or by up to a seventh of the window.
     pub last_call: u32,
 }
 
@@ -138,7 +138,7 @@ pub struct Edge {
     pub dst: u64,
     /// How many calls.
     pub weight: u32,
-    /// The latest one's time.
+    /// The latest one's time, rounded down to the minute, or by up to a seventh of the window.
     pub time: u32,
 }
 

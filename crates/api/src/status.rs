@@ -28,7 +28,7 @@ pub struct Status {
     pub bytes_sent: u64,
     /// The same, by what it was for.
     pub bytes_by_kind: BTreeMap<String, u64>,
-    /// A checksum of all edges, which does not depend on placement.
+    /// A checksum of all edges and their weights, which does not depend on placement.
     pub checksum: u64,
     /// Counts the recoveries and changes of workers, from 1.
     pub epoch: u64,
@@ -52,7 +52,7 @@ pub struct Status {
     pub halted: Option<String>,
     /// What operators have asked for.
     pub orders: Orders,
-    /// How many seconds of stream time an edge lasts, if the cluster has a window.
+    /// How many seconds of stream time a call counts for at least, if the cluster has a window.
     pub window_s: Option<u32>,
     /// What the cluster computes.
     pub programs: Vec<ProgramInfo>,

@@ -32,6 +32,9 @@ pub enum Error {
     /// The load needs a few seconds of window to keep clear of races that it could not judge.
     #[error("a window of {0} s is too short to audit; use 8 s or more")]
     ShortWindow(u32),
+    /// An export gives each edge's weight, but not when each of its calls will leave the window.
+    #[error("this cluster has a window and already has edges, whose future cannot be known; audit a new cluster")]
+    Occupied,
     /// A file of history is unreadable or unwritable.
     #[error("cannot use the history: {0}")]
     History(#[from] std::io::Error),

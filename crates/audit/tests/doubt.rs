@@ -62,7 +62,7 @@ fn a_refused_connection_leaves_no_doubt() {
 /// Judges a cutoff before the batch's position, at which the batch is known to be absent and so is an old edge.
 fn broken_by_early_expiry(first_attempt: Failure) -> Vec<Check> {
     let mut judge = Judge::default();
-    let (old, new) = (Edge { src: 1, dst: 2, weight: 1, time: 0 }, Edge { src: 3, dst: 4, weight: 1, time: 10 });
+    let (old, new) = (Edge { src: 1, dst: 2, weight: 1, time: 0 }, Edge { src: 3, dst: 4, weight: 1, time: 11 });
     let gateways = vec!["only".into()];
     judge.observe(Event::Start {
         gateways,

@@ -12,7 +12,7 @@ use tidewater_workload::{Share, World};
 
 const SLICES: u32 = 256;
 
-/// How many edges there are, and a checksum of their ends, weights and times. It is written `EDGES:CHECKSUM`.
+/// How many edges there are, and a checksum of their ends and weights. It is written `EDGES:CHECKSUM`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprint {
     pub(crate) edges: u64,
@@ -26,7 +26,7 @@ impl Fingerprint {
     }
 
     pub(crate) fn of(edges: impl Iterator<Item = Edge>) -> Self {
-        edges.map(|edge| Self { edges: 1, checksum: edge_checksum(edge) }).sum()
+        edges.map(|edge| Self { edges: 1, checksum: edge_checksum(edge.src, edge.dst, edge.weight) }).sum()
     }
 }
 

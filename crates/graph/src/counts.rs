@@ -1,9 +1,7 @@
 //! Running totals of a partition, kept up to date so that no superstep has to count.
 
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Edge, Rank, VertexId};
-
-use crate::Link;
+use tidewater_model::{Calls, Rank, VertexId};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,7 +23,7 @@ pub struct Counts {
 }
 
 /// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Sign(u64);
 
 impl Sign {
@@ -50,25 +48,24 @@ impl Counts {
     }
 
     #[inline]
-    pub(crate) fn count_link(&mut self, sign: Sign, id: VertexId, other: VertexId, link: Link, is_cut: bool) {
-        if link.calls.made > 0 {
-            let edge = Edge { src: id, dst: other, weight: link.calls.made, time: link.made_at };
+    pub(crate) fn count_calls(&mut self, sign: Sign, id: VertexId, other: VertexId, calls: Calls, is_cut: bool) {
+        if calls.made > 0 {
             sign.apply(&mut self.edges_out, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());
-            sign.apply(&mut self.checksum_out, edge_checksum(edge));
+            sign.apply(&mut self.checksum_out, edge_checksum(id, other, calls.made));
         }
-        if link.calls.received > 0 {
-            let edge = Edge { src: other, dst: id, weight: link.calls.received, time: link.received_at };
+        if calls.received > 0 {
             sign.apply(&mut self.edges_in, 1);
-            sign.apply(&mut self.checksum_in, edge_checksum(edge));
+            sign.apply(&mut self.checksum_in, edge_checksum(other, id, calls.received));
         }
     }
 }
 
-/// An edge's share of the graph's checksum, which is the wrapping sum of these.
+/// An edge's share of the graph's checksum, which is the wrapping sum of these. It covers what both ends keep, which is
+/// all that programs see.
 #[inline]
-pub fn edge_checksum(edge: Edge) -> u64 {
-    mix_all([edge.src, edge.dst, u64::from(edge.weight) << 32 | u64::from(edge.time)])
+pub fn edge_checksum(src: VertexId, dst: VertexId, weight: u32) -> u64 {
+    mix_all([src, dst, weight.into()])
 }
 
 /// A vertex's share of the checksum of who owns what.

@@ -2,8 +2,9 @@
 
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Edge, Rank, VertexId};
+use tidewater_model::{Calls, Edge, Rank, VertexId};
 
+use crate::clock::Clock;
 use crate::lists::Item;
 use crate::ties::Ties;
 use crate::{End, IdIndex, Link, Place, Slot, Tie, TieSlice, prefetch};
@@ -18,6 +19,8 @@ pub struct Graph {
     pub(crate) owned: FixedBitSet,
     pub(crate) flagged: FixedBitSet,
     pub(crate) ties: Ties,
+    /// It is not saved: the settings have the window, and the sequencer has stream time.
+    pub(crate) clock: Clock,
 }
 
 /// A vertex on its way to another worker.
@@ -108,6 +111,12 @@ impl Graph {
         self.ties.iter(slot)
     }
 
+    /// Its neighbours and the calls with each, in the same order, which is less work.
+    #[inline]
+    pub fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Calls)> {
+        self.ties.calls(slot)
+    }
+
     /// The same as one slice, for the loops that matter most. It is a copy if there are over a hundred or so.
     #[inline]
     pub fn tie_slice(&self, slot: Slot) -> TieSlice<'_> {
@@ -140,6 +149,12 @@ impl Graph {
         self.ties.get(slot, other).map(|tie| tie.link).unwrap_or_default()
     }
 
+    /// Their weights alone.
+    #[inline]
+    pub fn calls(&self, slot: Slot, other: Slot) -> Calls {
+        self.ties.calls_with(slot, other).unwrap_or_default()
+    }
+
     /// The number of an owned vertex's neighbours.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
@@ -158,10 +173,11 @@ impl Graph {
         1 + u64::from(made) + u64::from(received)
     }
 
-    /// The edge from an owned vertex along one of its ties, if there is one in that direction.
+    /// The edge from an owned vertex along one of its ties, if there is one in that direction. Its time is rounded
+    /// down: to the minute, or with a window to the earliest time at which the latest call would have had the same end.
     pub fn edge(&self, slot: Slot, tie: Tie) -> Option<Edge> {
-        let (weight, time) = (tie.link.calls.made, tie.link.made_at);
-        (weight > 0).then(|| Edge { src: self.id(slot), dst: self.id(tie.other), weight, time })
+        let (src, made) = (self.id(slot), tie.link.made);
+        self.clock.latest(src, made).map(|time| Edge { src, dst: self.id(tie.other), weight: made.weight(), time })
     }
 
     /// An owned vertex, packed for another worker.
@@ -238,7 +254,10 @@ impl Graph {
         drop(self.ties);
         let ends = old_slots.iter().map(|&old| End { id: self.index.id(old), place: self.places[old as usize] });
         let flagged = self.flagged.ones().map(|old| new_slots[old]);
-        (Self::assemble(self.rank, ends, 0..owned_count as Slot, flagged, ties), old_slots)
+        (
+            Self { clock: self.clock, ..Self::assemble(self.rank, ends, 0..owned_count as Slot, flagged, ties) },
+            old_slots,
+        )
     }
 
     pub(crate) fn assemble(
@@ -261,6 +280,7 @@ impl Graph {
             owned: bits(&mut { owned }),
             flagged: bits(&mut { flagged }),
             ties,
+            clock: Clock::default(),
         }
     }
 }

@@ -9,6 +9,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod clock;
 mod column;
 mod counts;
 mod graph;
@@ -23,13 +24,14 @@ mod slot_set;
 mod snapshot;
 mod tie;
 mod ties;
+mod turns;
 
 pub use column::share_pages;
 pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, Parcel};
 pub use index::IdIndex;
 pub use journal::Journal;
-pub use partition::{Changes, End, Partition, Renumbered, TieChange};
+pub use partition::{Changes, End, Partition, Remainder, Renumbered, TieChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 pub use tie::{Link, Place, Tie};

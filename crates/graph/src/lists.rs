@@ -3,8 +3,6 @@
 //! The lists of 32 neighbouring slots lie end to end in one page, with no gaps. An insert shifts the rest of its page,
 //! a few kilobytes; in return there is never garbage to collect, and memory stays flat under churn. A list too long for
 //! that is kept apart, in buckets. Pages and buckets are copied on write.
-//!
-//! Each page also knows a time before which none of its items is due. That is the whole index for window expiry.
 
 mod long;
 mod page;
@@ -12,7 +10,6 @@ mod page;
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tidewater_model::Time;
 use tidewater_model::hash::Map;
 
 use self::long::LongList;
@@ -26,11 +23,6 @@ const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 /// Something kept in a list. No list has two items with the same key.
 pub(crate) trait Item: Copy {
     fn key(&self) -> Slot;
-
-    /// When it falls due.
-    fn time(&self) -> Time {
-        Time::MAX
-    }
 
     /// Two numbers whose sums over a list can be had without scanning a long one.
     fn counts(&self) -> [u32; 2] {
@@ -47,14 +39,12 @@ impl Item for Slot {
 #[derive(Clone, Debug)]
 pub(crate) struct Lists<T> {
     pages: Vec<Page<T>>,
-    /// For each page, at most the earliest time of its items.
-    earliest: Vec<Time>,
     long: Map<Slot, Arc<LongList<T>>>,
 }
 
 impl<T> Default for Lists<T> {
     fn default() -> Self {
-        Self { pages: Vec::new(), earliest: Vec::new(), long: Map::default() }
+        Self { pages: Vec::new(), long: Map::default() }
     }
 }
 
@@ -63,7 +53,6 @@ impl<T: Item> Lists<T> {
     pub(crate) fn grow(&mut self, slot_count: Slot) {
         while self.pages.len() * PAGE_SLOTS < slot_count as usize {
             self.pages.push(Page::empty());
-            self.earliest.push(Time::MAX);
         }
     }
 
@@ -84,7 +73,6 @@ impl<T: Item> Lists<T> {
                 }
                 starts[offset + 1] = items.len() as u16;
             }
-            lists.earliest.push(earliest(&items));
             lists.pages.push(Page::new(&items, starts, long));
             items.clear();
         }
@@ -163,7 +151,6 @@ impl<T: Item> Lists<T> {
             let found = list.iter().position(|item| item.key() == key);
             let old = found.map(|index| list[index]);
             page.splice(offset, found.map_or(list.len()..list.len(), |index| index..index + 1), item.as_slice());
-            self.earliest[number] = self.earliest[number].min(earliest(item.as_slice()));
             (old, page.list(offset).len() > SHORT_ITEMS_MAX)
         };
         if is_misfit {
@@ -186,25 +173,7 @@ impl<T: Item> Lists<T> {
             page.splice(offset, 0..page.list(offset).len(), &[]);
         } else {
             page.splice(offset, 0..page.list(offset).len(), items);
-            self.earliest[number] = self.earliest[number].min(earliest(items));
         }
-    }
-
-    /// The items whose time is at most `horizon`. The caller must then replace or remove each of them.
-    pub(crate) fn take_due(&mut self, horizon: Time) -> Vec<(Slot, T)> {
-        let mut due = Vec::new();
-        for (number, earliest) in self.earliest.iter_mut().enumerate().filter(|(_, time)| **time <= horizon) {
-            let page = &self.pages[number];
-            *earliest = Time::MAX;
-            for offset in 0..PAGE_SLOTS {
-                let slot = (number * PAGE_SLOTS + offset) as Slot;
-                *earliest = sift(page.list(offset), horizon, |item| due.push((slot, item))).min(*earliest);
-            }
-        }
-        for (&slot, long) in self.long.iter_mut().filter(|(_, long)| long.earliest() <= horizon) {
-            Arc::make_mut(long).take_due(horizon, |item| due.push((slot, item)));
-        }
-        due
     }
 
     /// Lets go of a list, once all before it have gone. A page goes with its last list.
@@ -231,24 +200,9 @@ fn locate(slot: Slot) -> (usize, usize) {
     (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
 }
 
-fn earliest<T: Item>(items: &[T]) -> Time {
-    items.iter().map(Item::time).min().unwrap_or(Time::MAX)
-}
-
 #[inline]
 fn counts<T: Item>(items: &[T]) -> [u32; 2] {
     items.iter().map(Item::counts).fold([0; 2], |sum, counts| [sum[0] + counts[0], sum[1] + counts[1]])
-}
-
-/// Hands over the items that are due, and returns the earliest time among the others.
-fn sift<T: Item>(items: &[T], horizon: Time, mut due: impl FnMut(T)) -> Time {
-    items.iter().fold(Time::MAX, |earliest, item| {
-        if item.time() > horizon {
-            return earliest.min(item.time());
-        }
-        due(*item);
-        earliest
-    })
 }
 
 #[cfg(test)]
@@ -259,13 +213,9 @@ mod tests {
 
     use super::*;
 
-    impl Item for (Slot, Time) {
+    impl Item for (Slot, u32) {
         fn key(&self) -> Slot {
             self.0
-        }
-
-        fn time(&self) -> Time {
-            self.1
         }
 
         fn counts(&self) -> [u32; 2] {
@@ -273,31 +223,30 @@ mod tests {
         }
     }
 
-    fn contents(lists: &Lists<(Slot, Time)>) -> BTreeMap<(Slot, Slot), Time> {
-        (0..40).flat_map(|slot| lists.iter(slot).map(move |&(key, time)| ((slot, key), time))).collect()
+    fn contents(lists: &Lists<(Slot, u32)>) -> BTreeMap<(Slot, Slot), u32> {
+        (0..40).flat_map(|slot| lists.iter(slot).map(move |&(key, value)| ((slot, key), value))).collect()
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(40))]
         #[test]
-        fn lists_grow_long_and_expire_back_without_disturbing_a_clone(
+        fn lists_grow_long_and_shrink_back_without_disturbing_a_clone(
             steps in prop::collection::vec((prop_oneof![Just(31), 0..40_u32], 0..900_u32, prop::option::weighted(0.9, 0..100_u32)), 0..4000),
         ) {
             let (mut lists, mut model) = (Lists::default(), BTreeMap::new());
             lists.grow(40);
-            for (slot, key, time) in steps {
-                let old = model.remove(&(slot, key)).map(|time| (key, time));
+            for (slot, key, value) in steps {
+                let old = model.remove(&(slot, key)).map(|value| (key, value));
                 prop_assert_eq!(lists.get(slot, key), old);
-                prop_assert_eq!(lists.set(slot, key, time.map(|time| (key, time))), old);
-                model.extend(time.map(|time| ((slot, key), time)));
+                prop_assert_eq!(lists.set(slot, key, value.map(|value| (key, value))), old);
+                model.extend(value.map(|value| ((slot, key), value)));
             }
             let pinned = (lists.clone(), model.clone());
-            for horizon in [10, 50, 95, 99] {
-                lists.take_due(horizon).into_iter().for_each(|(slot, item)| _ = lists.set(slot, item.0, None));
-                model.retain(|_, time| *time > horizon);
+            for least in [10, 50, 95, 99] {
+                model.extract_if(.., |_, value| *value <= least).for_each(|((slot, key), _)| _ = lists.set(slot, key, None));
                 prop_assert_eq!(&contents(&lists), &model);
-                let times = || model.range((31, 0)..(32, 0)).map(|(_, time)| time);
-                prop_assert_eq!(lists.counts(31), [times().count() as u32, times().sum()]);
+                let values = || model.range((31, 0)..(32, 0)).map(|(_, value)| value);
+                prop_assert_eq!(lists.counts(31), [values().count() as u32, values().sum()]);
             }
             prop_assert_eq!(contents(&pinned.0), pinned.1);
         }

@@ -1,20 +1,24 @@
 //! A graph that changes, and everything that must change with it.
 
 mod changes;
+mod expiry;
 mod moves;
 mod renumbering;
 
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Rank, Time, VertexId};
+use tidewater_model::{Edge, Rank, VertexId, Window};
 
 pub use self::changes::{Changes, TieChange};
+pub use self::expiry::Remainder;
 pub use self::renumbering::Renumbered;
 use self::renumbering::{Arrears, Missed};
+use crate::clock::Made;
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
+use crate::turns::Turns;
 use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 /// A vertex as workers name it to each other.
@@ -31,6 +35,8 @@ pub struct Partition {
     graph: Graph,
     /// For each mirror, the owned vertices that are tied to it.
     watchers: Lists<Slot>,
+    /// Only with a window.
+    turns: Option<Turns>,
     counts: Counts,
     changes: Changes,
     /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::tidy`].
@@ -54,15 +60,16 @@ impl Deref for Partition {
 }
 
 impl Partition {
-    /// Takes charge of a graph.
-    pub fn new(graph: Graph) -> Self {
+    /// Takes charge of a graph, which must always have had this window.
+    pub fn new(mut graph: Graph, window: Option<Window>) -> Self {
+        graph.clock.window = window;
         let mut counts = Counts::default();
         let owned: Vec<Slot> = graph.owned().collect();
         for slot in graph.prefetching(&owned, |slot| graph.index.prefetch_id(slot)) {
             let id = graph.id(slot);
             counts.count_vertex(Sign::ADD, id, graph.rank);
-            graph.ties(slot).for_each(|tie| {
-                counts.count_link(Sign::ADD, id, graph.id(tie.other), tie.link, !graph.owns(tie.other));
+            graph.neighbours(slot).for_each(|(other, calls)| {
+                counts.count_calls(Sign::ADD, id, graph.id(other), calls, !graph.owns(other));
             });
         }
         Self::with_counts(graph, counts)
@@ -71,10 +78,13 @@ impl Partition {
     fn with_counts(graph: Graph, counts: Counts) -> Self {
         let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
         neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
+        let turns =
+            graph.clock.window.map(|window| Turns::new(window, graph.owned().map(|slot| (slot, graph.id(slot)))));
         let (changes, journal) = Default::default();
         Self {
             graph,
             watchers,
+            turns,
             counts,
             changes,
             neglected,
@@ -127,27 +137,39 @@ impl Partition {
     pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
         self.index.prefetch(ids, |slot| {
-            self.prefetch_place(slot);
-            if self.owns(slot) {
-                self.ties.lists().prefetch_page(slot)
-            } else {
-                self.watchers.prefetch_page(slot)
-            }
+            self.prefetch_page(slot);
             slots.push(slot);
         });
-        for slot in slots {
-            if self.owns(slot) {
-                self.ties.lists().prefetch_for_change(slot)
-            } else {
-                self.watchers.prefetch_for_change(slot)
-            }
+        slots.into_iter().for_each(|slot| self.prefetch_list(slot));
+    }
+
+    fn prefetch_slots_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        slots.clone().for_each(|slot| {
+            self.index.prefetch_id(slot);
+            self.prefetch_page(slot);
+        });
+        slots.for_each(|slot| self.prefetch_list(slot));
+    }
+
+    #[inline]
+    fn prefetch_page(&self, slot: Slot) {
+        self.prefetch_place(slot);
+        if self.owns(slot) { self.ties.lists().prefetch_page(slot) } else { self.watchers.prefetch_page(slot) }
+    }
+
+    #[inline]
+    fn prefetch_list(&self, slot: Slot) {
+        if self.owns(slot) {
+            self.ties.lists().prefetch_for_change(slot)
+        } else {
+            self.watchers.prefetch_for_change(slot)
         }
     }
 
     /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
         self.watchers(slot).for_each(&mut visit);
-        self.ties(slot).map(|tie| tie.other).filter(|&other| self.owns(other)).for_each(visit);
+        self.neighbours(slot).map(|(other, _)| other).filter(|&other| self.owns(other)).for_each(visit);
     }
 
     /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
@@ -158,15 +180,22 @@ impl Partition {
         self.changes.is_everything = true;
     }
 
-    /// Changes the edge from `src` to `dst`, at whichever of its ends are owned here. `edit` sees the link from `src`.
-    pub fn edit_edge(&mut self, src: End, dst: End, edit: impl Fn(Link) -> Link) {
+    /// Adds calls to an edge, at whichever of its ends are owned here, unless they have ended already.
+    /// Stream time must have [advanced](Partition::advance) to theirs.
+    pub fn add_calls(&mut self, calls: Edge, caller: Place, callee: Place) {
+        // Their homes have placed both ends, and hear that they are gone only if they have been here.
+        let src = self.admit(End { id: calls.src, place: caller });
+        let dst = self.admit(End { id: calls.dst, place: callee });
+        let clock = self.clock;
+        if clock.counts(calls) {
+            self.edit_edge(src, dst, |made| clock.add(made, calls), |weight| weight.saturating_add(calls.weight));
+        }
+    }
+
+    /// Removes an edge with all its calls, at whichever of its ends are owned here.
+    pub fn remove_edge(&mut self, src: End, dst: End) {
         let (src, dst) = (self.admit(src), self.admit(dst));
-        if self.owns(src) {
-            self.edit_link(src, dst, &edit);
-        }
-        if self.owns(dst) {
-            self.edit_link(dst, src, |link| edit(link.reversed()).reversed());
-        }
+        self.edit_edge(src, dst, |_| Made::default(), |_| 0);
     }
 
     /// Flags or unflags a vertex, if it is owned here.
@@ -178,13 +207,6 @@ impl Partition {
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Flag(vertex, is_flagged));
             self.note_for_copy(|_| Missed::Flag((vertex, slot), is_flagged));
-        }
-    }
-
-    /// Removes the edges whose time is at most `horizon`.
-    pub fn expire_until(&mut self, horizon: Time) {
-        for (slot, other) in self.graph.ties.take_due(horizon) {
-            self.edit_link(slot, other, |link| link.after(horizon));
         }
     }
 
@@ -201,7 +223,7 @@ impl Partition {
     pub fn tidy(&mut self) -> Vec<Slot> {
         let mut touched = self.changes.touched.take_sorted();
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
-            self.counts.count_vertex(Sign::REMOVE, self.graph.id(slot), self.graph.rank);
+            self.count_vertex(Sign::REMOVE, slot);
             self.graph.owned.remove(slot as usize);
             self.neglected.insert(slot);
         }
@@ -230,7 +252,7 @@ impl Partition {
     fn admit(&mut self, vertex: End) -> Slot {
         let slot = self.admit_as_mirror(vertex);
         if vertex.place.owner() == self.rank && !self.graph.owned.put(slot as usize) {
-            self.counts.count_vertex(Sign::ADD, vertex.id, self.graph.rank);
+            self.count_vertex(Sign::ADD, slot);
             self.changes.created.insert(slot);
             self.changes.touched.insert(slot);
         }
@@ -248,16 +270,37 @@ impl Partition {
         slot
     }
 
-    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(Link) -> Link) {
+    /// Accounts for a vertex that comes to be owned here, or ceases to be.
+    fn count_vertex(&mut self, sign: Sign, slot: Slot) {
+        let id = self.id(slot);
+        self.counts.count_vertex(sign, id, self.graph.rank);
+        if let Some(turns) = &mut self.turns {
+            turns.set(slot, id, sign == Sign::ADD);
+        }
+    }
+
+    #[inline]
+    fn edit_edge(&mut self, src: Slot, dst: Slot, at_caller: impl Fn(Made) -> Made, at_callee: impl Fn(u32) -> u32) {
+        if self.owns(src) {
+            self.edit_link(src, dst, |link| Link { made: at_caller(link.made), ..link });
+        }
+        if self.owns(dst) {
+            self.edit_link(dst, src, |link| Link { received: at_callee(link.received), ..link });
+        }
+    }
+
+    /// Returns the link as it was.
+    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(Link) -> Link) -> Link {
         let before = self.link(slot, other);
         let after = edit(before);
         if after == before {
-            return;
+            return before;
         }
         let (vertex, neighbour, is_cut) = (self.end(slot), self.end(other), !self.owns(other));
+        let change = TieChange { slot, other, before: before.calls(), after: after.calls() };
         self.graph.set_link(slot, other, after);
-        self.counts.count_link(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
-        self.counts.count_link(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
+        self.counts.count_calls(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
+        self.counts.count_calls(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
         self.journal.record(|| Entry::Link(vertex, neighbour, after));
         self.note_for_copy(|_| Missed::Link((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
@@ -268,8 +311,9 @@ impl Partition {
         }
         self.changes.touched.insert(slot);
         if !self.changes.is_everything {
-            self.changes.ties.push(TieChange { slot, other, before: before.calls, after: after.calls });
+            self.changes.ties.push(change);
         }
+        before
     }
 }
 

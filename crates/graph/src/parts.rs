@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewater_model::format::append;
 
 /// More than any one item takes.
-const ITEM_BYTES: usize = 48;
+const ITEM_BYTES: usize = 80;
 
 #[derive(Debug)]
 pub(crate) struct Parts {

@@ -1,17 +1,19 @@
 //! A whole graph as bytes: the base of a checkpoint.
 //!
 //! Ties refer to slots, so reading one back hashes each id only once. A tie between two owned vertices is written only
-//! at the earlier of them, which after placement spares about two ties in five.
+//! at the earlier of them, which after placement spares about two ties in five. When calls were made is written at
+//! their caller, after its ties.
 
 mod columns;
 mod other_ends;
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Calls, Rank, VertexId};
+use tidewater_model::{Calls, Rank, VertexId, Window};
 
 use self::columns::{Column, Reader, Writer};
 use self::other_ends::OtherEnds;
+use crate::clock::Made;
 use crate::ties::Ties;
 use crate::{End, Graph, Link, PREFETCH_BATCH, Place, Slot, Tie};
 
@@ -25,7 +27,7 @@ impl Graph {
     /// While a pinned view is held, each page that the partition changes exists twice.
     /// So this lets go of each page once it is written.
     pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
-        let Self { rank, index, places, owned, flagged, mut ties } = self;
+        let Self { rank, index, places, owned, flagged, mut ties, clock: _ } = self;
         let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
@@ -36,16 +38,20 @@ impl Graph {
         drop((index, places));
         writer.put(Column::Other, flagged.count_ones(..) as u32);
         flagged.ones().for_each(|slot| writer.put(Column::Other, dense[slot]));
-        let (mut slots, mut unwritten) = (0..dense.len() as Slot, Vec::new());
+        let (mut slots, mut list) = (0..dense.len() as Slot, Vec::new());
         std::iter::from_fn(move || {
             while !writer.has_full_part()
                 && let Some(slot) = slots.next()
             {
                 if dense[slot as usize] != FREE {
-                    unwritten.clear();
-                    let new = ties.iter(slot).filter(|tie| tie.other > slot || !owned.contains(tie.other as usize));
-                    new.for_each(|tie| unwritten.push(Tie { other: dense[tie.other as usize], link: tie.link }));
-                    write_ties(&mut writer, dense[slot as usize], &mut unwritten);
+                    // In the order in which a reader comes by them: those written here, and then those passed on to it.
+                    let is_written = |tie: &Tie| tie.other < slot && owned.contains(tie.other as usize);
+                    list.clear();
+                    ties.iter(slot).for_each(|tie| list.push(tie));
+                    list.sort_unstable_by_key(|tie| (is_written(tie), tie.other.wrapping_sub(slot)));
+                    let unwritten = &list[..list.partition_point(|tie| !is_written(tie))];
+                    write_ties(&mut writer, slot, unwritten, &dense);
+                    list.iter().for_each(|tie| write_times(&mut writer, tie.link.made));
                 }
                 ties.release(slot);
             }
@@ -64,15 +70,21 @@ impl Graph {
         owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
 
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
-        let mut other_ends = OtherEnds::new(slot_count);
+        let (mut other_ends, mut neighbours) = (OtherEnds::new(slot_count), Vec::new());
         let ties = Ties::build(slot_count, |slot, ties| {
-            is_sound = is_sound && read_ties(&mut reader, slot, slot_count, ties).is_ok();
+            is_sound = is_sound && read_ties(&mut reader, slot, slot_count, &mut neighbours).is_ok();
             other_ends.reach(slot);
-            for &tie in ties.iter().filter(|tie| owned.contains(tie.other as usize)) {
-                is_sound &= tie.other > slot;
-                other_ends.pass_on(slot, tie);
+            for &(other, calls) in neighbours.iter().filter(|(other, _)| owned.contains(*other as usize)) {
+                is_sound &= other > slot;
+                other_ends.pass_on(slot, (other, calls));
             }
-            ties.append(other_ends.of(slot));
+            neighbours.append(other_ends.of(slot));
+            for (other, Calls { made, received }) in neighbours.drain(..) {
+                match read_times(&mut reader, made) {
+                    Ok(made) => ties.push(Tie { other, link: Link { made, received } }),
+                    Err(_) => is_sound = false,
+                }
+            }
         });
         if !is_sound || !reader.is_finished() {
             return Err(MALFORMED);
@@ -115,36 +127,62 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<End, FormatError> {
 }
 
 /// Renumbering puts neighbours close together, so each is written as a step from the one before.
-fn write_ties(writer: &mut Writer, slot: Slot, ties: &mut [Tie]) {
-    ties.sort_unstable_by_key(|tie| tie.other.wrapping_sub(slot));
+fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Tie], dense: &[Slot]) {
     writer.put(Column::Degrees, ties.len() as u32);
-    let mut previous = slot;
-    for &Tie { other, link } in &*ties {
+    let mut previous = dense[slot as usize];
+    for tie in ties {
+        let (other, calls) = (dense[tie.other as usize], tie.link.calls());
         writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
-        for (weight, time) in [(link.calls.made, link.made_at), (link.calls.received, link.received_at)] {
-            writer.put(Column::Weights, weight);
-            if weight > 0 {
-                writer.put(Column::Times, time);
+        writer.put(Column::Weights, calls.made);
+        writer.put(Column::Weights, calls.received);
+    }
+}
+
+fn read_ties(
+    reader: &mut Reader<'_>,
+    slot: Slot,
+    slot_count: Slot,
+    ties: &mut Vec<(Slot, Calls)>,
+) -> Result<(), FormatError> {
+    let mut other = slot;
+    for _ in 0..reader.take(Column::Degrees)? {
+        other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
+        ties.push((other, Calls { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
+    }
+    Ok(())
+}
+
+/// A bit for each turn at which calls end. With none, a minute follows, and with several, their weights.
+fn write_times(writer: &mut Writer, made: Made) {
+    match made {
+        Made::Total { weight: 0, .. } => {}
+        Made::Total { minute, .. } => {
+            writer.put(Column::Turns, 0);
+            writer.put(Column::Minutes, minute);
+        }
+        Made::ByTurn(ring) => {
+            let turns = ring.iter().rfold(0, |bits, &weight| bits << 1 | u32::from(weight > 0));
+            writer.put(Column::Turns, turns);
+            if turns.count_ones() > 1 {
+                ring.into_iter().filter(|&weight| weight > 0).for_each(|weight| writer.put(Column::Counts, weight));
             }
         }
     }
 }
 
-fn read_ties(reader: &mut Reader<'_>, slot: Slot, slot_count: Slot, ties: &mut Vec<Tie>) -> Result<(), FormatError> {
-    let mut other = slot;
-    for _ in 0..reader.take(Column::Degrees)? {
-        other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
-        let ((made, made_at), (received, received_at)) = (read_edge(reader)?, read_edge(reader)?);
-        ties.push(Tie { other, link: Link { calls: Calls { made, received }, made_at, received_at } });
-    }
-    Ok(())
-}
-
-/// A weight and a time.
 #[inline]
-fn read_edge(reader: &mut Reader<'_>) -> Result<(u32, u32), FormatError> {
-    let weight = reader.take(Column::Weights)?;
-    Ok((weight, if weight > 0 { reader.take(Column::Times)? } else { 0 }))
+fn read_times(reader: &mut Reader<'_>, weight: u32) -> Result<Made, FormatError> {
+    if weight == 0 {
+        return Ok(Made::default());
+    }
+    let (turns, mut ring) = (reader.take(Column::Turns)?, [0; Window::TURNS]);
+    if turns == 0 {
+        return Ok(Made::Total { weight, minute: reader.take(Column::Minutes)? });
+    }
+    for turn in (0..Window::TURNS).filter(|turn| turns >> turn & 1 == 1) {
+        ring[turn] = if turns.count_ones() > 1 { reader.take(Column::Counts)? } else { weight };
+    }
+    Some(Made::ByTurn(ring)).filter(|made| made.weight() == weight).ok_or(MALFORMED)
 }
 
 #[cfg(test)]
@@ -152,6 +190,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use tidewater_model::Edge;
 
     use super::*;
     use crate::Partition;
@@ -161,17 +200,20 @@ mod tests {
         End { id: tidewater_model::hash::mix(number.into()), place: Place::new(usize::from(number % 3).min(1), false) }
     }
 
-    /// It has free slots, flags, long lists, and weights and times of every width.
+    /// It has free slots, flags, long lists, and weights and times of every width, with a window or without.
     fn graph() -> impl Strategy<Value = Graph> {
         let weight = prop_oneof![Just(0), 1..300_u32, any::<u32>()];
-        let edge = (prop_oneof![Just(1), 0..600_u16], 0..600_u16, weight, any::<u32>());
-        prop::collection::vec(edge, 0..1_500).prop_map(|edges| {
-            let mut partition = Partition::new(Graph::new(1));
+        let edge = (prop_oneof![Just(1), 0..600_u16], prop_oneof![0..5_u16, 0..600_u16], weight, any::<u32>());
+        let window = prop::option::of(Just(Window::new(u32::MAX)));
+        (prop::collection::vec(edge, 0..1_500), window).prop_map(|(edges, window)| {
+            let mut partition = Partition::new(Graph::new(1), window);
+            partition.advance(0..u32::MAX, |_, _| {});
             for (src, dst, weight, time) in edges {
+                let (src, dst) = (end(src), end(dst));
                 match weight {
-                    _ if src == dst => partition.set_flag(end(src), true),
-                    0 => partition.edit_edge(end(src), end(dst), Link::without_made),
-                    _ => partition.edit_edge(end(src), end(dst), |link| link.with_calls_made(weight, time, None)),
+                    _ if src == dst => partition.set_flag(src, true),
+                    0 => partition.remove_edge(src, dst),
+                    _ => partition.add_calls(Edge { src: src.id, dst: dst.id, weight, time }, src.place, dst.place),
                 }
             }
             partition.tidy();

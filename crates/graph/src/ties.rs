@@ -1,12 +1,12 @@
 //! Every owned vertex's ties: the largest thing that a worker holds, and what its rounds spend their time reading.
 //!
-//! All of them are kept packed. The few that do not fit are kept a second time, whole, so any weight and time is exact.
+//! All of them are kept packed. The few that do not fit are kept a second time, whole, so all are exact.
 
 mod packed;
 
 use std::borrow::Cow;
 
-use tidewater_model::{Calls, Time};
+use tidewater_model::Calls;
 
 use self::packed::Packed;
 use crate::lists::{Item, Lists};
@@ -36,7 +36,7 @@ impl TieSlice<'_> {
     #[cold]
     fn look_up(&self, other: Slot) -> Calls {
         let (ties, slot) = self.source.expect("ties come from somewhere");
-        look_up(slot, other, &ties.whole).link.calls
+        look_up(slot, other, &ties.whole).link.calls()
     }
 }
 
@@ -66,6 +66,17 @@ impl Ties {
     #[inline]
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = Tie> {
         self.packed.iter(slot).map(move |&tie| unpack(slot, tie, &self.whole))
+    }
+
+    /// Each neighbour and the calls with it, which is less work than whole ties.
+    #[inline]
+    pub(crate) fn calls(&self, slot: Slot) -> impl Iterator<Item = (Slot, Calls)> {
+        self.packed.iter(slot).map(move |&tie| (tie.key(), calls(slot, tie, &self.whole)))
+    }
+
+    #[inline]
+    pub(crate) fn calls_with(&self, slot: Slot, other: Slot) -> Option<Calls> {
+        self.packed.get(slot, other).map(|tie| calls(slot, tie, &self.whole))
     }
 
     #[inline]
@@ -98,15 +109,15 @@ impl Ties {
         self.packed.replace(slot, &packed);
     }
 
-    /// The two ends of each tie with an edge whose time is at most `horizon`. The caller must then set each of them.
-    pub(crate) fn take_due(&mut self, horizon: Time) -> impl Iterator<Item = (Slot, Slot)> + use<> {
-        self.packed.take_due(horizon).into_iter().map(|(slot, tie)| (slot, tie.key()))
-    }
-
     /// Lets go of a slot's ties, once all before it have gone.
     pub(crate) fn release(&mut self, slot: Slot) {
         self.packed.release(slot);
     }
+}
+
+#[inline]
+fn calls(slot: Slot, tie: Packed, whole: &Lists<Tie>) -> Calls {
+    tie.calls().unwrap_or_else(|| look_up(slot, tie.key(), whole).link.calls())
 }
 
 #[inline]
@@ -139,28 +150,38 @@ mod tests {
 
     use super::*;
     use crate::Link;
+    use crate::clock::Made;
 
     const SLOTS: Slot = 40;
 
-    /// Weights, times and gaps on both sides of every limit.
+    /// Weights, counts and minutes on both sides of every limit.
     fn link() -> impl Strategy<Value = Link> {
-        let edge = || {
-            let weight = prop_oneof![Just(0), 1..4_u32, 253..258_u32, Just(u32::MAX)];
-            let time = prop_oneof![0..3_u32, (1_u32 << 20) - 3..(1 << 20) + 3, u32::MAX - 2.., any::<u32>()];
-            (weight, time).prop_map(|(weight, time)| (weight, if weight > 0 { time } else { 0 }))
-        };
-        (edge(), edge()).prop_map(|((made, made_at), (received, received_at))| Link {
-            calls: Calls { made, received },
-            made_at,
-            received_at,
-        })
+        let weight = || prop_oneof![1..4_u32, 28..33_u32, 60..66_u32, Just(u32::MAX)];
+        let minute = prop_oneof![0..3_u32, (3_u32 << 24) - 3..(3 << 24) + 3, 0..=u32::MAX / 60];
+        let count = prop_oneof![10 => Just(0), 10 => 0..10_u32, 1 => weight()];
+        let made = prop_oneof![
+            Just(Made::default()),
+            (weight(), minute).prop_map(|(weight, minute)| Made::Total { weight, minute }),
+            prop::array::uniform(count).prop_map(Made::by_turn),
+        ];
+        (made, prop_oneof![Just(0), weight()]).prop_map(|(made, received)| Link { made, received })
+    }
+
+    #[test]
+    fn calls_on_every_day_and_one_busy_day_still_fit() {
+        for ring in [[3; 8], [7, 0, 7, 0, 7, 0, 7, 2], [1, 1, 1, 23, 1, 1, 1, 1], [0, 0, 0, 0, 0, 0, 0, 30]] {
+            assert!(
+                !Packed::new(Tie { other: 1, link: Link { made: Made::by_turn(ring), received: 62 } }).is_clipped()
+            );
+        }
     }
 
     fn check(ties: &Ties, model: &BTreeMap<(Slot, Slot), Link>) {
         let all = (0..SLOTS).flat_map(|slot| ties.iter(slot).map(move |tie| ((slot, tie.other), tie.link)));
         assert_eq!(&all.collect::<BTreeMap<_, _>>(), model);
         for slot in 0..SLOTS {
-            assert!(ties.slice(slot).calls().eq(ties.iter(slot).map(|tie| (tie.other, tie.link.calls))));
+            assert!(ties.slice(slot).calls().eq(ties.iter(slot).map(|tie| (tie.other, tie.link.calls()))));
+            assert!(ties.slice(slot).calls().eq(ties.calls(slot)));
         }
         let mut whole = ties.whole.clone();
         whole.grow(SLOTS);
@@ -193,11 +214,6 @@ mod tests {
             model.retain(|&(slot, _), _| slot != 1 && slot != 33);
             model.extend(moved.iter().map(|tie| ((1, tie.other), tie.link)));
             check(&ties, &model);
-
-            let mut due = Vec::from_iter(ties.take_due(1 << 20));
-            due.sort_unstable();
-            model.retain(|_, link| link.after(1 << 20) != *link);
-            prop_assert_eq!(due, Vec::from_iter(model.into_keys()));
         }
     }
 }

@@ -8,10 +8,12 @@ pub mod hash;
 mod record;
 mod source_change;
 mod update;
+mod window;
 
 pub use record::{BulkChunk, Record};
 pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
 pub use update::{BATCH_UPDATES_MAX, Batch, Calls, Change, Edge, InvalidSource, Source, Update};
+pub use window::Window;
 
 /// A subscriber's number. Every value is allowed.
 pub type VertexId = u64;

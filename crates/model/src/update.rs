@@ -26,7 +26,7 @@ pub struct Edge {
 /// What an update does to the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Adds the weight to the edge, creating it if need be, and raises its time. A self-call has no effect at all.
+    /// Adds calls to the edge, creating it if need be. A self-call has no effect at all.
     Insert(Edge),
     /// Removes the edge whole, if it is there.
     #[allow(missing_docs)]

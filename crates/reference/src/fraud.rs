@@ -137,7 +137,7 @@ fn risks(graph: &Snapshot, ties: &[Vec<Tie>], total: &[u64]) -> Vec<u64> {
 }
 
 /// SplitMix64, written out again so that a change to the engine's copy shows.
-fn hash(id: VertexId) -> u64 {
+pub(crate) fn hash(id: VertexId) -> u64 {
     let mut z = id.wrapping_add(0x9E37_79B9_7F4A_7C15);
     z = (z ^ (z >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     z = (z ^ (z >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);

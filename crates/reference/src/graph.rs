@@ -2,19 +2,21 @@
 
 use std::collections::BTreeSet;
 
+use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::{Change, Edge, Position, Record, Time, VertexId};
 
 use crate::Snapshot;
+use crate::fraud::hash;
 use crate::ids::Ids;
 
 /// A whole graph in one machine's memory.
 #[derive(Clone, Debug)]
 pub struct Graph {
     window: Window,
-    /// Weight and time by ends. Edges that have left the window linger until a sweep, and count as absent.
-    edges: Map<(VertexId, VertexId), (u32, Time)>,
-    edges_after_sweep: usize,
+    /// Weight and latest time, by caller, callee and end. Calls that have ended linger until a sweep.
+    calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
+    calls_after_sweep: usize,
     flagged: BTreeSet<VertexId>,
     ids: Ids,
     /// Of the last record applied.
@@ -28,8 +30,27 @@ struct Window {
 }
 
 impl Window {
-    fn holds(self, time: Time) -> bool {
-        self.seconds.is_none_or(|seconds| i64::from(time) > i64::from(self.stream_time) - i64::from(seconds))
+    /// The stream time at which a call stops counting: its caller's first turn that is at least a window later.
+    fn end(self, src: VertexId, time: Time) -> u64 {
+        let Some(seconds) = self.seconds.map(u64::from) else { return u64::MAX };
+        let (step, earliest) = (seconds.div_ceil(7), u64::from(time) + seconds);
+        earliest + (hash(src) % step + step - earliest % step) % step
+    }
+
+    /// Every end that a caller's calls can have and that may not have been reached.
+    fn ends(self, src: VertexId) -> impl Iterator<Item = u64> {
+        let (step, count) = self.seconds.map_or((0, 1), |seconds| (seconds.div_ceil(7), 8));
+        (0..count).map(move |steps| self.end(src, self.stream_time.saturating_sub(step.saturating_mul(steps))))
+    }
+
+    fn has_reached(self, end: u64) -> bool {
+        u64::from(self.stream_time) >= end
+    }
+
+    /// A call's time as a cluster gives it back: the start of its minute, or the earliest time that has the same end.
+    fn rounded(self, src: VertexId, time: Time) -> Time {
+        let Some(seconds) = self.seconds.map(u64::from) else { return time - time % 60 };
+        (self.end(src, time) + 1).saturating_sub(seconds + seconds.div_ceil(7)) as Time
     }
 }
 
@@ -38,8 +59,8 @@ impl Graph {
     pub fn new(window_seconds: Option<u32>) -> Self {
         Self {
             window: Window { seconds: window_seconds, stream_time: 0 },
-            edges: Map::default(),
-            edges_after_sweep: 0,
+            calls: Map::default(),
+            calls_after_sweep: 0,
             flagged: BTreeSet::new(),
             ids: Ids::default(),
             position: 0,
@@ -79,7 +100,9 @@ impl Graph {
     pub fn change(&mut self, change: Change) {
         match change {
             Change::Insert(edge) => self.insert(edge),
-            Change::Expire { src, dst } => _ = self.edges.remove(&(src, dst)),
+            Change::Expire { src, dst } => {
+                self.window.ends(src).for_each(|end| _ = self.calls.remove(&(src, dst, end)))
+            }
             Change::Flag(id) => _ = self.flagged.insert(id),
             Change::Unflag(id) => _ = self.flagged.remove(&id),
         }
@@ -97,25 +120,38 @@ impl Graph {
 
     /// The graph as it is now, laid out for programs to run on.
     pub fn snapshot(&self) -> Snapshot {
-        let edges = self.edges.iter().map(|(&(src, dst), &(weight, time))| Edge { src, dst, weight, time });
-        Snapshot::new(edges.filter(|edge| self.window.holds(edge.time)).collect(), &self.flagged)
+        let counting = self.calls.iter().filter(|((.., end), _)| !self.window.has_reached(*end));
+        let mut edges = Vec::from_iter(counting.map(|(&(src, dst, _), &(weight, time))| Edge {
+            src,
+            dst,
+            weight,
+            time: self.window.rounded(src, time),
+        }));
+        edges.par_sort_unstable();
+        edges.dedup_by(|calls, edge| {
+            let is_same = (calls.src, calls.dst) == (edge.src, edge.dst);
+            if is_same {
+                (edge.weight, edge.time) = (edge.weight.saturating_add(calls.weight), edge.time.max(calls.time));
+            }
+            is_same
+        });
+        Snapshot::new(edges, &self.flagged)
     }
 
     fn insert(&mut self, Edge { src, dst, weight, time }: Edge) {
         if src == dst {
             return;
         }
-        let edge = self.edges.entry((src, dst)).or_insert((0, time));
-        *edge =
-            if self.window.holds(edge.1) { (edge.0.saturating_add(weight), edge.1.max(time)) } else { (weight, time) };
+        let calls = self.calls.entry((src, dst, self.window.end(src, time))).or_default();
+        *calls = (calls.0.saturating_add(weight), calls.1.max(time));
         self.advance(time);
     }
 
     fn advance(&mut self, time: Time) {
         self.window.stream_time = self.window.stream_time.max(time);
-        if self.window.seconds.is_some() && self.edges.len() > 2 * self.edges_after_sweep {
-            self.edges.retain(|_, &mut (_, time)| self.window.holds(time));
-            self.edges_after_sweep = self.edges.len();
+        if self.window.seconds.is_some() && self.calls.len() > 2 * self.calls_after_sweep {
+            self.calls.retain(|&(.., end), _| !self.window.has_reached(end));
+            self.calls_after_sweep = self.calls.len();
         }
     }
 }
@@ -150,21 +186,29 @@ mod tests {
     #[test]
     fn weights_saturate_and_times_only_rise() {
         let mut graph = Graph::new(None);
-        graph.change(Change::Insert(edge(0, u64::MAX, u32::MAX, 9)));
+        graph.change(Change::Insert(edge(0, u64::MAX, u32::MAX, 129)));
         graph.change(Change::Insert(edge(0, u64::MAX, 7, 3)));
-        assert_eq!(graph.snapshot().edges(), [edge(0, u64::MAX, u32::MAX, 9)]);
+        assert_eq!(graph.snapshot().edges(), [edge(0, u64::MAX, u32::MAX, 120)]);
     }
 
     #[test]
-    fn the_window_applies_after_each_update() {
-        let mut graph = Graph::new(Some(10));
-        for insert in [edge(1, 2, 1, 0), edge(3, 4, 1, 0), edge(9, 9, 1, 500), edge(1, 2, 1, 10), edge(3, 4, 5, 1)] {
+    fn each_call_counts_until_its_callers_first_turn_a_window_later() {
+        // The step is 10 s, and the hash of 0 ends in 5.
+        let mut graph = Graph::new(Some(70));
+        for insert in [edge(0, 2, 1, 105), edge(0, 2, u32::MAX, 104), edge(0, 2, 4, 106), edge(9, 9, 1, 500)] {
             graph.change(Change::Insert(insert));
         }
-        // 1 -> 2 was renewed by the very update that would have ended it; 3 -> 4 was gone, and started afresh.
-        assert_eq!(graph.snapshot().edges(), [edge(1, 2, 2, 10), edge(3, 4, 5, 1)]);
-        graph.apply(&Record::Advance(11), &[]);
-        assert_eq!(graph.snapshot().edges(), [edge(1, 2, 2, 10)]);
+        let mut at = |time| {
+            graph.apply(&Record::Advance(time), &[]);
+            graph.snapshot().edges().to_vec()
+        };
+        assert_eq!(at(174), [edge(0, 2, u32::MAX, 106)]);
+        assert_eq!(at(175), [edge(0, 2, 4, 106)]);
+        assert_eq!(at(184), [edge(0, 2, 4, 106)]);
+        assert_eq!(at(185), []);
+        graph.change(Change::Insert(edge(0, 2, 1, 115)));
+        graph.change(Change::Insert(edge(0, 3, 1, 120)));
+        assert_eq!(graph.snapshot().edges(), [edge(0, 3, 1, 116)], "a call may have ended before it arrives");
     }
 
     #[test]

@@ -35,8 +35,8 @@ impl Contact {
 }
 
 impl Snapshot {
-    pub(crate) fn new(mut edges: Vec<Edge>, flagged: &BTreeSet<VertexId>) -> Self {
-        edges.par_sort_unstable();
+    /// The edges must be in order.
+    pub(crate) fn new(edges: Vec<Edge>, flagged: &BTreeSet<VertexId>) -> Self {
         let ends = edges.iter().flat_map(|edge| [edge.src, edge.dst]);
         let mut vertices: Vec<_> = ends.chain(flagged.iter().copied()).collect();
         vertices.par_sort_unstable();

@@ -126,10 +126,16 @@ pub const BUGS: &[Bug] = &[
         replace: "margin",
     },
     Bug {
-        name: "A late call revives an edge that had left the window",
-        file: "crates/engine/src/lead/sequencer.rs",
-        find: "let horizon = self.horizon();",
-        replace: "let horizon = None;",
+        name: "A call that had left the window before it arrived counts all the same",
+        file: "crates/graph/src/partition.rs",
+        find: "if clock.counts(calls) {",
+        replace: "if clock.counts(calls) || clock.now > 0 {",
+    },
+    Bug {
+        name: "When stream time jumps, only a caller's first turn ends calls",
+        file: "crates/graph/src/clock.rs",
+        find: "turns.take(Window::TURNS)",
+        replace: "turns.take(1)",
     },
     Bug {
         name: "An export leaves out the item after each page",

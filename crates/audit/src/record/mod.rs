@@ -88,6 +88,9 @@ impl Recorder {
         if let Some(short) = window.filter(|&window| window < load::WINDOW_MIN) {
             return Err(Error::ShortWindow(short));
         }
+        if window.is_some() && !edges.is_empty() {
+            return Err(Error::Occupied);
+        }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
         let now = edges.iter().map(|edge| edge.time).fold(now, Time::max);
 

@@ -85,8 +85,9 @@ impl<P: Program> Incremental<P> {
             wanted.push((slot, place.owner()));
             if Self::listens(place) {
                 // Neighbours that are there already, or on their way there, have their own values.
-                let elsewhere = partition.ties(slot).filter(|tie| partition.place(tie.other).owner() != place.owner());
-                wanted.extend(elsewhere.map(|tie| (tie.other, place.owner())));
+                let elsewhere =
+                    partition.neighbours(slot).filter(|&(other, _)| partition.place(other).owner() != place.owner());
+                wanted.extend(elsewhere.map(|(other, _)| (other, place.owner())));
             }
             let outcome = bytemuck::bytes_of(&self.outcomes[slot as usize]).to_vec();
             let tallies = self.tallies.remove(&slot).unwrap_or_default();

@@ -18,8 +18,7 @@ impl<P: Program> Incremental<P> {
             causes.push(index);
         });
         for (watcher, cause) in partition.prefetching(&watchers, |_| {}).zip(causes) {
-            let (calls, new) =
-                (partition.link(watcher, mirrors[cause]).calls, self.values[round][mirrors[cause] as usize]);
+            let (calls, new) = (partition.calls(watcher, mirrors[cause]), self.values[round][mirrors[cause] as usize]);
             self.work.nudges.push((watcher, Nudge { before: (calls, olds[cause]), after: (calls, new) }));
         }
     }

@@ -214,7 +214,10 @@ impl<P: Program> Computation for Incremental<P> {
         self.forget_margins(slot);
         if P::HUBS == Hubs::Tallied && partition.place(slot).is_hub() {
             let tally = |values: &Vec<P::Value>| {
-                partition.ties(slot).map(|tie| self.program.vote(tie.link.calls, values[tie.other as usize])).collect()
+                partition
+                    .neighbours(slot)
+                    .map(|(other, calls)| self.program.vote(calls, values[other as usize]))
+                    .collect()
             };
             self.tallies.insert(slot, self.values.iter().map(tally).collect());
         }

@@ -15,6 +15,8 @@ use tidewater_model::format::{FormatError, append, take};
 pub(crate) enum Lane {
     Agenda,
     Updates,
+    /// What is left of edges whose calls have ended.
+    Remainders,
     Places,
     Vanished,
     Introductions(u8),
@@ -65,7 +67,7 @@ impl Traffic {
 impl Lane {
     pub(super) fn traffic(self) -> Traffic {
         match self {
-            Self::Updates | Self::Places | Self::Vanished => Traffic::Updates,
+            Self::Updates | Self::Remainders | Self::Places | Self::Vanished => Traffic::Updates,
             Self::Introductions(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
             Self::Offers | Self::Grants | Self::Moves | Self::Parcels | Self::Luggage(_) | Self::Belongings(_) => {

@@ -1,5 +1,7 @@
 //! What the lead tells every worker.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep, Time};
 
@@ -15,8 +17,8 @@ pub(crate) struct Wave {
     pub is_afresh: bool,
     /// By rank, the chunk that each worker is to read.
     pub chunks: Vec<AdmittedChunk>,
-    /// Edges whose time is at most this are gone once the wave has been applied.
-    pub horizon: Option<Time>,
+    /// Stream time before the wave, and after it.
+    pub times: Range<Time>,
     /// Comes with the last wave.
     pub agenda: Option<Agenda>,
 }

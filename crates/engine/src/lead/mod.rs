@@ -23,7 +23,7 @@ use self::flood::Flood;
 use self::intake::{Intake, Logged};
 use self::pacing::Pacing;
 pub(crate) use self::pacing::Placing;
-pub(crate) use self::sequencer::{AdmittedChunk, Sequenced, Sequencer};
+pub(crate) use self::sequencer::{AdmittedChunk, Sequencer};
 use self::waves::NextWave;
 pub(crate) use self::waves::address;
 use crate::checkpoint::Planner;

@@ -9,56 +9,20 @@ use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, SourceChange, Ti
 
 use crate::sources::Sources;
 
-/// Stream time: the greatest time of any insert so far.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StreamClock {
-    window: Option<Time>,
-    time: Time,
-}
-
-impl StreamClock {
-    /// Edges whose time is at most this are gone.
-    pub(crate) fn horizon(self) -> Option<Time> {
-        self.time.checked_sub(self.window?)
-    }
-
-    pub(crate) fn advance(&mut self, time: Time) {
-        self.time = self.time.max(time);
-    }
-
-    /// Stamps an insert with the horizon that it meets, which is all that its edge needs to know of the other updates.
-    pub(crate) fn stamp(&mut self, edge: Edge) -> Option<Sequenced> {
-        (edge.src != edge.dst).then(|| {
-            let horizon = self.horizon();
-            self.advance(edge.time);
-            Sequenced { change: Change::Insert(edge), horizon }
-        })
-    }
-}
-
-/// An update that is to be applied. From here on, only its order among the updates of the same edge or flag matters.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sequenced {
-    pub change: Change,
-    pub horizon: Option<Time>,
-}
-
 /// A bulk chunk, with what the worker that reads it must know of the log before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AdmittedChunk {
     pub chunk: BulkChunk,
-    /// The clock as the first row meets it.
-    clock: StreamClock,
     /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
     repeats: Vec<RangeInclusive<u64>>,
 }
 
 impl AdmittedChunk {
     /// The updates that are to be applied, given the chunk's rows.
-    pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Sequenced> {
-        let mut clock = self.clock;
+    pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Change> {
         let rows = edges.into_iter().zip(self.chunk.seq..=u64::MAX);
-        rows.filter(|&(_, seq)| !is_among(&self.repeats, seq)).filter_map(move |(edge, _)| clock.stamp(edge))
+        rows.filter(|&(edge, seq)| edge.src != edge.dst && !is_among(&self.repeats, seq))
+            .map(|(edge, _)| Change::Insert(edge))
     }
 }
 
@@ -74,14 +38,19 @@ pub(crate) struct Sequencer {
     /// Of the record at `position`, and of all records up to it.
     pub last_checksum: u64,
     pub log_checksum: u64,
-    pub clock: StreamClock,
+    /// The greatest time of any insert so far.
+    stream_time: Time,
     /// Copied on write, so that a cut costs the superstep only a pointer.
     pub sources: Arc<Sources>,
 }
 
 impl Sequencer {
-    pub(crate) fn new(window: Option<Time>) -> Self {
-        Self { clock: StreamClock { window, time: 0 }, ..Self::default() }
+    pub(crate) fn stream_time(&self) -> Time {
+        self.stream_time
+    }
+
+    pub(crate) fn advance(&mut self, time: Time) {
+        self.stream_time = self.stream_time.max(time);
     }
 
     pub(crate) fn reach(&mut self, position: Position, checksum: u64) {
@@ -89,16 +58,17 @@ impl Sequencer {
         self.log_checksum = mix_all([self.log_checksum, position, checksum]);
     }
 
-    pub(crate) fn admit_batch(&mut self, batch: &Batch, mut apply: impl FnMut(Sequenced)) {
+    pub(crate) fn admit_batch(&mut self, batch: &Batch, mut apply: impl FnMut(Change)) {
         let sources = Arc::make_mut(&mut self.sources);
         for (source, seqs, run) in batch.runs() {
             let repeats = sources.admit(source, seqs);
             for update in run.iter().filter(|update| !is_among(&repeats, update.seq)) {
                 match update.change {
-                    Change::Insert(edge) => self.clock.stamp(edge).into_iter().for_each(&mut apply),
-                    Change::Expire { src, dst } if src == dst => {}
-                    change => apply(Sequenced { change, horizon: None }),
+                    Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
+                    Change::Insert(edge) => self.stream_time = self.stream_time.max(edge.time),
+                    _ => {}
                 }
+                apply(update.change);
             }
         }
     }
@@ -109,9 +79,8 @@ impl Sequencer {
         let seqs = seqs.start..=seqs.max()?;
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
-            let clock = self.clock;
-            self.clock.advance(chunk.latest.unwrap_or(0));
-            AdmittedChunk { chunk, clock, repeats }
+            self.advance(chunk.latest.unwrap_or(0));
+            AdmittedChunk { chunk, repeats }
         })
     }
 
@@ -132,7 +101,7 @@ mod tests {
 
     #[test]
     fn billions_of_rows_are_remembered_as_ranges() {
-        let mut sequencer = Sequencer::new(None);
+        let mut sequencer = Sequencer::default();
         let chunks = || (0..5_000).map(|number| chunk(number * 1_000_000, 1_000_000));
         assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).unwrap().repeats.is_empty()));
         assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).is_none()));

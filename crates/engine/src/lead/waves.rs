@@ -7,7 +7,7 @@ use tidewater_model::{Change, Position, Record, Update};
 
 use super::flood::{Flood, is_flood};
 use super::intake::Logged;
-use super::{IDLE_TICK, Lead, Sequenced, Wave};
+use super::{IDLE_TICK, Lead, Wave};
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox};
@@ -123,7 +123,7 @@ impl Lead {
     /// applied before chunks, so only one that touches no edge may follow a chunk.
     fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
         let worker_count = self.epoch.members.len();
-        let mut chunks = Vec::new();
+        let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
         let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
             Record::Bulk(_) => chunks < worker_count,
@@ -143,15 +143,16 @@ impl Lead {
                     self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
                     chunks.extend(self.sequencer.admit_chunk(chunk));
                 }
-                Record::Advance(time) => self.sequencer.clock.advance(time),
+                Record::Advance(time) => self.sequencer.advance(time),
                 Record::Source(change) => self.sequencer.change_source(change),
             }
         }
-        Ok(Wave { is_afresh: self.flood.is_some(), chunks, horizon: self.sequencer.clock.horizon(), agenda: None })
+        let times = time_before..self.sequencer.stream_time();
+        Ok(Wave { is_afresh: self.flood.is_some(), chunks, times, agenda: None })
     }
 }
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
-pub(crate) fn address(update: Sequenced, updates: &mut Drafts, worker_count: usize) {
-    updates.write(home(update.change.ends().1, worker_count), &update);
+pub(crate) fn address(update: Change, updates: &mut Drafts, worker_count: usize) {
+    updates.write(home(update.ends().1, worker_count), &update);
 }

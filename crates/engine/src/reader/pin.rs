@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
-use tidewater_model::{Edge, Rank, VertexId};
+use tidewater_model::{Edge, Rank, Time, VertexId};
 use tidewater_programs::Row;
 
 use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Shared, Wanted};
@@ -178,14 +178,27 @@ impl Pin {
         from: VertexId,
         limit: usize,
     ) -> Result<Vec<Contacts>, ReadError> {
+        self.ask_owners(vertices, |ids| PinnedQuery::Contacts { ids, from, limit }).await
+    }
+
+    /// For each of these vertices in turn, the time of its edge to `callee`, which it must have.
+    pub async fn last_calls(&self, callers: &[&VertexResult], callee: VertexId) -> Result<Vec<Time>, ReadError> {
+        self.ask_owners(callers, |callers| PinnedQuery::LastCalls { callers, callee }).await
+    }
+
+    /// Asks each vertex's owner about it, and gives the answers in the order of the vertices.
+    async fn ask_owners<T: Clone + DeserializeOwned>(
+        &self,
+        vertices: &[&VertexResult],
+        query: impl Fn(Vec<VertexId>) -> PinnedQuery,
+    ) -> Result<Vec<T>, ReadError> {
         let mut by_owner = BTreeMap::<Rank, BTreeSet<VertexId>>::new();
         vertices.iter().for_each(|vertex| _ = by_owner.entry(vertex.owner).or_default().insert(vertex.id));
         // An owner answers a page at a time, so that others' questions get their turns in between.
         let asking = by_owner.into_iter().map(async |(owner, ids)| {
             let (mut ids, mut found) = (Vec::from_iter(ids), Vec::new());
             while !ids.is_empty() {
-                let query = PinnedQuery::Contacts { ids: ids.clone(), from, limit };
-                let page: Vec<Option<Contacts>> = self.handle.ask(owner, query).await?;
+                let page: Vec<Option<T>> = self.handle.ask(owner, query(ids.clone())).await?;
                 if !(1..=ids.len()).contains(&page.len()) {
                     return Err(ReadError::Unavailable);
                 }

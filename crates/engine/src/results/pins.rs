@@ -13,9 +13,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Link, Slot, Tie};
+use tidewater_graph::{Graph, Slot, Tie};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Edge, Position, Rank, VertexId};
+use tidewater_model::{Calls, Edge, Position, Rank, Time, VertexId};
 
 use super::{Published, VertexResult};
 use crate::calls::respond;
@@ -63,6 +63,8 @@ pub(crate) enum PinnedQuery {
     RankedGroup { program: usize, key: u64 },
     /// An `Option<Contacts>` for each of the first ids: as many as make about a page of work, and at least one.
     Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize },
+    /// An `Option<Time>` for each caller: that of its edge to the callee.
+    LastCalls { callers: Vec<VertexId>, callee: VertexId },
     /// A `u64`.
     Digest,
     /// `()`.
@@ -104,8 +106,10 @@ pub struct Contacts {
 pub struct Contact {
     /// Who.
     pub id: VertexId,
-    /// The edges to and from them.
-    pub link: Link,
+    /// The weights of the edges to and from them.
+    pub calls: Calls,
+    /// The time of the edge to them, if there is one. That of the edge from them is [theirs](crate::Pin::last_calls).
+    pub last_called: Option<Time>,
 }
 
 /// One worker's part of a pinned superstep.
@@ -210,6 +214,9 @@ impl Pinned {
                 });
                 found(page.collect::<Vec<_>>())
             }
+            PinnedQuery::LastCalls { ref callers, callee } => {
+                found(callers.iter().map(|&caller| self.last_call(caller, callee)).collect::<Vec<_>>())
+            }
             PinnedQuery::Digest => {
                 let results = self.homed_from(0).map(|slot| table.result(slot));
                 let digest = |result: VertexResult| mix_all([result.id].into_iter().chain(result.rows.concat()));
@@ -262,13 +269,25 @@ impl Pinned {
 
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
         let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
-        let contact = |tie: Tie| Contact { id: self.graph.id(tie.other), link: tie.link };
+        let contact = |(id, other)| {
+            let link = self.graph.link(slot, other);
+            Contact {
+                id,
+                calls: link.calls(),
+                last_called: self.graph.edge(slot, Tie { other, link }).map(|it| it.time),
+            }
+        };
         let mut contacts = Vec::new();
         if limit > 0 {
-            let wanted = self.graph.ties(slot).map(contact).filter(|contact| contact.id >= from);
-            contacts.extend(wanted.k_smallest_by_key(limit, |contact| contact.id));
+            let neighbours = self.graph.neighbours(slot).map(|(other, _)| (self.graph.id(other), other));
+            contacts.extend(neighbours.filter(|&(id, _)| id >= from).k_smallest(limit).map(contact));
         }
         Some(Contacts { degree: self.graph.degree(slot), contacts })
+    }
+
+    fn last_call(&self, caller: VertexId, callee: VertexId) -> Option<Time> {
+        let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
+        Some(self.graph.edge(slot, Tie { other, link: self.graph.link(slot, other) })?.time)
     }
 }
 

@@ -3,8 +3,11 @@
 //! An update travels from the lead to its callee's home, on to its caller's home, and from there to both owners,
 //! picking up each end's place on the way.
 //! All updates of one edge take the same path, so they stay in the order of the log.
+//!
+//! Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
+//! there first, and the wave's updates are applied afterwards.
 
-use tidewater_graph::{End, Link, Place};
+use tidewater_graph::{End, Place, Remainder};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{BulkChunk, Change, Edge};
@@ -14,7 +17,7 @@ use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{AdmittedChunk, Agenda, Sequenced, Wave, address};
+use crate::lead::{AdmittedChunk, Agenda, Wave, address};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
@@ -50,13 +53,14 @@ impl Run {
                 self.place_callees(inbox, &mut updates)?;
             }
             inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
-            let updates = self.place_callers(inbox)?;
-            inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
+            let mut outbox = Outbox::of(Lane::Updates, self.place_callers(inbox)?);
+            let mut remainders = Drafts::default();
+            self.partition.advance(wave.times, |owner, remainder| remainders.write(owner, &remainder));
+            outbox.post(Lane::Remainders, remainders);
+            inbox = self.exchange.exchange(outbox).await?;
+            self.accept_remainders(&inbox)?;
             self.change_partition(inbox)?;
 
-            if let Some(horizon) = wave.horizon {
-                self.partition.expire_until(horizon);
-            }
             if let Some(agenda) = wave.agenda {
                 if wave.is_afresh {
                     self.review_all_hubs().await?;
@@ -76,12 +80,12 @@ impl Run {
     }
 
     fn place_callees(&mut self, inbox: Inbox, updates: &mut Drafts) -> Result<(), FormatError> {
-        for batch in inbox.batches::<Sequenced>(Lane::Updates) {
+        for batch in inbox.batches::<Change>(Lane::Updates) {
             let (_, batch) = batch?;
-            self.directory.prefetch(batch.iter().map(|update| update.change.ends().1));
+            self.directory.prefetch(batch.iter().map(|update| update.ends().1));
             for update in batch {
-                let (src, dst) = update.change.ends();
-                if let Some(callee) = self.place(dst, update.change, None) {
+                let (src, dst) = update.ends();
+                if let Some(callee) = self.place(dst, update, None) {
                     updates.write(home(src, self.epoch.members.len()), &(update, callee));
                 }
             }
@@ -91,11 +95,11 @@ impl Run {
 
     fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
         let mut updates = Drafts::default();
-        for batch in inbox.batches::<(Sequenced, Place)>(Lane::Updates) {
+        for batch in inbox.batches::<(Change, Place)>(Lane::Updates) {
             let (_, batch) = batch?;
-            self.directory.prefetch(batch.iter().map(|(update, _)| update.change.ends().0));
+            self.directory.prefetch(batch.iter().map(|(update, _)| update.ends().0));
             for (update, callee) in batch {
-                let Some(caller) = self.place(update.change.ends().0, update.change, Some(callee)) else { continue };
+                let Some(caller) = self.place(update.ends().0, update, Some(callee)) else { continue };
                 updates.write(caller.owner(), &(update, caller, callee));
                 if callee.owner() != caller.owner() {
                     updates.write(callee.owner(), &(update, caller, callee));
@@ -113,19 +117,28 @@ impl Run {
         }
     }
 
+    fn accept_remainders(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        for batch in inbox.batches::<Remainder>(Lane::Remainders) {
+            let (_, batch) = batch?;
+            self.partition.prefetch_for_change(batch.iter().flat_map(|edge| [edge.src, edge.dst]));
+            if !batch.into_iter().all(|remainder| self.partition.accept_remainder(remainder)) {
+                return Err(EpochError::Inconsistent("calls ended that their callee never had"));
+            }
+        }
+        Ok(())
+    }
+
     fn change_partition(&mut self, inbox: Inbox) -> Result<(), FormatError> {
         let partition = &mut self.partition;
-        for batch in inbox.batches::<(Sequenced, Place, Place)>(Lane::Updates) {
+        for batch in inbox.batches::<(Change, Place, Place)>(Lane::Updates) {
             let (_, batch) = batch?;
-            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(update.change.ends())));
-            for (Sequenced { change, horizon }, caller, callee) in batch {
+            partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(update.ends())));
+            for (change, caller, callee) in batch {
                 let (src, dst) = change.ends();
                 let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
                 match change {
-                    Change::Insert(edge) => {
-                        partition.edit_edge(src, dst, |link| link.with_calls_made(edge.weight, edge.time, horizon));
-                    }
-                    Change::Expire { .. } => partition.edit_edge(src, dst, Link::without_made),
+                    Change::Insert(calls) => partition.add_calls(calls, caller, callee),
+                    Change::Expire { .. } => partition.remove_edge(src, dst),
                     Change::Flag(_) => partition.set_flag(src, true),
                     Change::Unflag(_) => partition.set_flag(src, false),
                 }

@@ -82,7 +82,7 @@ impl Run {
             assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
             let vertex = End { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
             audience.extend([partition.rank(), home(vertex.id, self.epoch.members.len())]);
-            audience.extend(partition.ties(slot).map(|tie| partition.place(tie.other).owner()));
+            audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));
             audience.sort_unstable();
             audience.dedup();
             audience.drain(..).for_each(|rank| drafts.write(rank, &vertex));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_graph::{Graph, Partition};
 use tidewater_model::hash::Map;
-use tidewater_model::{Rank, VertexId};
+use tidewater_model::{Rank, VertexId, Window};
 use tidewater_placement::Strategy;
 
 use super::Shared;
@@ -96,7 +96,7 @@ async fn inherit(
     laps: &mut Laps,
 ) -> Result<(Partition, Option<Lead>), EpochError> {
     let take_charge = |graph, sequencer| {
-        let partition = Partition::new(graph);
+        let partition = Partition::new(graph, epoch.settings.window.map(Window::new));
         let edges = partition.counts().edges_out * epoch.members.len() as u64;
         let lead = || Lead::new(&shared.host, epoch, control.clone(), sequencer, edges, &shared.desk);
         (partition, (rank == Epoch::LEAD).then(lead))
@@ -127,7 +127,7 @@ async fn inherit(
             return Ok((partition, lead));
         }
     }
-    let Inheritance { graph, sequencer, .. } = Inheritance::nothing(epoch, rank);
+    let Inheritance { graph, sequencer, .. } = Inheritance::nothing(rank);
     Ok(take_charge(graph, sequencer))
 }
 
@@ -148,7 +148,7 @@ async fn read_share(
         // Not by their homes: a partition that was placed by hash would land on one or two workers.
         _ => home(id ^ epoch.nonce, worker_count),
     };
-    let mut share = Inheritance::nothing(epoch, rank);
+    let mut share = Inheritance::nothing(rank);
     let mut orphan_readers = (0..worker_count).rev().cycle();
     for (old_rank, &heir) in heirs.iter().enumerate() {
         if heir.or_else(|| orphan_readers.next()) != Some(rank) {
@@ -170,8 +170,8 @@ async fn read_share(
 }
 
 impl Inheritance {
-    fn nothing(epoch: &Epoch, rank: Rank) -> Self {
-        Self { graph: Graph::new(rank), parcels: Drafts::default(), sequencer: Sequencer::new(epoch.settings.window) }
+    fn nothing(rank: Rank) -> Self {
+        Self { graph: Graph::new(rank), parcels: Drafts::default(), sequencer: Sequencer::default() }
     }
 }
 

@@ -32,12 +32,9 @@ impl Inquiry {
         let listed: HashSet<_> = members.iter().map(|member| member.id).collect();
         let mut edges = Vec::new();
         for (member, page) in members.iter().zip(contacts) {
-            let called = page.contacts.into_iter().filter(|it| it.link.calls.made > 0 && listed.contains(&it.id));
-            edges.extend(called.map(|Contact { id, link }| Edge {
-                src: member.id,
-                dst: id,
-                weight: link.calls.made,
-                time: link.made_at,
+            let among = page.contacts.into_iter().filter(|contact| listed.contains(&contact.id));
+            edges.extend(among.filter_map(|Contact { id, calls, last_called }| {
+                Some(Edge { src: member.id, dst: id, weight: calls.made, time: last_called? })
             }));
         }
         edges.sort_unstable();

@@ -43,8 +43,8 @@ impl Inquiry {
 
         let total: u64 = around.live_ties(id).map(|(_, strength)| strength).sum();
         let (mut contributors, mut exposure, mut inside) = (Vec::new(), 0, 0);
-        for (tie, strength) in around.live_ties(id) {
-            let contact = self.contact(tie, &around.0[&tie.id].result);
+        let ties = Vec::from_iter(around.live_ties(id).map(|(tie, _)| (tie, &around.0[&tie.id].result)));
+        for ((tie, strength), contact) in around.live_ties(id).zip(self.describe_contacts(id, &ties).await?) {
             let its_exposure = strength * values.get(&tie.id).unwrap_or(&0);
             let its_inside = if contact.profile.community == profile.community { strength } else { 0 };
             let points = points(its_exposure, ring_score * its_inside, total);
@@ -115,7 +115,7 @@ impl Surroundings {
     fn live_ties(&self, id: VertexId) -> impl Iterator<Item = (&Contact, u64)> {
         let seen = &self.0[&id];
         seen.contacts.iter().filter_map(|contact| {
-            let (calls, degree) = (contact.link.calls.total(), seen.degree.max(self.0[&contact.id].degree));
+            let (calls, degree) = (contact.calls.total(), seen.degree.max(self.0[&contact.id].degree));
             scoring::is_live(calls, degree).then_some((contact, calls.min(2)))
         })
     }

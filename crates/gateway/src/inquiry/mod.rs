@@ -117,21 +117,19 @@ impl Inquiry {
         let next = page.contacts.get(limit).map(|contact| contact.id);
         page.contacts.truncate(limit);
         let results = self.results_of(page.contacts.iter().map(|contact| contact.id).collect()).await?;
-        let contacts = page.contacts.iter().zip(&results).map(|(contact, result)| self.contact(contact, result));
-        Ok(Contacts { degree: page.degree as u64, contacts: contacts.collect(), next })
+        let contacts = self.describe_contacts(id, &Vec::from_iter(page.contacts.iter().zip(&results))).await?;
+        Ok(Contacts { degree: page.degree as u64, contacts, next })
     }
 
     pub async fn neighbourhoods(&self, ids: &[VertexId], limit: usize) -> Result<Neighbourhoods, Refusal> {
         let results = self.pin().lookup(ids).await?;
         let found = Vec::from_iter(results.iter().flatten());
-        let calls =
-            |contact: &engine::Contact| u64::from(contact.link.calls.made) + u64::from(contact.link.calls.received);
         let subscribers =
             found.iter().zip(self.pin().contacts(&found, 0, limit).await?).map(|(result, page)| Neighbourhood {
                 id: result.id,
                 degree: page.degree as u64,
                 contacts: page.contacts.iter().map(|contact| contact.id).collect(),
-                calls: page.contacts.iter().map(calls).collect(),
+                calls: page.contacts.iter().map(|contact| contact.calls.total()).collect(),
             });
         Ok(Neighbourhoods { subscribers: subscribers.collect() })
     }
@@ -158,13 +156,21 @@ impl Inquiry {
         profile(result.id, &result.rows[self.program])
     }
 
-    fn contact(&self, engine::Contact { link, .. }: &engine::Contact, result: &VertexResult) -> Contact {
-        Contact {
+    /// Some contacts of `id`, given their results. Only a caller's owner knows when it last called, so those are asked.
+    async fn describe_contacts(
+        &self,
+        id: VertexId,
+        contacts: &[(&engine::Contact, &VertexResult)],
+    ) -> Result<Vec<Contact>, Refusal> {
+        let callers = contacts.iter().filter(|(contact, _)| contact.calls.received > 0).map(|&(_, result)| result);
+        let mut times = self.pin().last_calls(&Vec::from_iter(callers), id).await?.into_iter();
+        let describe = |&(engine::Contact { calls, last_called, .. }, result): &(&engine::Contact, _)| Contact {
             profile: self.profile(result),
-            calls_made: link.calls.made,
-            calls_received: link.calls.received,
-            last_call: link.made_at.max(link.received_at),
-        }
+            calls_made: calls.made,
+            calls_received: calls.received,
+            last_call: (*last_called).max(if calls.received > 0 { times.next() } else { None }).unwrap_or(0),
+        };
+        Ok(contacts.iter().map(describe).collect())
     }
 }
 

@@ -1,11 +1,10 @@
-//! A hub's list, spread over buckets by key, so that changing or expiring one item never scans the rest.
+//! A hub's list, spread over buckets by key, so that changing one item never scans the rest.
 
 use std::sync::Arc;
 
-use tidewater_model::Time;
 use tidewater_model::hash::{below, mix};
 
-use super::{Item, counts, earliest, sift};
+use super::{Item, counts};
 use crate::Slot;
 
 const BUCKET_ITEMS: usize = 48;
@@ -13,9 +12,6 @@ const BUCKET_ITEMS: usize = 48;
 #[derive(Clone, Debug)]
 pub(super) struct LongList<T> {
     buckets: Vec<Arc<Vec<T>>>,
-    /// For each bucket, at most the earliest time of its items.
-    bucket_earliest: Vec<Time>,
-    earliest: Time,
     length: usize,
     counts: [u32; 2],
 }
@@ -27,13 +23,7 @@ impl<T: Item> LongList<T> {
         for item in items {
             push(&mut buckets[number(item.key(), count)], *item);
         }
-        Self {
-            bucket_earliest: buckets.iter().map(|bucket| earliest(bucket)).collect(),
-            buckets: buckets.into_iter().map(Arc::new).collect(),
-            earliest: earliest(items),
-            length: items.len(),
-            counts: counts(items),
-        }
+        Self { buckets: buckets.into_iter().map(Arc::new).collect(), length: items.len(), counts: counts(items) }
     }
 
     pub(super) fn length(&self) -> usize {
@@ -42,10 +32,6 @@ impl<T: Item> LongList<T> {
 
     pub(super) fn counts(&self) -> [u32; 2] {
         self.counts
-    }
-
-    pub(super) fn earliest(&self) -> Time {
-        self.earliest
     }
 
     pub(super) fn buckets(&self) -> &[Arc<Vec<T>>] {
@@ -75,23 +61,12 @@ impl<T: Item> LongList<T> {
             push(bucket, item);
             self.counts = [self.counts[0] + item.counts()[0], self.counts[1] + item.counts()[1]];
             self.length += 1;
-            self.bucket_earliest[number] = self.bucket_earliest[number].min(item.time());
-            self.earliest = self.earliest.min(item.time());
         }
         let fitting = self.buckets.len() * BUCKET_ITEMS;
         if self.length > fitting * 3 || self.length < fitting / 3 {
             *self = Self::new(&self.to_vec());
         }
         old
-    }
-
-    pub(super) fn take_due(&mut self, horizon: Time, mut due: impl FnMut(T)) {
-        for (bucket, earliest) in self.buckets.iter().zip(&mut self.bucket_earliest) {
-            if *earliest <= horizon {
-                *earliest = sift(bucket, horizon, &mut due);
-            }
-        }
-        self.earliest = self.bucket_earliest.iter().copied().min().unwrap_or(Time::MAX);
     }
 }
 

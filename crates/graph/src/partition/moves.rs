@@ -9,7 +9,7 @@ impl Partition {
     /// Prepares for [`Graph::parcel`](crate::Graph::parcel) and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
-        let neighbours = || slots.iter().flat_map(|&slot| self.ties(slot)).map(|tie| tie.other);
+        let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
         neighbours().for_each(|other| {
             self.prefetch_place(other);
             self.index.prefetch_id(other);
@@ -75,12 +75,12 @@ impl Partition {
 
     fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Tie]) {
         let id = self.id(slot);
-        self.counts.count_vertex(sign, id, self.graph.rank);
+        self.count_vertex(sign, slot);
         for tie in ties {
-            let is_local = self.owns(tie.other);
-            self.counts.count_link(sign, id, self.graph.id(tie.other), tie.link, !is_local);
+            let (is_local, calls) = (self.owns(tie.other), tie.link.calls());
+            self.counts.count_calls(sign, id, self.graph.id(tie.other), calls, !is_local);
             // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
-            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && tie.link.calls.received > 0).wrapping_neg());
+            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && calls.received > 0).wrapping_neg());
         }
     }
 }

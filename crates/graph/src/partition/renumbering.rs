@@ -41,7 +41,7 @@ pub struct Renumbered {
 impl Partition {
     /// Renumbers a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
     pub fn renumber(&mut self) -> Vec<Slot> {
-        self.watchers = Lists::default();
+        (self.watchers, self.turns) = (Lists::default(), None);
         let (graph, old_slots) = std::mem::take(&mut self.graph).renumbered();
         self.succeed_by(Self::with_counts(graph, self.counts));
         old_slots
@@ -77,7 +77,8 @@ impl Partition {
     /// free slot that is any. `None` if the copy's checksums differ.
     pub fn adopt(&mut self, mut renumbered: Renumbered) -> Option<(Self, Vec<Slot>)> {
         self.update_copy(&mut renumbered, usize::MAX);
-        let Renumbered { copy, old_slots } = renumbered;
+        let Renumbered { mut copy, old_slots } = renumbered;
+        copy.graph.clock = self.clock;
         let holdings = |partition: &Self| (partition.counts, partition.index.used_count());
         (holdings(&copy) == holdings(self)).then(|| (self.succeed_by(copy), old_slots))
     }
@@ -137,10 +138,10 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
-    use tidewater_model::VertexId;
+    use tidewater_model::{Edge, VertexId, Window};
 
     use super::*;
-    use crate::Place;
+    use crate::{Place, Tie};
 
     /// Ids that are multiples of three are mirrors.
     fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
@@ -150,20 +151,26 @@ mod tests {
         };
         let (src, dst) = (end(src), end(dst));
         match (kind, partition.index.slot(src.id)) {
-            (0, _) => partition.edit_edge(src, dst, |link| link.with_calls_made(1, 1, None)),
+            (0, _) => {
+                let calls = Edge { src: src.id, dst: dst.id, weight: 1, time: partition.clock.now };
+                partition.add_calls(calls, src.place, dst.place);
+            }
             (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
             (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
             (3, _) => drop(partition.tidy()),
-            _ => partition.edit_edge(src, dst, |_| Link::default()),
+            (4, _) => partition.advance(partition.clock.now..partition.clock.now + 1, |_, _| {}),
+            _ => partition.remove_edge(src, dst),
         }
     }
 
     /// All that is known of the vertex in a slot, in terms of ids.
     fn describe(partition: &Partition, slot: Slot) -> impl PartialEq + std::fmt::Debug + use<> {
-        let ties: BTreeMap<_, _> = partition.ties(slot).map(|tie| (partition.id(tie.other), tie.link)).collect();
+        let describe_tie = |tie: Tie| (partition.id(tie.other), (tie.link, partition.edge(slot, tie)));
+        let ties: BTreeMap<_, _> = partition.ties(slot).map(describe_tie).collect();
+        let has_turns = partition.turns.iter().flat_map(|turns| turns.due(0..100)).any(|due| due == slot);
         let mut watchers: Vec<_> = partition.watchers(slot).map(|watcher| partition.id(watcher)).collect();
         watchers.sort_unstable();
-        (partition.end(slot), partition.owns(slot), partition.is_flagged(slot), ties, watchers)
+        (partition.end(slot), partition.owns(slot), partition.is_flagged(slot), has_turns, ties, watchers)
     }
 
     proptest! {
@@ -171,7 +178,7 @@ mod tests {
         fn the_copy_ends_as_the_original_does(
             changes in prop::collection::vec((0..9_u8, 0..12_u64, 0..12_u64).prop_filter("a loop", |(_, src, dst)| src != dst), 400),
         ) {
-            let mut partition = Partition::new(Graph::new(0));
+            let mut partition = Partition::new(Graph::new(0), Some(Window::new(20)));
             changes[..100].iter().for_each(|&step| change(&mut partition, step));
             partition.tidy();
             let work = partition.begin_renumbering();

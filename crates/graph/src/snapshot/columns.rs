@@ -25,7 +25,9 @@ pub(super) enum Column {
     Degrees,
     Steps,
     Weights,
-    Times,
+    Turns,
+    Counts,
+    Minutes,
     Other,
 }
 

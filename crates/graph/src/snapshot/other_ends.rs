@@ -3,14 +3,16 @@
 //! A list for each slot would be allocated and grown a million times, all over memory. So ties wait by blocks of slots,
 //! and a block is sorted out when its turn comes.
 
-use crate::{Slot, Tie};
+use tidewater_model::Calls;
+
+use crate::Slot;
 
 const BLOCK_SLOTS: Slot = 256;
 
 pub(super) struct OtherEnds {
-    later_blocks: Vec<Vec<(Slot, Tie)>>,
+    later_blocks: Vec<Vec<(Slot, (Slot, Calls))>>,
     /// For each slot of the present block.
-    present: Vec<Vec<Tie>>,
+    present: Vec<Vec<(Slot, Calls)>>,
 }
 
 impl OtherEnds {
@@ -31,8 +33,8 @@ impl OtherEnds {
 
     /// Gives one of the present slot's ties to its other end.
     #[inline]
-    pub(super) fn pass_on(&mut self, slot: Slot, Tie { other, link }: Tie) {
-        let tie = Tie { other: slot, link: link.reversed() };
+    pub(super) fn pass_on(&mut self, slot: Slot, (other, calls): (Slot, Calls)) {
+        let tie = (slot, calls.reversed());
         if other / BLOCK_SLOTS == slot / BLOCK_SLOTS {
             self.of(other).push(tie);
         } else {
@@ -40,9 +42,9 @@ impl OtherEnds {
         }
     }
 
-    /// What has been passed on to a slot of the present block.
+    /// What has been passed on to a slot of the present block, in the order of the slots that it came from.
     #[inline]
-    pub(super) fn of(&mut self, slot: Slot) -> &mut Vec<Tie> {
+    pub(super) fn of(&mut self, slot: Slot) -> &mut Vec<(Slot, Calls)> {
         &mut self.present[(slot % BLOCK_SLOTS) as usize]
     }
 }

@@ -1,81 +1,130 @@
-//! A tie in twelve bytes instead of twenty.
+//! A tie in eight bytes.
 //!
-//! Weights are nearly always small, and the times of a tie's two edges lie within one window of each other. So each
-//! weight gets a byte, the earlier time is kept whole, and the later one as a gap of up to twelve days. A field that is
+//! Weights are nearly always small, and only an edge's caller needs to know when its calls were made. A field that is
 //! too narrow is *clipped* to its limit, and a field at its limit says that the whole tie must be looked up.
+//!
+//! ```text
+//! bits    6          5      27          26
+//!         received   made   neighbour   when: the minute of the latest call, until 2065,
+//!                                             or 11, the turn with the most calls (3), and the other turns' (7 × 3)
+//! ```
+//!
+//! The calls of the fullest turn are what is left of the weight, so one busy day fits beside seven ordinary ones.
 
-use tidewater_model::{Calls, Time};
+use tidewater_model::{Calls, Window};
 
+use crate::clock::Made;
 use crate::index::SLOT_BITS;
 use crate::lists::Item;
 use crate::{Link, Slot, Tie};
 
-const WEIGHT_MAX: u32 = u8::MAX as u32;
-const OTHER_SHIFT: u32 = 2 * u8::BITS;
-const GAP_SHIFT: u32 = OTHER_SHIFT + SLOT_BITS;
-const GAP_MAX: i64 = i64::MAX >> GAP_SHIFT;
-const _: () = assert!(size_of::<Packed>() == 12 && GAP_MAX > 12 * 86_400);
+const RECEIVED: Field = Field { shift: 0, width: 6 };
+const MADE: Field = RECEIVED.next(5);
+const OTHER: Field = MADE.next(SLOT_BITS);
+const WHEN: Field = OTHER.next(26);
+const _: () = assert!(WHEN.shift + WHEN.width == u64::BITS);
+
+const COUNT_BITS: u32 = 3;
+const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
+const FULLEST_SHIFT: u32 = COUNT_BITS * (Window::TURNS as u32 - 1);
+/// Values of [`WHEN`] from here up are counts by turn, and those below are minutes.
+const BY_TURN: u32 = 0b11 << (FULLEST_SHIFT + Window::TURNS.ilog2());
+// No weight that fits has such counts, so the limit is free to mean "clipped".
+const _: () = assert!(BY_TURN >> (WHEN.width - 2) == 0b11 && COUNT_MAX * (Window::TURNS as u32 - 1) > MADE.max());
 
 #[derive(Clone, Copy, Debug)]
-#[repr(C, packed(4))]
-pub(super) struct Packed {
-    /// From the lowest up: calls made, calls received, the neighbour, and how much later it called than was called.
-    bits: u64,
-    earlier: Time,
-}
+pub(super) struct Packed(u64);
 
 impl Packed {
     #[inline]
-    pub(super) fn new(tie: Tie) -> Self {
-        let Link { calls, made_at, received_at } = tie.link;
-        let gap = if calls.edges() == 2 { i64::from(received_at) - i64::from(made_at) } else { 0 };
-        let weights = calls.made.min(WEIGHT_MAX) | calls.received.min(WEIGHT_MAX) << u8::BITS;
-        let gap = gap.clamp(-GAP_MAX, GAP_MAX).cast_unsigned();
-        Self { bits: u64::from(weights) | u64::from(tie.other) << OTHER_SHIFT | gap << GAP_SHIFT, earlier: tie.time() }
+    pub(super) fn new(Tie { other, link }: Tie) -> Self {
+        let when = match link.made {
+            Made::Total { minute, .. } => (minute < BY_TURN).then_some(minute),
+            Made::ByTurn(ring) => pack_ring(ring),
+        };
+        let weights = RECEIVED.put(link.received) | MADE.put(link.made.weight());
+        Self(weights | OTHER.put(other) | WHEN.put(when.unwrap_or(WHEN.max())))
     }
 
     /// The calls, unless they are clipped.
     #[inline]
     pub(super) fn calls(self) -> Option<Calls> {
-        let [made, received] = self.weights();
-        (made < WEIGHT_MAX && received < WEIGHT_MAX).then_some(Calls { made, received })
+        let (made, received) = (MADE.get(self.0), RECEIVED.get(self.0));
+        (made < MADE.max() && received < RECEIVED.max()).then_some(Calls { made, received })
     }
 
     /// The tie, unless any of it is clipped.
     #[inline]
     pub(super) fn unpack(self) -> Option<Tie> {
-        let gap = self.bits.cast_signed() >> GAP_SHIFT;
-        let calls = self.calls().filter(|_| gap.abs() < GAP_MAX)?;
-        let time = |weight: u32, lag: i64| if weight > 0 { self.earlier.wrapping_add(lag.max(0) as Time) } else { 0 };
-        let link = Link { calls, made_at: time(calls.made, -gap), received_at: time(calls.received, gap) };
-        Some(Tie { other: self.key(), link })
+        let Calls { made: weight, received } = self.calls().filter(|_| !self.is_clipped())?;
+        let made = match WHEN.get(self.0) {
+            minute @ ..BY_TURN => Made::Total { weight, minute },
+            counts => Made::ByTurn(unpack_ring(counts - BY_TURN, weight)),
+        };
+        Some(Tie { other: self.key(), link: Link { made, received } })
     }
 
     #[inline]
     pub(super) fn is_clipped(self) -> bool {
-        self.unpack().is_none()
-    }
-
-    #[inline]
-    fn weights(self) -> [u32; 2] {
-        (self.bits as u16).to_le_bytes().map(u32::from)
+        self.calls().is_none() || WHEN.get(self.0) == WHEN.max()
     }
 }
 
-/// None of these is changed by clipping.
+/// Neither of these is changed by clipping.
 impl Item for Packed {
     #[inline]
     fn key(&self) -> Slot {
-        (self.bits >> OTHER_SHIFT) as Slot & ((1 << SLOT_BITS) - 1)
-    }
-
-    #[inline]
-    fn time(&self) -> Time {
-        self.earlier
+        OTHER.get(self.0)
     }
 
     #[inline]
     fn counts(&self) -> [u32; 2] {
-        self.weights().map(|weight| u32::from(weight > 0))
+        [MADE, RECEIVED].map(|weight| u32::from(weight.get(self.0) > 0))
+    }
+}
+
+fn pack_ring(ring: [u32; Window::TURNS]) -> Option<u32> {
+    let fullest = (0..Window::TURNS).max_by_key(|&turn| ring[turn])?;
+    others(fullest).try_fold(BY_TURN | (fullest as u32) << FULLEST_SHIFT, |bits, (turn, shift)| {
+        (ring[turn] <= COUNT_MAX).then(|| bits | ring[turn] << shift)
+    })
+}
+
+fn unpack_ring(bits: u32, weight: u32) -> [u32; Window::TURNS] {
+    let (fullest, mut ring) = ((bits >> FULLEST_SHIFT) as usize, [0; Window::TURNS]);
+    others(fullest).for_each(|(turn, shift)| ring[turn] = bits >> shift & COUNT_MAX);
+    ring[fullest] = weight - ring.iter().sum::<u32>();
+    ring
+}
+
+/// The other turns of the ring, each with the position of its count.
+#[inline]
+fn others(fullest: usize) -> impl Iterator<Item = (usize, u32)> {
+    (1..Window::TURNS).map(move |later| ((fullest + later) % Window::TURNS, (later as u32 - 1) * COUNT_BITS))
+}
+
+#[derive(Clone, Copy)]
+struct Field {
+    shift: u32,
+    width: u32,
+}
+
+impl Field {
+    const fn next(self, width: u32) -> Self {
+        Self { shift: self.shift + self.width, width }
+    }
+
+    const fn max(self) -> u32 {
+        (1 << self.width) - 1
+    }
+
+    #[inline]
+    fn put(self, value: u32) -> u64 {
+        u64::from(value.min(self.max())) << self.shift
+    }
+
+    #[inline]
+    fn get(self, bits: u64) -> u32 {
+        (bits >> self.shift) as u32 & self.max()
     }
 }

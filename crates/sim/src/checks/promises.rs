@@ -59,7 +59,7 @@ pub(super) fn once(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
     require!("once", edges == truth.graph.edges(), "edges: {}", difference(edges, truth.graph.edges()));
     let repeats = summary.sources.repeats;
     require!("once", repeats == truth.repeats, "{repeats} updates were skipped as seen, and not {}", truth.repeats);
-    let checksum = edges.iter().copied().map(edge_checksum).fold(0, u64::wrapping_add);
+    let checksum = edges.iter().map(|edge| edge_checksum(edge.src, edge.dst, edge.weight)).fold(0, u64::wrapping_add);
     let figures = (summary.edges(), summary.edge_checksum);
     require!("once", figures == (edges.len() as u64, checksum), "the summary's {} edges are wrong", figures.0);
     Ok(())

@@ -40,7 +40,7 @@ pub struct Engine {
     /// What to compute: fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: fraud]
     #[arg(long, env = "TIDEWATER_PROGRAMS", value_name = "NAME,...", value_delimiter = ',')]
     pub programs: Option<Vec<String>>,
-    /// Forget edges older than this, as in 7d or 600s. It is fixed for the life of a cluster
+    /// Forget calls older than this, as in 7d or 600s. It is fixed for the life of a cluster
     #[arg(long, env = "TIDEWATER_WINDOW", value_name = "DURATION")]
     pub window: Option<Written<Window>>,
     /// How vertices are placed: adaptive, hash (never move) or frozen (settle, then stop) [default: adaptive]

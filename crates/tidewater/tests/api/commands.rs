@@ -21,13 +21,12 @@ fn json(cluster: &Cluster, arguments: &[&str]) -> Value {
 }
 
 #[tokio::test]
-async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
+async fn an_import_applies_each_row_once_or_not_at_all() {
     for (mode, rows) in [(&[][..], 35_000), (&["--bulk"], 1_100_000)] {
-        let cluster = start(&["--workers", "3", "--window", "10s"]).await;
+        let cluster = start(&["--workers", "3"]).await;
         let import = |files: &[&str]| run(&cluster, &[&["import"], mode, files].concat());
-        // The one edge is renewed just in time by every row,
-        // so its weight counts the rows only if they keep their order.
-        let chain = |times: std::ops::Range<u64>| calls(times.map(|time| [1, 2, 1, 10 * time]));
+        // Every row is a call on the one edge, whose weight therefore counts them.
+        let chain = |times: std::ops::Range<u64>| calls(times.map(|time| [1, 2, 1, 60 * time]));
         fs::write(cluster.dir().join("first"), chain(0..rows)).unwrap();
         fs::write(cluster.dir().join("second"), chain(rows..rows + 5)).unwrap();
         fs::write(cluster.dir().join("bad"), chain(0..rows) + "1,2,-1,0\n").unwrap();
@@ -38,7 +37,7 @@ async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
         import(&["first"]).unwrap();
         for _ in 0..2 {
             import(&["first", "second"]).unwrap();
-            assert_eq!(edges(&cluster).await, [[1, 2, rows + 5, 10 * (rows + 4)]]);
+            assert_eq!(edges(&cluster).await, [[1, 2, rows + 5, 60 * (rows + 4)]]);
         }
         run(&cluster, &["verify"]).unwrap();
     }
@@ -48,9 +47,9 @@ async fn an_import_applies_each_row_once_and_in_order_or_not_at_all() {
 async fn an_interrupted_import_may_be_finished_the_other_way() {
     const ROWS: u64 = 1_100_000;
     for (first, second) in [(&[][..], &["--bulk"][..]), (&["--bulk"], &[])] {
-        let (whole, cluster) = (start(&["--workers", "1"]).await, start(&["--workers", "3", "--window", "10s"]).await);
+        let (whole, cluster) = (start(&["--workers", "1"]).await, start(&["--workers", "3"]).await);
         let file = whole.dir().join("calls");
-        fs::write(&file, calls((0..ROWS).map(|row| [1, 2, 1, 10 * row]))).unwrap();
+        fs::write(&file, calls((0..ROWS).map(|row| [1, 2, 1, 60 * row]))).unwrap();
         let import =
             |cluster, mode: &[&str]| run(cluster, &[&["import", file.to_str().unwrap()], mode].concat()).unwrap();
 
@@ -69,7 +68,7 @@ async fn an_interrupted_import_may_be_finished_the_other_way() {
 
         for mode in [second, first] {
             import(&cluster, mode);
-            assert_eq!(edges(&cluster).await, [[1, 2, ROWS, 10 * (ROWS - 1)]]);
+            assert_eq!(edges(&cluster).await, [[1, 2, ROWS, 60 * (ROWS - 1)]]);
         }
         run(&cluster, &["verify"]).unwrap();
     }

@@ -176,7 +176,8 @@ async fn each_call_applies_once(kafka: &Kafka) {
 }
 
 async fn bad_records_are_set_aside(kafka: &Kafka) {
-    let cluster = start(&["--workers", "1", "--window", "7d"]).await;
+    // A window this short keeps times to the second.
+    let cluster = start(&["--workers", "1", "--window", "7s"]).await;
     for (arguments, words) in [("--topic absent", "no topic absent"), ("--topic lines --csv a,b", "`src` is not")] {
         let mut feed = kafka.feed(&cluster, &format!("calls {arguments}"));
         wait_for("a refusal", || feed.output().contains(words).then_some(()));
@@ -184,12 +185,12 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
     }
 
     let bad = ["447700900123,two,1,50000", "", "447700900123,2,1,4000000000000", "447700900123,2,1,4100000000000"];
-    let good = ["1,2,3,50000", "1,2,4,60999", "3,4,1,1970-01-01T00:01:10Z"];
+    let good = ["1,2,3,65000", "1,2,4,66999", "3,4,1,1970-01-01T00:01:10Z"];
     kafka.send("lines", "none", [&good[..1], &bad, &good[1..]].concat().into_iter().map(String::from)).await;
     let feed =
         kafka.feed(&cluster, "calls --topic lines --csv src,dst,count,at --weight count --time at --milliseconds");
     await_calls(&cluster, 8).await;
-    assert_eq!(edges(&cluster).await, [[1, 2, 7, 60], [3, 4, 1, 70]]);
+    assert_eq!(edges(&cluster).await, [[1, 2, 7, 66], [3, 4, 1, 70]]);
 
     let (next, mut letters) = (kafka.reader("lines-dead-letters"), BTreeSet::new());
     while letters.len() < bad.len() {

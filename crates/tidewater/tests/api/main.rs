@@ -56,7 +56,7 @@ async fn apply(cluster: &Cluster, source: &str, changes: &[Change]) -> Position 
 fn test_vector() -> Vec<Change> {
     let first_ring = [(1, 2, 4), (2, 1, 1), (2, 3, 2), (3, 1, 1), (1, 4, 3), (3, 4, 1)];
     let edges = first_ring.into_iter().chain([(4, 5, 1), (5, 6, 9), (6, 7, 2), (7, 5, 1)]);
-    edges.map(|(src, dst, weight)| insert(src, dst, weight, 50)).chain([1, 6, 9].map(Change::Flag)).collect()
+    edges.map(|(src, dst, weight)| insert(src, dst, weight, 70)).chain([1, 6, 9].map(Change::Flag)).collect()
 }
 
 /// All edges, sorted, once every write so far shows.

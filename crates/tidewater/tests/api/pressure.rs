@@ -71,7 +71,7 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
 #[tokio::test]
 async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
     let mut cluster = start(&["--workers", "2", "--window", "100s"]).await;
-    apply(&cluster, "a", &[insert(1, 2, 1, 10), insert(3, 4, 1, 20), insert(5, 6, 1, 90)]).await;
+    apply(&cluster, "a", &[insert(1, 2, 1, 10), insert(3, 4, 1, 20), insert(5, 6, 1, 89)]).await;
     cluster.crash();
     let mut settings = NamedTempFile::new().unwrap();
     writeln!(settings, "[worker]\nmemory_limit = \"1MiB\"").unwrap();
@@ -79,11 +79,11 @@ async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
     await_position(&cluster, 1).await;
 
     assert_eq!(post_rows(&cluster, "b,1,expire,3,4,,").await.status, 200);
-    post_rows(&cluster, "b,2,insert,7,8,1,110").await.assert_refused(429, "memory is full");
-    assert_eq!(edges(&cluster).await, [[5, 6, 1, 90]]);
+    post_rows(&cluster, "b,2,insert,7,8,1,125").await.assert_refused(429, "memory is full");
+    assert_eq!(edges(&cluster).await, [[5, 6, 1, 89]]);
     let mut log = cluster.client().log(3).await.unwrap();
     for is_advance in [false, false, true] {
-        assert_eq!(log.next_record().await.unwrap().unwrap().0 == Record::Advance(110), is_advance);
+        assert_eq!(log.next_record().await.unwrap().unwrap().0 == Record::Advance(125), is_advance);
     }
     run(&cluster, &["verify"]).unwrap();
 }

@@ -42,7 +42,7 @@ async fn answers_have_the_documented_shapes() {
 
     let subscribers = get(&cluster, "/v1/export/subscribers").await;
     assert_eq!(sorted_lines(&subscribers)[..3], ["id,community,risk,score,worker", "1,1,1000,1000,0", "2,1,64,217,0"]);
-    assert_eq!(sorted_lines(&get(&cluster, "/v1/export/edges").await)[..2], ["src,dst,weight,time", "1,2,4,50"]);
+    assert_eq!(sorted_lines(&get(&cluster, "/v1/export/edges").await)[..2], ["src,dst,weight,time", "1,2,4,60"]);
     assert_eq!(get(&cluster, "/v1/export/rings").await.text(), "label,score,size,flagged\n1,153,4,1\n5,97,3,1\n");
     let parquet = get(&cluster, "/v1/export/subscribers?program=pagerank&format=parquet").await.body;
     let parquet = SerializedFileReader::new(bytes::Bytes::from(parquet)).unwrap();

@@ -13,7 +13,8 @@ use super::*;
 
 #[tokio::test]
 async fn a_refused_batch_changes_nothing_and_an_awkward_one_applies_exactly() {
-    let cluster = start(&["--workers", "2", "--window", "7d"]).await;
+    // A window this short keeps times to the second.
+    let cluster = start(&["--workers", "2", "--window", "7s"]).await;
     let refused = post_rows(&cluster, "a,1,insert,901,902,1,50\na,2,insert,1,2,1,4000000000").await;
     refused.assert_refused(422, "check the sender's clock");
     assert_eq!(refused.json()["row"], 2);
@@ -24,7 +25,7 @@ async fn a_refused_batch_changes_nothing_and_an_awkward_one_applies_exactly() {
 
     let updates = json!({"updates": [
         {"source": "a", "seq": u64::MAX, "op": "insert", "src": 0, "dst": u64::MAX, "weight": u32::MAX, "time": 50},
-        {"source": "a", "seq": 1, "op": "insert", "src": 0, "dst": u64::MAX, "time": 60},
+        {"source": "a", "seq": 1, "op": "insert", "src": 0, "dst": u64::MAX, "time": 56},
         {"source": "a", "seq": 2, "op": "insert", "src": 5, "dst": 6, "time": 50},
         {"source": "a", "seq": 3, "op": "expire", "src": 5, "dst": 6},
         {"source": "a", "seq": 2, "op": "insert", "src": 5, "dst": 6, "time": 50},
@@ -33,12 +34,12 @@ async fn a_refused_batch_changes_nothing_and_an_awkward_one_applies_exactly() {
     let first = post(&cluster, "/v1/updates", "application/json", updates.to_string()).await.json();
     let again = post(&cluster, "/v1/updates", "application/json", updates.to_string()).await.json();
     assert_eq!((first, again), (json!({"position": 1}), json!({"position": 2})));
-    assert_eq!(edges(&cluster).await, [[0, u64::MAX, u32::MAX.into(), 60], [3, 4, 1, 50]]);
+    assert_eq!(edges(&cluster).await, [[0, u64::MAX, u32::MAX.into(), 56], [3, 4, 1, 50]]);
 }
 
 #[tokio::test]
 async fn only_a_sound_chunk_that_is_in_the_store_can_be_logged() {
-    let cluster = start(&["--workers", "2", "--window", "7d"]).await;
+    let cluster = start(&["--workers", "2", "--window", "7s"]).await;
     let (client, source) = (cluster.client(), Source::new("bulk").unwrap());
     let pack = |weight, time| BulkChunk::pack(source.clone(), 0, &[Edge { src: 1, dst: 2, weight, time }]);
     for (chunk, object) in [pack(0, 50), pack(1, u32::MAX)] {

@@ -106,7 +106,7 @@ mod tests {
     fn honest() -> (Snapshot, Observed) {
         let mut graph = Graph::new(None);
         for (src, dst) in [(1, 2), (2, 3), (3, 1), (5, 6)] {
-            graph.change(Change::Insert(Edge { src, dst, weight: 4, time: 9 }));
+            graph.change(Change::Insert(Edge { src, dst, weight: 4, time: 60 }));
         }
         [1, 5].into_iter().for_each(|id| graph.change(Change::Flag(id)));
         let graph = graph.snapshot();
@@ -132,7 +132,7 @@ mod tests {
     fn every_kind_of_fault_is_found() {
         type Fault = fn(&mut Observed);
         let faults: [(Fault, &str); 11] = [
-            (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 9), and should be (4, 9)"),
+            (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 60), and should be (4, 60)"),
             (|it| it.edges.truncate(3), "(5, 6) is missing"),
             (|it| it.edges.push(it.edges[0]), "(1, 2) is there once too often"),
             (|it| [&mut it.owners, &mut it.directory].into_iter().for_each(|it| it.push((3, 0))), "hold: 1 wrong; 3"),

@@ -1,0 +1,153 @@
+//! Letting calls go as stream time passes. Only an edge's caller knows when they end, so its owner tells the callee's.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Rank, Time, VertexId};
+
+use super::Partition;
+use crate::{Link, PREFETCH_BATCH, Slot, Tie};
+
+/// What is left of an edge, some of whose calls have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Remainder {
+    pub src: VertexId,
+    pub dst: VertexId,
+    pub weight: u32,
+}
+
+impl Partition {
+    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose turns come.
+    /// What `tell` is given for another worker must reach its [`Partition::accept_remainder`] before any later update.
+    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, Remainder)) {
+        self.graph.clock.now = times.end;
+        let mut callers = Vec::from_iter(self.turns.iter().flat_map(|turns| turns.due(times.clone())));
+        callers.sort_unstable();
+        for callers in callers.chunks(8 * PREFETCH_BATCH) {
+            for batch in self.after_turns(callers, times.clone()).chunks(PREFETCH_BATCH) {
+                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, tie)| [caller, tie.other]));
+                batch.iter().for_each(|&(caller, tie)| self.end_calls(caller, tie, &mut tell));
+            }
+        }
+    }
+
+    /// Takes another worker's word for an edge to a vertex here. Returns whether there is such an edge.
+    #[must_use]
+    pub fn accept_remainder(&mut self, Remainder { src, dst, weight }: Remainder) -> bool {
+        let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
+        let is_known = self.link(callee, caller).received > weight;
+        if is_known {
+            self.edit_link(callee, caller, |link| Link { received: weight, ..link });
+        }
+        is_known
+    }
+
+    /// The ties of these callers on which calls end, as they will be.
+    fn after_turns(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Tie)> {
+        let (mut changed, Some(window)) = (Vec::new(), self.clock.window) else { return Vec::new() };
+        callers.iter().for_each(|&caller| self.index.prefetch_id(caller));
+        // A hub that only receives calls is not scanned.
+        for caller in self.prefetching(callers, |_| {}).filter(|&caller| self.out_degree(caller) > 0) {
+            let [first, next] = [times.start, times.end].map(|time| window.next_turn(self.id(caller), time.into()));
+            self.ties(caller).for_each(|Tie { other, link }| {
+                let made = link.made.after_turns(first..next);
+                if made != link.made {
+                    changed.push((caller, Tie { other, link: Link { made, ..link } }));
+                }
+            });
+        }
+        changed
+    }
+
+    fn end_calls(&mut self, caller: Slot, Tie { other: callee, link }: Tie, tell: &mut impl FnMut(Rank, Remainder)) {
+        let (made, weight) = (link.made, link.made.weight());
+        // The tie's other edge may have changed since it was read.
+        let before = self.edit_link(caller, callee, |link| Link { made, ..link });
+        if self.owns(callee) {
+            self.edit_link(callee, caller, |link| Link { received: weight, ..link });
+        } else if weight < before.made.weight() {
+            tell(self.place(callee).owner(), Remainder { src: self.id(caller), dst: self.id(callee), weight });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use tidewater_model::{Edge, Window};
+
+    use super::*;
+    use crate::{End, Graph, Place};
+
+    fn end(id: VertexId) -> End {
+        End { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
+    }
+
+    fn advance(partitions: &mut [Partition; 2], times: Range<Time>) {
+        let mut told = Vec::new();
+        partitions.iter_mut().for_each(|it| it.advance(times.clone(), |rank, remainder| told.push((rank, remainder))));
+        told.into_iter().for_each(|(rank, remainder)| assert!(partitions[rank].accept_remainder(remainder)));
+    }
+
+    /// The graph of the calls that count, each with the earliest time that has the same end.
+    fn expected(calls: &[Edge], window: Window, now: Time) -> Vec<Edge> {
+        let mut edges = BTreeMap::new();
+        for &call in calls.iter().filter(|call| window.end(call.src, call.time) > now.into()) {
+            let edge = edges.entry((call.src, call.dst)).or_insert(Edge { weight: 0, time: 0, ..call });
+            edge.weight = edge.weight.saturating_add(call.weight);
+            edge.time = edge.time.max(window.earliest_call(call.src, window.last_turn(call.src, call.time)));
+        }
+        edges.into_values().collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(100))]
+        #[test]
+        fn each_call_leaves_both_ends_of_its_edge_by_itself(
+            length in prop_oneof![1..60_u32, Just(Time::MAX)],
+            start in prop_oneof![Just(0), Just(Time::MAX - 150)],
+            updates in prop::collection::vec(
+                (
+                    (0..5_u64, 1..5_u64),
+                    prop_oneof![1 => Just(0), 20 => 1..9_u32, 1 => Just(u32::MAX - 3)],
+                    prop_oneof![20 => 0..2_u32, 1 => 0..80_u32],
+                    prop_oneof![3 => Just(0), 1 => 0..70_u32],
+                ),
+                0..300,
+            ),
+        ) {
+            let (window, mut now, mut calls) = (Window::new(length), start, Vec::<Edge>::new());
+            let mut partitions = [0, 1].map(|rank| Partition::new(Graph::new(rank), Some(window)));
+            for ((src, offset), weight, pause, lateness) in updates {
+                let (dst, before) = ((src + offset) % 5, now);
+                now = now.saturating_add(pause);
+                advance(&mut partitions, before..now);
+                let call = Edge { src, dst, weight, time: now.saturating_sub(lateness) };
+                for partition in &mut partitions {
+                    match weight {
+                        0 => partition.remove_edge(end(src), end(dst)),
+                        _ => partition.add_calls(call, end(src).place, end(dst).place),
+                    }
+                    partition.tidy();
+                }
+                calls.push(call);
+                calls.retain(|call| weight > 0 || (call.src, call.dst) != (src, dst));
+
+                let edges_of = |it: &Partition| -> Vec<Edge> {
+                    it.owned().flat_map(|slot| it.ties(slot).filter_map(move |tie| it.edge(slot, tie))).collect()
+                };
+                let mut edges = Vec::from_iter(partitions.iter().flat_map(edges_of));
+                edges.sort_unstable();
+                prop_assert_eq!(edges, expected(&calls, window, now));
+                let [first, second] = partitions.each_ref().map(Partition::counts);
+                prop_assert_eq!(
+                    first.checksum_out.wrapping_add(second.checksum_out),
+                    first.checksum_in.wrapping_add(second.checksum_in)
+                );
+            }
+        }
+    }
+}
