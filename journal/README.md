@@ -26,6 +26,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
+| [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |

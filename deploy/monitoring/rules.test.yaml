@@ -17,6 +17,8 @@ tests:
       - { series: 'tidewater_gateway_request_seconds_count{route="/v1/updates", status="200"}', values: 0+100x60 }
       - { series: 'tidewater_gateway_request_seconds_count{route="/v1/updates", status="503"}', values: 0+1x60 }
       - { series: 'tidewater_memory_full', values: 0x60 }
+      - { series: 'tidewater_wrong_clocks', values: 0x60 }
+      - { series: 'tidewater_clocks_agree', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1x50 2x10 }
       - { series: 'tidewater_checkpoints_failing', values: 0x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 3x60 }
@@ -44,6 +46,7 @@ tests:
       - { series: 'tidewater_gateway_request_seconds_count{route="/v1/updates", status="200"}', values: 0+100x60 }
       - { series: 'tidewater_gateway_request_seconds_count{route="/v1/updates", status="503"}', values: 0+100x60 }
       - { series: 'tidewater_memory_full', values: 1x60 }
+      - { series: 'tidewater_wrong_clocks', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1+1x60 }
       - { series: 'tidewater_checkpoints_failing', values: 1x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
@@ -64,6 +67,7 @@ tests:
           - { labels: '{alertname="TidewaterStale"}', value: 1 }
           - { labels: '{alertname="TidewaterWritesFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryFull"}', value: 1 }
+          - { labels: '{alertname="TidewaterClockWrong"}', value: 1 }
           - { labels: '{alertname="TidewaterRecoveringOften"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsOld"}', value: 1 }

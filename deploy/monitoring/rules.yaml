@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: A worker's memory is full, so inserts are being refused.
 
+      - alert: TidewaterClockWrong
+        expr: max(tidewater_wrong_clocks) > 0 or min(tidewater_clocks_agree) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's clock differs from the others'.
+
       - alert: TidewaterRecoveringOften
         expr: max(delta(tidewater_epoch[15m])) > 5
         labels: { severity: warning }

@@ -19,7 +19,7 @@ pub use inquiries::{
 };
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
-pub use status::{ProgramInfo, Status, WorkerStatus};
+pub use status::{ProgramInfo, Status, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{Acknowledgement, StoredChunk};
 
@@ -37,6 +37,3 @@ pub const BINARY: &str = "application/vnd.tidewater";
 
 /// The most inserts that one chunk of a bulk import may hold.
 pub const CHUNK_ROWS_MAX: usize = 1 << 20;
-
-/// How far ahead of a gateway's clock a time may be, in a windowed cluster.
-pub const CLOCK_LEAD_MAX_SECONDS: u32 = 3600;

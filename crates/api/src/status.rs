@@ -54,11 +54,28 @@ pub struct Status {
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.
     pub window_s: Option<u32>,
+    /// The time from which the window is counted, in Unix seconds.
+    pub stream_time: u32,
+    /// Whether that is later than any insert's, because it was moved on while memory was full.
+    pub stream_time_advanced: bool,
+    /// The median of the nodes' clocks, in Unix seconds. While too few agree, a cluster with a window takes no writes.
+    pub present: Option<u32>,
+    /// Which of the workers, the active coordinator and the answering gateway have a clock that differs from it.
+    pub wrong_clocks: Vec<WrongClock>,
     /// What the cluster computes.
     pub programs: Vec<ProgramInfo>,
     /// Each worker's figures, by its number, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<WorkerStatus>,
+}
+
+/// A node whose clock is some seconds off, or more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WrongClock {
+    /// A worker's name, `coordinator` and an address, or `this gateway`.
+    pub node: String,
+    /// By how many seconds it is ahead; negative if it is behind.
+    pub ahead_s: i64,
 }
 
 /// One of the programs that a cluster runs.

@@ -32,14 +32,15 @@ mod watched;
 mod worker;
 
 pub use computation::{Catalog, CatalogError};
-pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Orders};
+pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Orders, Retention};
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
 pub use exchange::{Route, Traffic};
 pub use health::{Dependency, Health, Monitor};
-pub use reader::{Answer, Pages, Pin, ReadError, Reader, Wanted};
+pub use reader::{Answer, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
 pub use results::{
-    Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, Summary, Threshold, VertexResult, WorkerReport,
+    Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, StreamTime, Summary, Threshold, VertexResult,
+    WorkerReport,
 };
 pub use settings::{Limits, Settings};
 pub use sources::{Intent, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};

@@ -24,6 +24,8 @@ pub(crate) enum ToCoordinator {
     Heartbeat(Heartbeat),
     /// How many workers it hears from, as a `usize`.
     Audience,
+    /// What its clock says, as a `Duration` since 1970.
+    UnixTime,
 }
 
 /// A worker's word that it is alive.
@@ -74,4 +76,6 @@ pub(crate) enum ToWorker {
     Sources { position: Position, page: SourcePage },
     /// Whether it takes part in the newest epoch that it knows, or else why not, as a `Result<(), String>`.
     IsAtWork,
+    /// What its clock says, as a `Duration` since 1970.
+    UnixTime,
 }

@@ -64,6 +64,9 @@ pub struct Limits {
     pub deltas_max: u64,
     /// The control log gets a snapshot after this many records.
     pub snapshot_records: u64,
+    /// How much of the control log is kept behind its newest snapshot: for readers that lag, and for new ones, which
+    /// look for that snapshot some thousand records at a time.
+    pub control_records_kept: u64,
     /// The most items in one page of an export.
     pub page_items_max: usize,
     /// What each home keeps of recent changes to its results, and so how far behind a feed of alerts may fall.
@@ -81,6 +84,7 @@ impl Default for Limits {
             base_part_bytes: 2 << 20,
             deltas_max: 200,
             snapshot_records: 2_000,
+            control_records_kept: 1_000_000,
             page_items_max: 32_768,
             history_bytes_max: 4 << 20,
         }

@@ -53,7 +53,7 @@ pub(crate) enum Flaw {
     Missing(String),
     #[error("`{field}` is not {expected}")]
     Invalid { field: String, expected: &'static str },
-    #[error("its time is over an hour ahead of the cluster's clock")]
+    #[error("its time is too far ahead of the cluster's clock")]
     Early,
 }
 

@@ -7,12 +7,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tidewater_model::{Position, Time};
+use tidewater_model::Position;
 
 use crate::limits::{LAG_MAX, LAG_ROWS_PER_WORKER_MAX, LAG_UPDATES_MAX};
 use crate::refusal::Refusal;
-
-const ADVANCE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a gateway knows of the cluster's ability to take more.
 #[derive(Default)]
@@ -21,7 +19,6 @@ pub struct Admission {
     backlogs: [Backlog; 2],
     workers: u64,
     memory_full: bool,
-    advanced_at: Option<Instant>,
 }
 
 /// How a write carries its updates.
@@ -46,19 +43,13 @@ struct Waiting {
 /// Why a write must wait.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Denial {
-    Lagging {
-        age: Duration,
-        updates: u64,
-    },
-    /// `advance` is a time to log in place of the inserts, so that a window goes on freeing memory.
-    MemoryFull {
-        advance: Option<Time>,
-    },
+    Lagging { age: Duration, updates: u64 },
+    MemoryFull,
 }
 
 impl Admission {
-    /// Judges a write. `latest_insert` is the greatest time among its inserts, self-calls aside.
-    pub fn admit(&mut self, kind: Kind, latest_insert: Option<Time>, now: Instant) -> Result<(), Denial> {
+    /// Judges a write. Self-calls do not count as inserts.
+    pub fn admit(&self, kind: Kind, has_inserts: bool, now: Instant) -> Result<(), Denial> {
         let [(batch_age, updates), (_, rows)] = self.backlogs.each_ref().map(|backlog| backlog.lag(now));
         let are_batches_behind = batch_age > LAG_MAX || updates > LAG_UPDATES_MAX;
         // A batch would wait behind those rows, so they count against it too.
@@ -67,14 +58,7 @@ impl Admission {
             let (age, updates) = self.lag(now);
             return Err(Denial::Lagging { age, updates });
         }
-        if self.memory_full && latest_insert.is_some() {
-            let due = self.advanced_at.is_none_or(|at| now - at >= ADVANCE_EVERY);
-            if due {
-                self.advanced_at = Some(now);
-            }
-            return Err(Denial::MemoryFull { advance: latest_insert.filter(|_| due) });
-        }
-        Ok(())
+        if self.memory_full && has_inserts { Err(Denial::MemoryFull) } else { Ok(()) }
     }
 
     pub fn acknowledged(&mut self, kind: Kind, position: Position, updates: u64, now: Instant) {
@@ -112,7 +96,7 @@ impl From<Denial> for Refusal {
             Denial::Lagging { age, updates } => {
                 Self::busy(format!("supersteps are {} s and {updates} updates behind", age.as_secs()))
             }
-            Denial::MemoryFull { .. } => Self::busy(
+            Denial::MemoryFull => Self::busy(
                 "the workers' memory is full, so inserts are refused until edges expire or workers are added \
                  (batches without inserts are still taken)",
             ),
@@ -129,13 +113,13 @@ mod tests {
         let (mut admission, start) = (Admission::default(), Instant::now());
         let late = start + 2 * LAG_MAX;
         admission.acknowledged(Kind::Batch, 1, 1, start);
-        assert_eq!(admission.admit(Kind::Batch, None, start + LAG_MAX), Ok(()));
-        assert!(admission.admit(Kind::Batch, None, late).is_err());
+        assert_eq!(admission.admit(Kind::Batch, false, start + LAG_MAX), Ok(()));
+        assert!(admission.admit(Kind::Batch, false, late).is_err());
         admission.acknowledged(Kind::Batch, 2, LAG_UPDATES_MAX + 1, late);
         admission.completed(1, 1, false);
-        assert!(admission.admit(Kind::Batch, None, late).is_err());
+        assert!(admission.admit(Kind::Batch, false, late).is_err());
         admission.completed(2, 1, false);
-        assert_eq!(admission.admit(Kind::Batch, None, late + 2 * LAG_MAX), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, false, late + 2 * LAG_MAX), Ok(()));
     }
 
     #[test]
@@ -144,28 +128,20 @@ mod tests {
         let late = start + 2 * LAG_MAX;
         admission.completed(0, 100, false);
         admission.acknowledged(Kind::Chunk, 1, 100 * LAG_ROWS_PER_WORKER_MAX, start);
-        assert_eq!(admission.admit(Kind::Chunk, None, late), Ok(()));
-        assert_eq!(admission.admit(Kind::Batch, None, late), Ok(()));
+        assert_eq!(admission.admit(Kind::Chunk, false, late), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, false, late), Ok(()));
         admission.acknowledged(Kind::Chunk, 2, 1, late);
-        assert!(admission.admit(Kind::Chunk, None, late).is_err());
-        assert!(admission.admit(Kind::Batch, None, late).is_err());
+        assert!(admission.admit(Kind::Chunk, false, late).is_err());
+        assert!(admission.admit(Kind::Batch, false, late).is_err());
     }
 
     #[test]
-    fn a_full_cluster_refuses_only_inserts_and_advances_time_once_a_second() {
-        let (mut admission, start) = (Admission::default(), Instant::now());
+    fn a_full_cluster_refuses_only_inserts() {
+        let (mut admission, now) = (Admission::default(), Instant::now());
         admission.completed(0, 1, true);
-        assert_eq!(admission.admit(Kind::Batch, None, start), Ok(()));
-        assert_eq!(admission.admit(Kind::Batch, Some(7), start), Err(Denial::MemoryFull { advance: Some(7) }));
-        assert_eq!(
-            admission.admit(Kind::Batch, Some(8), start + ADVANCE_EVERY / 2),
-            Err(Denial::MemoryFull { advance: None })
-        );
-        assert_eq!(
-            admission.admit(Kind::Batch, Some(9), start + ADVANCE_EVERY),
-            Err(Denial::MemoryFull { advance: Some(9) })
-        );
+        assert_eq!(admission.admit(Kind::Batch, false, now), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, true, now), Err(Denial::MemoryFull));
         admission.completed(0, 1, false);
-        assert_eq!(admission.admit(Kind::Batch, Some(9), start + ADVANCE_EVERY), Ok(()));
+        assert_eq!(admission.admit(Kind::Batch, true, now), Ok(()));
     }
 }

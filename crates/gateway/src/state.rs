@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::Wanted;
-use tidewater_engine::{self as engine, Answer, ControlError, Health, Monitor, ReadError, Reader, Summary};
+use tidewater_engine::{self as engine, Answer, ControlError, Health, Monitor, Present, ReadError, Reader, Summary};
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
@@ -157,14 +157,16 @@ impl Shared {
         }
     }
 
-    /// No write is taken until it is known whether the cluster has a window,
-    /// since that decides which times are allowed.
+    /// No write is taken until it is known which times are allowed.
     pub async fn clock(&self) -> Result<Clock, Refusal> {
-        let control = self.reader(START_WAIT).await?.control();
-        let window = control.until(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window));
-        let window =
-            timeout(START_WAIT, window).await.map_err(|_| Refusal::unavailable("the cluster has not started"))?;
-        Ok(Clock { now: crate::unix_time(), windowed: window.map_err(Refusal::unavailable)?.is_some() })
+        let why = "the cluster has not started, or this gateway cannot reach two clocks that agree on the time";
+        let present = self.reader(START_WAIT).await?.present(START_WAIT).await;
+        present.map(|Present { now, time_max }| Clock { now, time_max }).ok_or_else(|| Refusal::unavailable(why))
+    }
+
+    /// The reader, if it has connected.
+    pub fn connected_reader(&self) -> Option<&Reader> {
+        self.reader.get()
     }
 
     /// The admission of writes, brought up to date.

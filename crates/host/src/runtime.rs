@@ -11,6 +11,9 @@ pub trait Runtime: Send + Sync {
     /// The time since some moment before this node started. It never goes back.
     fn now(&self) -> Duration;
 
+    /// The time since 1970 by this node's clock, which may be wrong, and may jump either way.
+    fn unix_time(&self) -> Duration;
+
     /// Completes after `duration`. It may be made and awaited on any thread.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 

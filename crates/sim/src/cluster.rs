@@ -128,6 +128,10 @@ impl Cluster {
         state
     }
 
+    pub(crate) fn active_coordinator(&self) -> usize {
+        COORDINATORS[usize::from(self.control().coordinator != Some(address(COORDINATORS[0], 0)))]
+    }
+
     /// Waits for the next claim to reach the control log.
     pub(crate) async fn next_epoch(&self) -> Arc<Epoch> {
         let mut position = self.world.control.end();

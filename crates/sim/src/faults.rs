@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidewater_engine::{Epoch, Route};
 
-use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, address, name};
+use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::pick;
 use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Shelves};
 
@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     FullDisk(usize),
     DamagedCheckpoints,
     FullMemory(usize),
+    /// A node's clock is so many seconds ahead, even if it restarts.
+    WrongClock(usize, i64),
     Retirement(usize),
     MigrationCap(u64),
     /// It never heals: the worker stays.
@@ -112,6 +114,12 @@ impl Fault {
                 process.iter().for_each(|process| process.resident_bytes.store(0, Ordering::Relaxed));
                 output
             }
+            Self::WrongClock(node, seconds) => {
+                cluster.world.clock_errors.lock().insert(node, seconds);
+                let output = meanwhile.await;
+                cluster.world.clock_errors.lock().remove(&node);
+                output
+            }
             Self::Retirement(node) => {
                 cluster.change_orders(|orders| _ = orders.retired.insert(name(node))).await;
                 let output = meanwhile.await;
@@ -155,6 +163,7 @@ impl Fault {
             Self::FullDisk(_) => "fault: full disk",
             Self::DamagedCheckpoints => DAMAGED_CHECKPOINTS,
             Self::FullMemory(_) => "fault: full memory",
+            Self::WrongClock(..) => "fault: wrong clock",
             Self::Retirement(_) => "fault: worker retired",
             Self::MigrationCap(_) => "fault: migration paused or capped",
             Self::NewWorker => "fault: worker added",
@@ -171,7 +180,7 @@ fn victims(cluster: &Cluster, dice: &mut Rng) -> Vec<usize> {
     match dice.u8(..12) {
         0..3 => vec![any(&cluster.workers(), dice)],
         3..5 => all.into_iter().filter(|&node| lead.is_none_or(|lead| *lead == name(node))).take(1).collect(),
-        5 => vec![COORDINATORS[usize::from(control.coordinator != Some(address(COORDINATORS[0], 0)))]],
+        5 => vec![cluster.active_coordinator()],
         6 | 7 => vec![any(&all, dice)],
         8 | 9 => cluster.nodes_where(|node| node.machine == machine),
         10 => all.into_iter().filter(|_| dice.bool()).collect(),

@@ -30,6 +30,8 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "moves",
         "records trimmed",
         "exports abandoned",
+        "fault: wrong clock",
+        "presents checked",
         "failed appends that landed later",
         "fallbacks to an older checkpoint",
         "epochs given up: a frame was lost",
@@ -132,6 +134,21 @@ fn a_wiped_control_log_is_refused_however_long_the_store_takes_to_list() {
 #[test]
 fn a_long_recovery_outlasts_brief_outages_of_the_store() {
     passes(Scenario::LongRecovery, 40, &[]);
+}
+
+#[test]
+fn no_one_wrong_clock_costs_a_punctual_call() {
+    passes(Scenario::WrongClock, 60, &["fault: wrong clock"]);
+}
+
+#[test]
+fn a_full_window_moves_with_real_time_and_never_past_the_present() {
+    passes(Scenario::FullWindow, 30, &[]);
+}
+
+#[test]
+fn the_log_is_trimmed_on_time_however_often_coordinators_restart() {
+    passes(Scenario::TrimClock, 20, &["records trimmed"]);
 }
 
 #[test]

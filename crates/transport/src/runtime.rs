@@ -1,7 +1,7 @@
 //! Time and tasks, from tokio.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use tidewater_host::Runtime;
@@ -33,6 +33,10 @@ impl TokioRuntime {
 impl Runtime for TokioRuntime {
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn unix_time(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     /// This wakes the I/O thread only if no earlier timer is set.

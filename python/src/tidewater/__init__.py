@@ -18,6 +18,7 @@ from .answers import (
     Status,
     Subscriber,
     Suspects,
+    WrongClock,
 )
 from .client import Client
 from .errors import Refused, TidewaterError, Unreachable
@@ -55,4 +56,5 @@ __all__ = [
     "Unflag",
     "Unreachable",
     "Update",
+    "WrongClock",
 ]

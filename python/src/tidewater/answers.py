@@ -17,6 +17,13 @@ class Health(Struct, frozen=True):
     detail: str
 
 
+class WrongClock(Struct, frozen=True):
+    """A node whose clock is ahead of the others' by so many seconds, or behind if that is negative."""
+
+    node: str
+    ahead_s: int
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
@@ -35,6 +42,10 @@ class Status(Stamp, frozen=True):
     checkpoints_failing: bool
     halted: str | None
     window_s: int | None
+    stream_time: int
+    stream_time_advanced: bool
+    present: int | None
+    wrong_clocks: list[WrongClock]
 
 
 class Subscriber(Stamp, frozen=True):

@@ -138,6 +138,12 @@ pub const BUGS: &[Bug] = &[
         replace: "turns.take(1)",
     },
     Bug {
+        name: "A gateway believes the clock that is furthest ahead",
+        file: "crates/engine/src/reader/clocks.rs",
+        find: "votes[(votes.len() - 1) / 2]",
+        replace: "votes[votes.len() - 1]",
+    },
+    Bug {
         name: "An export leaves out the item after each page",
         file: "crates/engine/src/results/pins.rs",
         find: "items.next().map(",

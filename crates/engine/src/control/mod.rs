@@ -1,5 +1,6 @@
 //! Following the control log, and writing to it.
 
+mod retention;
 mod state;
 mod summons;
 
@@ -10,6 +11,7 @@ use tidewater_host::{Host, Log, LogError};
 use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
+pub use self::retention::Retention;
 pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Orders};
 pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};

@@ -13,7 +13,7 @@ use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{Position, Superstep};
 
-use crate::Epoch;
+use crate::{Epoch, Retention};
 
 const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 3 };
 
@@ -40,6 +40,8 @@ pub enum ControlRecord {
     Snapshot(Box<ControlState>),
     /// Nothing. Whoever has read up to their own marker has read everything that came before.
     Marker,
+    /// How long the update log has waited to be trimmed. The first record of a revision wins.
+    Retention(Retention),
 }
 
 /// A superstep and its cutoff.
@@ -98,6 +100,8 @@ pub struct ControlState {
     pub coordinator: Option<Address>,
     /// The operators' orders.
     pub orders: Orders,
+    /// How far the update log may be trimmed.
+    pub retention: Retention,
 }
 
 impl ControlRecord {
@@ -146,6 +150,9 @@ impl ControlState {
             }
             ControlRecord::Orders(orders) if orders.revision == self.orders.revision + 1 => {
                 self.orders = orders;
+            }
+            ControlRecord::Retention(retention) if retention.revision() == self.retention.revision() + 1 => {
+                self.retention = retention;
             }
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             _ => {}

@@ -1,10 +1,9 @@
 //! Housekeeping that no superstep waits for: collecting old checkpoints, and keeping both logs short.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tidewater_host::{Host, StoreError};
+use tidewater_host::{Host, Log, StoreError};
 use tidewater_model::Position;
 
 use super::CoordinatorError;
@@ -15,21 +14,23 @@ const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
 /// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
 const RELISTING: Duration = Duration::from_secs(60);
-/// A reader that is this far behind the newest snapshot can still follow a trimmed control log.
-const CONTROL_RECORDS_KEPT: u64 = 1_000_000;
+/// The most that one sweep adds to the log's wait, in case even monotonic time has jumped.
+const COUNTED_MAX: Duration = Duration::from_secs(60);
 
 pub(super) struct Janitor<'a> {
     host: &'a Host,
     control: &'a Control,
-    /// Cutoffs behind which the log may be trimmed, and when each was first seen.
-    trim_points: VecDeque<(Position, Duration)>,
+    /// The revision of the log's retention at the last sweep, and when that was.
+    counted: Option<(u64, Duration)>,
+    updates_trimmed: Position,
+    control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
     collected: Option<(Vec<u64>, Duration)>,
 }
 
 impl<'a> Janitor<'a> {
     pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
-        Self { host, control, trim_points: VecDeque::new(), collected: None }
+        Self { host, control, counted: None, updates_trimmed: 0, control_trimmed: 0, collected: None }
     }
 
     pub(super) async fn sweep(&mut self) -> Result<(), CoordinatorError> {
@@ -39,8 +40,11 @@ impl<'a> Janitor<'a> {
             let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
             self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
         }
+        // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
+        let needed = state.snapshot_position.saturating_sub(epoch.settings.limits.control_records_kept);
+        trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         if let Some(margin) = epoch.settings.trim_after {
-            self.trim(&state, margin).await;
+            self.trim_updates(&state, margin).await?;
         }
         let kept = state.checkpoints.iter().flat_map(|checkpoint| [checkpoint.epoch.number, checkpoint.base]);
         let (kept, now) = (kept.chain([epoch.number]).collect(), self.host.runtime.now());
@@ -62,18 +66,28 @@ impl<'a> Janitor<'a> {
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
 
-    async fn trim(&mut self, state: &ControlState, margin: Duration) {
-        let now = self.host.runtime.now();
-        if let Some(cutoff) = trim_point(&state.checkpoints)
-            && self.trim_points.back().is_none_or(|&(last, _)| last < cutoff)
-        {
-            self.trim_points.push_back((cutoff, now));
+    /// Logs the time that has passed for the points that wait, and trims behind those that have waited enough.
+    async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
+        let (point, now) = (trim_point(&state.checkpoints).unwrap_or(0), self.host.runtime.now());
+        // If another coordinator has written a revision, it has counted some of that time.
+        let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention.revision());
+        let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));
+        if let Some(next) = state.retention.after(passed, point, margin) {
+            self.control.propose(&ControlRecord::Retention(next)).await?;
         }
-        while let Some((cutoff, _)) = self.trim_points.pop_front_if(|(_, seen)| now >= *seen + margin) {
-            let control = self.host.control.trim_before(state.snapshot_position.saturating_sub(CONTROL_RECORDS_KEPT));
-            if let Err(error) = self.host.updates.trim_before(cutoff).await.and(control.await) {
-                tracing::warn!("could not trim the logs: {error}");
-            }
+        let (revision, due) = self.control.read(|state| (state.retention.revision(), state.retention.due()));
+        self.counted = Some((revision, self.host.runtime.now()));
+        trim(&*self.host.updates, due.min(point), &mut self.updates_trimmed).await;
+        Ok(())
+    }
+}
+
+/// A failure is left to the next sweep.
+async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
+    if position > *trimmed {
+        match log.trim_before(position).await {
+            Ok(()) => *trimmed = position,
+            Err(error) => tracing::warn!("could not trim the logs: {error}"),
         }
     }
 }

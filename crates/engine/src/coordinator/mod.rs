@@ -234,6 +234,7 @@ impl Service for Shared {
                 ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
                 // One that has not caught up with the control log can do nothing for the workers that it hears.
                 ToCoordinator::Audience => respond(&self.control.get().map_or(0, |_| self.audience())),
+                ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
             }
         })
         .await

@@ -8,7 +8,7 @@ use tidewater_model::{Position, Superstep, Time};
 use super::AdmittedChunk;
 use crate::SourceFigures;
 use crate::checkpoint::Cut;
-use crate::results::PinId;
+use crate::results::{PinId, StreamTime};
 
 /// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub(crate) struct Agenda {
     pub superstep: Superstep,
     pub cutoff: Position,
     pub sources: SourceFigures,
+    pub stream_time: StreamTime,
     /// Whether there is anything to apply or compute. If not, the exchanges for that are left out.
     pub has_news: bool,
     /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.

@@ -31,7 +31,7 @@ use crate::error::EpochError;
 use crate::exchange::Inbox;
 use crate::results::PinId;
 use crate::tasks::Task;
-use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, Summary};
+use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, StreamTime, Summary};
 
 /// How often an idle lead looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
@@ -171,6 +171,7 @@ impl Lead {
             superstep,
             cutoff,
             sources: self.sequencer.sources.figures(self.epoch.settings.source_budgets),
+            stream_time: StreamTime { time: self.sequencer.stream_time(), is_advanced: self.sequencer.is_advanced() },
             has_news,
             has_import: self.flood.as_ref().is_some_and(Flood::has_import),
             pins: (self.pins_granted + 1..)

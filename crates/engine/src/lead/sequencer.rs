@@ -40,6 +40,8 @@ pub(crate) struct Sequencer {
     pub log_checksum: u64,
     /// The greatest time of any insert so far.
     stream_time: Time,
+    /// Where a logged advance last took it.
+    advanced_to: Option<Time>,
     /// Copied on write, so that a cut costs the superstep only a pointer.
     pub sources: Arc<Sources>,
 }
@@ -49,8 +51,14 @@ impl Sequencer {
         self.stream_time
     }
 
+    pub(crate) fn is_advanced(&self) -> bool {
+        self.advanced_to == Some(self.stream_time)
+    }
+
     pub(crate) fn advance(&mut self, time: Time) {
-        self.stream_time = self.stream_time.max(time);
+        if time > self.stream_time {
+            (self.stream_time, self.advanced_to) = (time, Some(time));
+        }
     }
 
     pub(crate) fn reach(&mut self, position: Position, checksum: u64) {
@@ -79,7 +87,7 @@ impl Sequencer {
         let seqs = seqs.start..=seqs.max()?;
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
-            self.advance(chunk.latest.unwrap_or(0));
+            self.stream_time = self.stream_time.max(chunk.latest.unwrap_or(0));
             AdmittedChunk { chunk, repeats }
         })
     }

@@ -143,8 +143,8 @@ impl Lead {
                     self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
                     chunks.extend(self.sequencer.admit_chunk(chunk));
                 }
-                Record::Advance(time) => self.sequencer.advance(time),
                 Record::Source(change) => self.sequencer.change_source(change),
+                Record::Advance(time) => self.sequencer.advance(time),
             }
         }
         let times = time_before..self.sequencer.stream_time();

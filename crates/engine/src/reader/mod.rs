@@ -3,20 +3,28 @@
 //! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even
 //! its own restart can take it back. After that its floor is whatever it last answered from.
 
+mod advance;
+mod clocks;
 mod crossings;
 mod pin;
 mod sources;
+mod time;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
 use tidewater_model::{Position, Rank, Superstep, VertexId};
 use tidewater_programs::Row;
 
+use self::advance::Advance;
+use self::clocks::Clocks;
+pub use self::clocks::WrongClock;
 pub use self::pin::{Pages, Pin};
+pub use self::time::Present;
 use crate::calls::ask;
 use crate::epoch::home;
 use crate::protocol::ToWorker;
@@ -78,6 +86,7 @@ pub enum ReadError {
 pub struct Reader {
     shared: Arc<Shared>,
     _watcher: Arc<Task>,
+    _clock_reader: Arc<Task>,
 }
 
 struct Shared {
@@ -86,6 +95,8 @@ struct Shared {
     first_floor: Superstep,
     view: Watched<View>,
     pin_requests: Turns,
+    clocks: Watched<Clocks>,
+    advance: Mutex<Advance>,
 }
 
 struct View {
@@ -119,9 +130,11 @@ impl Reader {
         let control = Control::connect(&host).await?;
         let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
         let (first_floor, pin_requests) = (view.with(|view| view.floor), Turns::new(PIN_REQUESTS_MAX));
-        let shared = Arc::new(Shared { host, control, first_floor, view, pin_requests });
+        let (clocks, advance) = Default::default();
+        let shared = Arc::new(Shared { host, control, first_floor, view, pin_requests, clocks, advance });
         let watcher = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).watch());
-        Ok(Self { shared, _watcher: Arc::new(watcher) })
+        let clock_reader = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).read_clocks());
+        Ok(Self { shared, _watcher: Arc::new(watcher), _clock_reader: Arc::new(clock_reader) })
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.

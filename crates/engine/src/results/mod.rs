@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Position, Rank, Superstep, VertexId};
+use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
 use tidewater_placement::Standing;
 use tidewater_programs::{Row, Schema};
 
@@ -73,6 +73,15 @@ pub struct WorkerReport {
     pub busy_milliseconds: u64,
 }
 
+/// The time from which the window is counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamTime {
+    /// In Unix seconds.
+    pub time: Time,
+    /// Whether it was last moved by a [`Record::Advance`](tidewater_model::Record::Advance), and not by an insert.
+    pub is_advanced: bool,
+}
+
 /// A completed superstep, in figures. Counters start again with each epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -80,6 +89,8 @@ pub struct Summary {
     pub stamp: Stamp,
     /// The sources of its updates.
     pub sources: SourceFigures,
+    /// As of its cutoff.
+    pub stream_time: StreamTime,
     /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
     pub edge_checksum: u64,
     /// How many vertices have moved.

@@ -58,6 +58,7 @@ impl Run {
         Ok(Summary {
             stamp: Stamp { superstep: agenda.superstep, cutoff: agenda.cutoff, vertices },
             sources: agenda.sources.clone(),
+            stream_time: agenda.stream_time,
             edge_checksum: inbox.sum(Sum::EdgesOut),
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),

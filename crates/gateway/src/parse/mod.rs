@@ -11,7 +11,7 @@ mod tests;
 use std::collections::HashMap;
 
 use axum::http::StatusCode;
-use tidewater_api::{BINARY, CLOCK_LEAD_MAX_SECONDS};
+use tidewater_api::BINARY;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Time, Update};
 
 pub use self::json::Updates;
@@ -33,14 +33,14 @@ pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     pub now: Time,
-    pub windowed: bool,
+    pub time_max: Time,
 }
 
 impl Clock {
     /// So that one bad clock cannot empty a windowed graph.
     pub fn check(self, time: Time) -> Result<Time, Fault> {
-        let too_late = self.windowed && time > self.now.saturating_add(CLOCK_LEAD_MAX_SECONDS);
-        if too_late { Err(Fault::Future { time, now: self.now }) } else { Ok(time) }
+        let Self { now, time_max } = self;
+        if time > time_max { Err(Fault::Future { time, now, lead_max: time_max - now }) } else { Ok(time) }
     }
 }
 
@@ -57,8 +57,8 @@ pub enum Fault {
     Unwanted(&'static str),
     #[error("`time` is {0}, which is after the year 2106; send Unix seconds, not milliseconds")]
     Milliseconds(u64),
-    #[error("`time` is {time}, over an hour ahead of the cluster's clock ({now}); check the sender's clock")]
-    Future { time: Time, now: Time },
+    #[error("`time` is {time}, over {lead_max} s ahead of the cluster's clock ({now}); check the sender's clock")]
+    Future { time: Time, now: Time, lead_max: Time },
     #[error(transparent)]
     Source(#[from] InvalidSource),
     #[error("{0}")]

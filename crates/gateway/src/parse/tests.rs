@@ -9,7 +9,7 @@ use tidewater_model::{Record, VertexId};
 
 use super::*;
 
-const CLOCK: Clock = Clock { now: 1_700_000_000, windowed: false };
+const CLOCK: Clock = Clock { now: 1_700_000_000, time_max: Time::MAX };
 const HEADER: &str = "source,seq,op,src,dst,weight,time\n";
 
 fn id() -> impl Strategy<Value = VertexId> {
@@ -141,7 +141,7 @@ fn every_format_keeps_to_the_same_limits() {
     let insert = |time| ("a".to_string(), 0, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
     for (parse, body) in bodies(&[insert(CLOCK.now + 3600), insert(CLOCK.now + 3601)]) {
         assert!(parse(&body, CLOCK).is_ok());
-        assert_eq!(parse(&body, Clock { windowed: true, ..CLOCK }).unwrap_err().row, Some(2));
+        assert_eq!(parse(&body, Clock { time_max: CLOCK.now + 3600, ..CLOCK }).unwrap_err().row, Some(2));
     }
     for (count, accepted) in [(BATCH_UPDATES_MAX, true), (BATCH_UPDATES_MAX + 1, false)] {
         for (parse, body) in bodies(&vec![insert(0); count]) {

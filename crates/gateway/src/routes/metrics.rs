@@ -56,6 +56,10 @@ fn render(shared: &Shared) -> Result<String, fmt::Error> {
     gauge("gateway_audit_failing", "1 while the audit trail cannot be written", shared.audit.is_failing().into());
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
     gauge("epoch", "Counts recoveries and changes of workers, as they begin", shared.claimed_epoch() as f64);
+    if let Some(reader) = shared.connected_reader() {
+        gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
+        gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
+    }
     let (present, states) = (health::state(&shared.health()), Family::<[(&str, &str); 1], Gauge>::default());
     for state in tidewater_api::State::ALL {
         states.get_or_create(&[("state", state.name())]).set((state == present).into());
@@ -84,6 +88,8 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
         ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
         ("memory_full", "1 while inserts are refused for lack of memory", summary.is_memory_full.into()),
+        ("stream_time_seconds", "The time from which the window is counted", summary.stream_time.time.into()),
+        ("stream_time_advanced", "1 if full memory has moved it on", summary.stream_time.is_advanced.into()),
         ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus};
+use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus, WrongClock};
 use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
 use utoipa::IntoParams;
 
@@ -35,8 +35,10 @@ pub async fn status(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value: summary } = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let (control, health) = (shared.reader(wanted.wait()).await?.control(), (shared.health(), shared.behind()));
-    let mut status = control.read(|state| describe(&summary, &layout, state, health));
+    let (reader, health) = (shared.reader(wanted.wait()).await?, (shared.health(), shared.behind()));
+    let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
+    status.present = reader.agreed_time();
+    status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
         status.workers = layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect();
     }
@@ -96,9 +98,17 @@ fn describe(
         halted: control.halted.clone(),
         orders: super::admin::describe(&control.orders),
         window_s: layout.epoch.settings.window,
+        stream_time: summary.stream_time.time,
+        stream_time_advanced: summary.stream_time.is_advanced,
+        present: None,
+        wrong_clocks: Vec::new(),
         programs: programs.collect(),
         workers: Vec::new(),
     }
+}
+
+fn describe_clock(clock: tidewater_engine::WrongClock) -> WrongClock {
+    WrongClock { node: clock.node, ahead_s: clock.ahead_seconds }
 }
 
 fn describe_worker((member, report): (&Member, &WorkerReport)) -> WorkerStatus {

@@ -1,7 +1,7 @@
 //! Updates and bulk imports. A write is checked whole, becomes one record, and is acknowledged when the log says so.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
 use tidewater_host::StoreError;
 use tidewater_model::hash::checksum;
-use tidewater_model::{Batch, BulkChunk, Change, Record, Source, Time};
+use tidewater_model::{Batch, BulkChunk, Change, Record, Source};
 use utoipa::IntoParams;
 
 use crate::admission::{Denial, Kind};
@@ -51,7 +51,7 @@ pub async fn updates(
         offload(prepare).await??
     };
     caller.ensure_role(role_for(&batch))?;
-    admit(&shared, Kind::Batch, clock, latest_insert(&batch)).await?;
+    admit(&shared, Kind::Batch, has_inserts(&batch)).await?;
     shared.audit.record(&caller, flags(&batch)).await?;
     let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
     shared.audit.count_expiries(&caller, expiries.count() as u64);
@@ -63,12 +63,8 @@ fn role_for(batch: &Batch) -> Role {
     if only_flags { Role::Analyst } else { Role::Writer }
 }
 
-fn latest_insert(batch: &Batch) -> Option<Time> {
-    let times = batch.updates.iter().filter_map(|update| match update.change {
-        Change::Insert(edge) if edge.src != edge.dst => Some(edge.time),
-        _ => None,
-    });
-    times.max()
+fn has_inserts(batch: &Batch) -> bool {
+    batch.updates.iter().any(|update| matches!(update.change, Change::Insert(edge) if edge.src != edge.dst))
 }
 
 fn flags(batch: &Batch) -> Vec<Deed<'_>> {
@@ -83,13 +79,11 @@ fn flags(batch: &Batch) -> Vec<Deed<'_>> {
     deeds.collect()
 }
 
-async fn admit(shared: &Shared, kind: Kind, clock: Clock, latest_insert: Option<Time>) -> Result<(), Refusal> {
+async fn admit(shared: &Shared, kind: Kind, has_inserts: bool) -> Result<(), Refusal> {
     shared.ensure_running()?;
-    let verdict = shared.admission().admit(kind, latest_insert, Instant::now());
-    if let Err(Denial::MemoryFull { advance: Some(time) }) = verdict
-        && clock.windowed
-    {
-        shared.host.updates.append(Record::Advance(time).encode()).await?;
+    let verdict = shared.admission().admit(kind, has_inserts, Instant::now());
+    if verdict == Err(Denial::MemoryFull) {
+        shared.reader(Duration::ZERO).await?.advance_window().await?;
     }
     Ok(verdict?)
 }
@@ -162,7 +156,7 @@ pub async fn log_chunk(
     };
     let clock = shared.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
-    admit(&shared, Kind::Chunk, clock, chunk.latest).await?;
+    admit(&shared, Kind::Chunk, chunk.latest.is_some()).await?;
     let mut unapplied = shared.unapplied.lock().await;
     unapplied.ensure_room(chunk.rows, &*shared.host.updates, &*shared.figures().await?).await?;
     let rows = chunk.rows;

@@ -11,7 +11,7 @@ use tidewater_engine::Epoch;
 pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
 use self::promises::{durable, exact, forwards, once, one_owner, saved, tagged, whole};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::DAMAGED_CHECKPOINTS;
 use crate::world::CHECKPOINTS;
 
@@ -75,6 +75,16 @@ pub(crate) fn judge(cluster: &Cluster) -> Verdict {
         verdict.and_then(|()| one_owner(answer, truth)).and_then(|()| exact(answer, truth)).map_err(|violation| {
             Violation { detail: format!("{:?}: {}", answer.stamp, violation.detail), ..violation }
         })?;
+    }
+    Ok(())
+}
+
+/// Checks that no gateway takes a later time for the present than it is, nor one earlier than a slow answer explains.
+pub(crate) fn present(cluster: &Cluster) -> Verdict {
+    let truth = cluster.world.unix_time().as_secs();
+    for time in GATEWAYS.into_iter().filter_map(|gateway| cluster.node(gateway).reader?.agreed_time()) {
+        require!("present", (truth - 2..=truth).contains(&time.into()), "it is {truth}, and a gateway says {time}");
+        cluster.world.witness.count("presents checked", 1_u64);
     }
     Ok(())
 }

@@ -7,10 +7,11 @@ mod storm;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::drills::{health, nodes, readers, storage};
+use self::drills::{health, nodes, readers, storage, time};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -67,6 +68,12 @@ pub enum Scenario {
     SlowListing,
     /// A long recovery does not give up its checkpoint for a brief outage
     LongRecovery,
+    /// No one wrong clock costs a punctual call, and a node with one is named
+    WrongClock,
+    /// While memory is full the window moves with real time, up to the present
+    FullWindow,
+    /// The log is trimmed on time, however often coordinators restart
+    TrimClock,
 }
 
 impl Scenario {
@@ -96,6 +103,9 @@ impl Scenario {
             Self::WipedControlLog => storage::wiped_control_log(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
+            Self::WrongClock => time::wrong_clock(load).await,
+            Self::FullWindow => time::full_window(load).await,
+            Self::TrimClock => time::trim_clock(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
@@ -108,6 +118,7 @@ impl Scenario {
             Self::Calm if dice.u8(..8) == 0 => dice.usize(9..=30),
             Self::Calm => dice.usize(1..=8),
             Self::Storm => pick(dice, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
+            Self::WrongClock | Self::FullWindow => pick(dice, [1, 1, 2, 3, 12]),
             _ => dice.usize(2..=6),
         };
         if self == Self::Hubs {
@@ -120,7 +131,14 @@ impl Scenario {
             1 | 2 => Shape::Busy,
             _ => Shape::Circles(pick(dice, [4, 24, 24, 100])),
         };
-        Setup::draw(dice, workers, shape)
+        let mut setup = Setup::draw(dice, workers, shape);
+        let settings = &mut setup.settings;
+        match self {
+            Self::WrongClock | Self::FullWindow => settings.window = Some(pick(dice, [5, 30, 200])),
+            Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
+            _ => {}
+        }
+        setup
     }
 }
 

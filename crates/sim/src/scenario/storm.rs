@@ -3,12 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join_all, pending, select};
 
-use crate::checks::{Verdict, recovery};
-use crate::faults::Fault;
+use crate::checks::{Verdict, present, recovery};
+use crate::faults::{Fault, any};
 use crate::greed;
 use crate::load::Load;
+use crate::setup::pick;
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// From far below the failure timeout to beyond all the others.
@@ -35,6 +37,24 @@ pub(super) async fn run(load: &Load) -> Verdict {
     let faults = join_all((0..dice.usize(1..=3)).map(|_| series(dice.usize(2..=5))));
     let is_greedy = dice.u8(..4) == 0;
     let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
-    load.during(async { drop(select(pin!(faults), pin!(greed)).await) }).await;
+    let faults = async { drop(select(pin!(faults), pin!(greed)).await) }.map(Ok);
+    load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
     recovery(load).await
+}
+
+/// One node's clock jumps about throughout, and no gateway is ever misled. The storm's end leaves it as it then is.
+async fn keep_one_clock_wrong(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let node = any(&cluster.nodes_where(|_| true), &mut dice);
+    loop {
+        let seconds = pick(&mut dice, [0, 10, 3500, 1 << 25]) * pick(&mut dice, [1, -1]);
+        let watching = async {
+            for _ in 0..dice.usize(1..40) {
+                world.sleep(Duration::from_millis(500)).await;
+                present(cluster)?;
+            }
+            Ok(())
+        };
+        Fault::WrongClock(node, seconds).during(cluster, watching).await?;
+    }
 }

@@ -28,12 +28,14 @@ pub(crate) struct Ledger {
     party: Parties,
     records: Mutex<Vec<Logged>>,
     trimmed_before: Mutex<Position>,
+    trimmed_at: Mutex<Duration>,
     grown: Event,
 }
 
 impl Ledger {
     pub(super) fn new(party: Parties) -> Self {
-        Self { party, records: Mutex::default(), trimmed_before: Mutex::default(), grown: Event::new() }
+        let (records, trimmed_before, trimmed_at, grown) = Default::default();
+        Self { party, records, trimmed_before, trimmed_at, grown }
     }
 
     pub(crate) fn end(&self) -> Position {
@@ -42,6 +44,11 @@ impl Ledger {
 
     pub(crate) fn records(&self) -> Vec<Logged> {
         self.records.lock().clone()
+    }
+
+    /// The position before which records have been trimmed, and when that last rose.
+    pub(crate) fn last_trim(&self) -> (Position, Duration) {
+        (*self.trimmed_before.lock(), *self.trimmed_at.lock())
     }
 
     /// Waits for a record, as only the simulator can: with no delay and through any partition.
@@ -122,7 +129,9 @@ impl Log for LogClient {
         let trim = move |ledger: &Ledger, world: &World| {
             let mut trimmed_before = ledger.trimmed_before.lock();
             world.witness.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
-            *trimmed_before = position.max(*trimmed_before);
+            if position > *trimmed_before {
+                (*trimmed_before, *ledger.trimmed_at.lock()) = (position, world.now());
+            }
         };
         self.request(trim).await
     }

@@ -9,6 +9,7 @@ mod store;
 mod weather;
 mod witness;
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,9 @@ pub(crate) use self::witness::Witness;
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);
 
+/// The Unix time at which every run begins.
+const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
+
 /// One simulated universe.
 pub(crate) struct World {
     scheduler: Scheduler,
@@ -43,6 +47,8 @@ pub(crate) struct World {
     dice: Mutex<Rng>,
     pub weather: Weather,
     pub garbler: Garbler,
+    /// By node, how many seconds its clock is ahead.
+    pub clock_errors: Mutex<BTreeMap<usize, i64>>,
     switchboard: Switchboard,
     pub updates: Arc<Ledger>,
     pub control: Arc<Ledger>,
@@ -60,6 +66,7 @@ impl World {
             dice: Mutex::new(Rng::with_seed(seed)),
             weather: Weather::default(),
             garbler: Garbler::default(),
+            clock_errors: Mutex::default(),
             switchboard: Switchboard::default(),
             updates: Arc::new(Ledger::new(Parties::UPDATES)),
             control: Arc::new(Ledger::new(Parties::CONTROL)),
@@ -89,6 +96,17 @@ impl World {
 
     pub(crate) fn now(&self) -> Duration {
         self.scheduler.now()
+    }
+
+    /// What a right clock says.
+    pub(crate) fn unix_time(&self) -> Duration {
+        BEGINNING + self.now()
+    }
+
+    fn unix_time_at(&self, node: usize) -> Duration {
+        let error = self.clock_errors.lock().get(&node).copied().unwrap_or(0);
+        let time = self.unix_time();
+        Duration::new(time.as_secs().saturating_add_signed(error), time.subsec_nanos())
     }
 
     pub(crate) fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<> {

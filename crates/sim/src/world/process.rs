@@ -86,6 +86,10 @@ impl Runtime for Process {
         self.world.now() + self.clock_offset
     }
 
+    fn unix_time(&self) -> Duration {
+        self.world.unix_time_at(self.node)
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.world.sleep(duration).boxed()
     }

@@ -1,5 +1,7 @@
 //! `tidewater status`: the state of the cluster.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
@@ -38,12 +40,13 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         _ => "running".into(),
     };
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");
-    let window = |seconds: u32| humantime::format_duration(std::time::Duration::from_secs(seconds.into())).to_string();
+    let window = |seconds: u32| humantime::format_duration(Duration::from_secs(seconds.into())).to_string();
     listing([
         ("state", state),
         ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms", status.superstep_ms)),
         ("graph", format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))),
-        ("window", status.window_s.map_or("none".into(), window)),
+        ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
+        ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
         ("workers", format!("{} in epoch {}{retired}", status.worker_count, status.epoch)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
@@ -51,6 +54,19 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
         ("sent", status.bytes_by_kind.iter().map(|(kind, &bytes)| format!("{kind} {}", BinaryBytes(bytes))).join(", ")),
     ])
+}
+
+fn stream_time(status: &Status) -> String {
+    let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(status.stream_time.into()));
+    format!(", up to {time}{}", if status.stream_time_advanced { " (moved on while memory was full)" } else { "" })
+}
+
+fn clocks(status: &Status) -> String {
+    match (status.present, &status.wrong_clocks[..]) {
+        (None, _) => "too few agree".into(),
+        (_, []) => "agree".into(),
+        (_, wrong) => wrong.iter().map(|clock| format!("{} is off by {:+} s", clock.node, clock.ahead_s)).join(", "),
+    }
 }
 
 fn by_worker(workers: &[WorkerStatus]) -> String {

@@ -199,7 +199,7 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
         let fields = headers.chain([letter.payload()]).map(|bytes| str::from_utf8(bytes.unwrap_or_default()).unwrap());
         letters.insert(Vec::from_iter(fields).join("|"));
     }
-    let early = "its time is over an hour ahead of the cluster's clock";
+    let early = "its time is too far ahead of the cluster's clock";
     let expected = [
         format!("lines|1|0|`dst` is not a whole number from 0 to 2^64-1|{}", bad[0]),
         "lines|2|0|it is not one line of CSV|".into(),

@@ -8,7 +8,7 @@ use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_engine::ControlRecord;
 use tidewater_harness::{Node, Process};
-use tidewater_model::{BulkChunk, Record};
+use tidewater_model::BulkChunk;
 use tidewater_storage::{LogSpec, open_log};
 
 use super::*;
@@ -70,21 +70,28 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
 
 #[tokio::test]
 async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
-    let mut cluster = start(&["--workers", "2", "--window", "100s"]).await;
-    apply(&cluster, "a", &[insert(1, 2, 1, 10), insert(3, 4, 1, 20), insert(5, 6, 1, 89)]).await;
+    let mut cluster = start(&["--workers", "2", "--window", "7s"]).await;
+    apply(&cluster, "a", &[insert(1, 2, 1, 84), insert(3, 4, 1, 88), insert(5, 6, 1, 90)]).await;
     cluster.crash();
     let mut settings = NamedTempFile::new().unwrap();
     writeln!(settings, "[worker]\nmemory_limit = \"1MiB\"").unwrap();
-    cluster.resume(&["--workers", "2", "--window", "100s", "--config", settings.path().to_str().unwrap()]);
+    cluster.resume(&["--workers", "2", "--window", "7s", "--config", settings.path().to_str().unwrap()]);
     await_position(&cluster, 1).await;
 
     assert_eq!(post_rows(&cluster, "b,1,expire,3,4,,").await.status, 200);
-    post_rows(&cluster, "b,2,insert,7,8,1,125").await.assert_refused(429, "memory is full");
-    assert_eq!(edges(&cluster).await, [[5, 6, 1, 89]]);
-    let mut log = cluster.client().log(3).await.unwrap();
-    for is_advance in [false, false, true] {
-        assert_eq!(log.next_record().await.unwrap().unwrap().0 == Record::Advance(125), is_advance);
-    }
+    // The same batch every time, with a time that would move nothing.
+    let began = Instant::now();
+    let status = loop {
+        post_rows(&cluster, "b,2,insert,7,8,1,90").await.assert_refused(429, "memory is full");
+        let status = cluster.client().status(Wanted::LATEST).await.unwrap().value;
+        if status.edges < 2 {
+            break status;
+        }
+        assert!(began.elapsed() < PATIENCE, "the window does not move");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    assert!(status.stream_time_advanced && u64::from(status.stream_time) <= 90 + began.elapsed().as_secs());
+    assert_eq!(edges(&cluster).await, [[5, 6, 1, 90]]);
     run(&cluster, &["verify"]).unwrap();
 }
 

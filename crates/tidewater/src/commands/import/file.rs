@@ -50,7 +50,7 @@ impl Rules {
             bail!("`time` is {time}, but must be Unix seconds from 0 to {}, not milliseconds", Time::MAX);
         };
         let too_late = self.time_max.is_some_and(|latest| u64::from(time) > latest);
-        ensure!(!too_late, "`time` is {time}, over an hour from now, which would empty this cluster's window");
+        ensure!(!too_late, "`time` is {time}, too far in the future for this cluster's window");
         Ok(Edge { src, dst, weight, time })
     }
 }

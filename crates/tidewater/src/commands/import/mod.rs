@@ -18,7 +18,8 @@ use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use rayon::prelude::*;
-use tidewater_client::{CLOCK_LEAD_MAX_SECONDS, Client, Wanted};
+use tidewater_client::{Client, Wanted};
+use tidewater_model::clock_lead_max;
 use tidewater_model::{Batch, BulkChunk, Change, Position};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -51,8 +52,10 @@ pub struct Arguments {
 pub async fn run(Arguments { files, ignore_weights, bulk, connection }: Arguments) -> Result<()> {
     let began = Instant::now();
     let client = connection.client()?;
-    let windowed = client.status(Wanted::LATEST).await?.value.window_s.is_some();
-    let time_max = windowed.then_some(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(CLOCK_LEAD_MAX_SECONDS));
+    let status = client.status(Wanted::LATEST).await?.value;
+    let own_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    let time_max =
+        status.window_s.map(|window| status.present.map_or(own_time, u64::from) + u64::from(clock_lead_max(window)));
     let rules = Rules { ignore_weights, time_max, bulk };
     let files = spawn_blocking(move || check(files, rules)).await?.context("nothing was imported")?;
 

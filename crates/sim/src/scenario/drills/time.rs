@@ -1,0 +1,144 @@
+//! Wrong clocks, a full window, and the time that the log waits to be trimmed.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_engine::Wanted;
+use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time, clock_lead_max};
+
+use super::warm_up;
+use crate::checks::{PATIENCE, Verdict, progress, require};
+use crate::client::Question;
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, name};
+use crate::faults::{Disk, Fault, any};
+use crate::history::Seen;
+use crate::load::Load;
+use crate::setup::pick;
+use crate::stream::Write;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+
+/// One node's clock, or one sender's, is wrong and jumps. Every call that was sent on time stays for its window.
+pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (liar, window) = (dice.bool().then(|| any(&cluster.nodes_where(|_| true), &mut dice)), window(cluster));
+    let mut sent = Vec::new();
+    for _ in 0..4 {
+        let error = pick(&mut dice, [5, i64::from(window), 3500, 1 << 25]) * pick(&mut dice, [1, 1, -1]);
+        let calling = async {
+            for _ in 0..12 {
+                let (gateway, now) = (any(&GATEWAYS, &mut dice), world.unix_time().as_secs() as Time);
+                // A sender may as well go by the clock of the machine that it shares with the node.
+                call(cluster, gateway, 0, Some(now.saturating_add_signed(error as i32))).await;
+                let (id, time) = (sent.len() as u64 + 1, dice.bool().then_some(now));
+                let position = call(cluster, gateway, id, time).await;
+                require!("clocks", position.is_some(), "a punctual call was refused");
+                sent.push((id, now));
+                let edges = export(cluster, position.unwrap_or(0)).await;
+                let now = world.unix_time().as_secs() as Time;
+                let recent = sent.iter().filter(|&&(_, time)| time + window > now + clock_lead_max(window) + 1);
+                for (id, _) in recent {
+                    require!("clocks", edges.iter().any(|edge| edge.dst == *id), "call {id} has gone early");
+                }
+                world.sleep(SECOND / 2).await;
+            }
+            let members = cluster.control().epoch.map(|epoch| epoch.members.clone()).unwrap_or_default();
+            let is_named = |node: &str| members.iter().any(|member| member.name == node);
+            let due = Vec::from_iter(liar.map(name).filter(|node| is_named(node)));
+            let wrong = cluster.reader(GATEWAYS[0]).await.wrong_clocks();
+            let named = Vec::from_iter(wrong.into_iter().map(|clock| clock.node).filter(|node| is_named(node)));
+            require!("clocks", named == due, "the clocks of {named:?} are said to be wrong, not of {due:?}");
+            Ok(())
+        };
+        match liar {
+            Some(node) => Fault::WrongClock(node, error).during(cluster, calling).await?,
+            None => calling.await?,
+        }
+    }
+    Ok(())
+}
+
+/// Writers retry one batch at every gateway while memory is full. Stream time follows real time, up to the present.
+pub(crate) async fn full_window(load: &Load) -> Verdict {
+    const FULL_FOR: Time = 40;
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let now = || world.unix_time().as_secs() as Time;
+    let first = now() - pick(&mut dice, [0, 86_400]);
+    let start = if dice.bool() { first } else { first + clock_lead_max(window(cluster)) };
+    export(cluster, call(cluster, GATEWAYS[0], 1, Some(start)).await.unwrap_or(0)).await;
+
+    let (worker, liar) = (any(&cluster.workers(), &mut dice), any(&cluster.nodes_where(|_| true), &mut dice));
+    let retrying = async {
+        let flag = Record::Batch(Batch::numbered(source(), 1 << 60, [Change::Flag(1)]));
+        export(cluster, cluster.write(&GATEWAYS, &Write { record: flag, object: None }).await).await;
+        let writers = GATEWAYS.map(|gateway| call(cluster, gateway, 2, Some(start)));
+        let is_taken = world.within(FULL_FOR * SECOND, join_all(writers)).await.is_some();
+        require!("memory", !is_taken, "an insert was taken while memory was full");
+        export(cluster, world.updates.end()).await;
+        let latest = cluster.reader(GATEWAYS[0]).await.latest().expect("it has just answered").value.stream_time;
+        let most = (start + FULL_FOR).min(now());
+        let is_right = latest.is_advanced && (most - 5..=most).contains(&latest.time);
+        require!("window moves", is_right, "from {start}, stream time should be near {most}, and is {latest:?}");
+        Ok(())
+    };
+    let retrying = Fault::FullMemory(worker).during(cluster, retrying);
+    Fault::WrongClock(liar, pick(&mut dice, [-86_400, 86_400])).during(cluster, retrying).await?;
+    let is_taken = world.within(PATIENCE, call(cluster, GATEWAYS[1], 2, None)).await.flatten().is_some();
+    require!("memory", is_taken, "inserts are still refused");
+    Ok(())
+}
+
+/// No coordinator lives for as long as the log must wait, and their clocks jump. It is trimmed, and not early.
+pub(crate) async fn trim_clock(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let margin = cluster.setup.lock().settings.trim_after.expect("this scenario trims");
+    warm_up(load).await?;
+    while world.updates.last_trim().0 <= 1 {
+        require!("trimmed", world.now() < 6 * margin, "nothing was trimmed by {:?}", world.now());
+        let victims = if dice.bool() { COORDINATORS.into() } else { vec![cluster.active_coordinator()] };
+        Fault::Crash(victims, Disk::Lost).during(cluster, world.sleep(3 * SECOND)).await;
+        let jump = Fault::WrongClock(cluster.active_coordinator(), pick(&mut dice, [-86_400, 86_400]));
+        jump.during(cluster, load.during(world.sleep(margin / 3))).await;
+    }
+    let (trimmed_before, at) = world.updates.last_trim();
+    let age = at - world.updates.records()[trimmed_before as usize - 1].at;
+    require!("trimmed", age >= margin, "the log was trimmed up to a record that was {age:?} old");
+    progress(load, GATEWAYS[0]).await.map(drop)
+}
+
+fn window(cluster: &Cluster) -> Time {
+    cluster.setup.lock().settings.window.expect("this scenario has a window")
+}
+
+fn source() -> Source {
+    Source::new("switch").expect("it is a valid name")
+}
+
+/// Sends a call to `callee` as a writer would, and treats it as a gateway does. `None` if its time is refused.
+async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>) -> Option<Position> {
+    let reader = cluster.reader(gateway).await;
+    loop {
+        if let Some(present) = reader.present(SECOND).await {
+            let time = Some(time.unwrap_or(present.now)).filter(|&time| time <= present.time_max)?;
+            if !reader.latest().is_some_and(|latest| latest.value.is_memory_full) {
+                let call = Change::Insert(Edge { src: u64::MAX, dst: callee, weight: 1, time });
+                let record = Record::Batch(Batch::numbered(source(), cluster.world.updates.end(), [call]));
+                return Some(cluster.write(&[gateway], &Write { record, object: None }).await);
+            }
+            drop(reader.advance_window().await);
+        }
+        cluster.world.sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The edges as of a cutoff or later, once every gateway has heard of it.
+async fn export(cluster: &Cluster, min_cutoff: Position) -> Vec<Edge> {
+    let wanted = Wanted { min_superstep: 0, min_cutoff, wait: SECOND };
+    while cluster.read(GATEWAYS[1], Question::Summary, wanted).await.is_err() {}
+    while cluster.read(GATEWAYS[0], Question::Export, wanted).await.is_err() {}
+    match &cluster.history.reads.lock().last().expect("one was just made").answer.value {
+        Seen::Export(export) => export.edges.clone(),
+        _ => unreachable!("nobody else is reading"),
+    }
+}
