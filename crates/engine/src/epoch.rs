@@ -61,6 +61,13 @@ impl Epoch {
         (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / WITNESSES + 1)
     }
 
+    /// The workers that must find what `rank` has stored: the lead, so that all use one store, and one on another
+    /// machine, which may have mounted it differently. The lead has none, and puts its objects to a vote.
+    pub(crate) fn guarantors(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        let remote = self.backup(rank).filter(|&peer| peer != Self::LEAD);
+        [Self::LEAD].into_iter().chain(remote).filter(move |_| rank != Self::LEAD)
+    }
+
     /// [`Epoch::backup`] of every home.
     pub(crate) fn backups(&self) -> Vec<Option<Rank>> {
         (0..self.members.len()).map(|home| self.backup(home)).collect()

@@ -25,6 +25,7 @@ mod protocol;
 mod reader;
 mod results;
 mod settings;
+mod shared_store;
 mod sources;
 mod tasks;
 mod turns;
@@ -43,5 +44,6 @@ pub use results::{
     WorkerReport,
 };
 pub use settings::{Limits, Settings};
+pub use shared_store::SharedStore;
 pub use sources::{Intent, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
 pub use worker::{PolicyMaker, Worker, WorkerConfig};

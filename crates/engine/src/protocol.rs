@@ -7,6 +7,7 @@ use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
+use crate::shared_store::Search;
 use crate::{Intent, Member, SourceBudgets, SourcePage};
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
@@ -26,6 +27,10 @@ pub(crate) enum ToCoordinator {
     Audience,
     /// What its clock says, as a `Duration` since 1970.
     UnixTime,
+    /// The `Panel` as of its view of the control log, or `None` if it has none yet.
+    Panel,
+    /// The `Finding` in its store, or `None`.
+    Search(Search),
 }
 
 /// A worker's word that it is alive.
@@ -78,4 +83,6 @@ pub(crate) enum ToWorker {
     IsAtWork,
     /// What its clock says, as a `Duration` since 1970.
     UnixTime,
+    /// The `Finding` in its store, or `None`.
+    Search(Search),
 }

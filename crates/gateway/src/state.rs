@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::Wanted;
-use tidewater_engine::{self as engine, Answer, ControlError, Health, Monitor, Present, ReadError, Reader, Summary};
+use tidewater_engine::{
+    self as engine, Answer, ControlError, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
+};
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
@@ -107,6 +109,10 @@ impl Shared {
     pub async fn reader(&self, wait: Duration) -> Result<&Reader, Refusal> {
         let reader = timeout(wait, self.reader.wait()).await;
         reader.map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+    }
+
+    pub async fn store(&self) -> Result<&SharedStore, Refusal> {
+        Ok(self.reader(START_WAIT).await?.store())
     }
 
     /// Puts a question to the cluster, and explains any failure.

@@ -23,6 +23,9 @@ pub trait Store: Send + Sync {
     /// The whole object.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
 
+    /// Whether there is such an object, without reading it.
+    async fn contains(&self, key: &str) -> Result<bool, StoreError>;
+
     /// The full names of all objects under `folder`, at any depth, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

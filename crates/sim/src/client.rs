@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
 use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, Wanted};
-use tidewater_host::Host;
+use tidewater_host::{Host, Store};
 use tidewater_model::{Position, VertexId};
 
 use crate::cluster::Cluster;
@@ -35,13 +35,20 @@ impl Cluster {
         loop {
             let gateway = self.node(gateways[self.world.dice().usize(..gateways.len())]);
             if let Some(process) = gateway.process
-                && let Some(position) = log(&process.host(&gateway.disk), write).await
+                && let Some(position) = Self::log(&process.host(&gateway.disk), gateway.reader, write).await
             {
                 self.history.acknowledgements.lock().push(Acknowledgement { payload, position });
                 return position;
             }
             self.world.sleep(RETRY_PAUSE).await;
         }
+    }
+
+    async fn log(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Position> {
+        if let Some((key, object)) = &write.object {
+            reader?.store().put(key, object.clone()).await.ok()?;
+        }
+        host.updates.append(write.record.encode()).await.ok()
     }
 
     /// Gives orders, as an operator does.
@@ -65,13 +72,6 @@ impl Cluster {
         self.history.reads.lock().push(Read { gateway, wanted, asked_after, answered_at: self.world.now(), answer });
         Ok(receipt)
     }
-}
-
-async fn log(host: &Host, write: &Write) -> Option<Position> {
-    if let Some((key, object)) = &write.object {
-        host.store.put(key, object.clone()).await.ok()?;
-    }
-    host.updates.append(write.record.encode()).await.ok()
 }
 
 async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answer<Seen>, ReadError> {

@@ -12,6 +12,7 @@ use crate::setup::pick;
 use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Shelves};
 
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
+pub(crate) const PRIVATE_STORE: &str = "fault: private store";
 
 #[derive(Clone, Debug)]
 pub(crate) enum Fault {
@@ -21,6 +22,11 @@ pub(crate) enum Fault {
     Stall(Vec<usize>),
     Network(Vec<Condition>),
     DeadStore,
+    /// These nodes use another store, and are not told. It is empty, or else a copy of the real one as it is now.
+    PrivateStore {
+        nodes: Vec<usize>,
+        is_copy: bool,
+    },
     FullDisk(usize),
     DamagedCheckpoints,
     FullMemory(usize),
@@ -52,7 +58,7 @@ impl Fault {
         let others =
             pick(dice, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
         let (slow, lossy) = (Effect::Delay(1 << dice.u32(2..12)), Effect::Lose(pick(dice, [2, 20, 60])));
-        match dice.u8(..26) {
+        match dice.u8(..28) {
             0..7 => Self::Crash(victims, pick(dice, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
             7..10 => Self::Freeze(victims),
             10 => Self::Stall(victims),
@@ -67,6 +73,7 @@ impl Fault {
             23 if dice.bool() => Self::FullMemory(worker),
             23 => Self::MigrationCap(pick(dice, [0, 1000])),
             24 => Self::NewWorker,
+            25 | 26 => Self::PrivateStore { nodes: victims.into_iter().take(1).collect(), is_copy: dice.bool() },
             _ => Self::Resize(dice.usize(1..=6)),
         }
     }
@@ -102,6 +109,15 @@ impl Fault {
                 output
             }
             Self::DeadStore => outage(&cluster.world.store, meanwhile).await,
+            // With several at once, most witnesses could be wrong.
+            Self::PrivateStore { .. } if cluster.world.private_store.lock().is_some() => meanwhile.await,
+            Self::PrivateStore { nodes, is_copy } => {
+                let shelves = if is_copy { cluster.world.store.copy() } else { Shelves::default() };
+                *cluster.world.private_store.lock() = Some((Parties::nodes(nodes), Arc::new(shelves)));
+                let output = meanwhile.await;
+                *cluster.world.private_store.lock() = None;
+                output
+            }
             Self::FullDisk(node) => outage(&cluster.node(node).disk, meanwhile).await,
             Self::DamagedCheckpoints => {
                 damage_checkpoints(cluster);
@@ -160,6 +176,7 @@ impl Fault {
                 Effect::Delay(_) => "fault: delays",
             },
             Self::DeadStore => "fault: dead store",
+            Self::PrivateStore { .. } => PRIVATE_STORE,
             Self::FullDisk(_) => "fault: full disk",
             Self::DamagedCheckpoints => DAMAGED_CHECKPOINTS,
             Self::FullMemory(_) => "fault: full memory",

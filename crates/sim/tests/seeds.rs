@@ -33,6 +33,7 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "fault: wrong clock",
         "presents checked",
         "failed appends that landed later",
+        "private stores found out",
         "fallbacks to an older checkpoint",
         "epochs given up: a frame was lost",
         "epochs given up: a peer was silent",
@@ -94,6 +95,11 @@ fn gateways_say_what_is_wrong_even_on_an_idle_cluster() {
 #[test]
 fn a_dead_store_does_not_stop_supersteps() {
     passes(Scenario::DeadStore, 20, &[]);
+}
+
+#[test]
+fn a_node_with_a_store_of_its_own_is_found_out_and_left_out() {
+    passes(Scenario::PrivateStore, 60, &["records trimmed"]);
 }
 
 #[test]

@@ -188,6 +188,13 @@ impl Store for Objects {
         self.in_turn(key, get).await
     }
 
+    async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+        match self.in_turn(key, |store, key| async move { in_time(0, store.head(&key)).await }).await {
+            Err(StoreError::Missing(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let list = |store: Endpoint, folder: Key| async move {
             let (mut objects, mut keys) = (store.list(Some(&folder)), Vec::new());

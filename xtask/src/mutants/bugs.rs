@@ -84,6 +84,18 @@ pub const BUGS: &[Bug] = &[
         replace: "true",
     },
     Bug {
+        name: "A node takes its own store's word that an object is saved",
+        file: "crates/engine/src/shared_store/mod.rs",
+        find: "self.confirm(key).await",
+        replace: "Ok(())",
+    },
+    Bug {
+        name: "A node takes its own store's word that an object is gone",
+        file: "crates/engine/src/shared_store/mod.rs",
+        find: "self.compare(key, false, &self.panel().await).await?;",
+        replace: "",
+    },
+    Bug {
         name: "A checkpoint forgets that a vertex moved",
         file: "crates/graph/src/partition.rs",
         find: "self.journal.record(|| Entry::Place(self.graph.end(slot)));",

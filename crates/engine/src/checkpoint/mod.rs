@@ -44,6 +44,12 @@ fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
     format!("{FOLDER}/{}-{:016x}/{cut}.{name}", epoch.number, epoch.nonce)
 }
 
+/// Objects by which to tell that a store holds a checkpoint: the lead's last delta, if there is one, and its base.
+pub(crate) fn landmarks(Checkpoint { epoch, base, head, .. }: &Checkpoint) -> impl Iterator<Item = String> {
+    let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(Epoch::LEAD)));
+    delta.into_iter().chain([key(epoch, *base, Kind::Base(Epoch::LEAD, 0))])
+}
+
 /// An object holds its own name, so that a whole one in the wrong place is noticed too. Its contents are compressed.
 fn seal(key: &str, pieces: Vec<Vec<u8>>) -> Bytes {
     let compressed = zstd::bulk::compress(&pieces.concat(), COMPRESSION_LEVEL).expect("any bytes can be compressed");

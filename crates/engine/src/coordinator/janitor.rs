@@ -33,7 +33,8 @@ impl<'a> Janitor<'a> {
         Self { host, control, counted: None, updates_trimmed: 0, control_trimmed: 0, collected: None }
     }
 
-    pub(super) async fn sweep(&mut self) -> Result<(), CoordinatorError> {
+    /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
+    pub(super) async fn sweep(&mut self, is_store_shared: bool) -> Result<(), CoordinatorError> {
         let state = self.control.read(ControlState::clone);
         let Some(epoch) = &state.epoch else { return Ok(()) };
         if state.position >= state.snapshot_position + epoch.settings.limits.snapshot_records {
@@ -43,6 +44,9 @@ impl<'a> Janitor<'a> {
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
         let needed = state.snapshot_position.saturating_sub(epoch.settings.limits.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
+        if !is_store_shared || state.checkpoints.is_empty() {
+            return Ok(());
+        }
         if let Some(margin) = epoch.settings.trim_after {
             self.trim_updates(&state, margin).await?;
         }

@@ -25,6 +25,7 @@ use self::roll::Roll;
 use crate::calls::{ask, respond, serve};
 use crate::control::Summons;
 use crate::protocol::{Heartbeat, ToCoordinator};
+use crate::shared_store::{Panel, SharedStore};
 use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
 
@@ -78,6 +79,8 @@ struct Shared {
     membership: Mutex<Membership>,
     /// Set once it has caught up with the control log.
     control: OnceLock<Control>,
+    /// Set along with it.
+    store: OnceLock<SharedStore>,
     /// The summons to the newest epoch that a worker has been told of, with its number.
     summons: Mutex<Option<(u64, Summons)>>,
 }
@@ -86,8 +89,8 @@ impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
-        let (control, summons) = Default::default();
-        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, summons }))
+        let (control, store, summons) = Default::default();
+        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, store, summons }))
     }
 
     /// What to serve at the coordinator's address.
@@ -118,7 +121,11 @@ impl Shared {
         MutexGuard::map(self.membership.lock(), |membership| &mut membership.roll)
     }
 
+    /// With a foreign store it can do no housekeeping, so it counts no workers, and a standby takes over.
     fn audience(&self) -> usize {
+        if self.store.get().is_some_and(SharedStore::is_foreign) {
+            return 0;
+        }
         self.roll().lively(self.host.runtime.now()).count()
     }
 
@@ -196,11 +203,13 @@ impl Shared {
     }
 
     async fn keep_house(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let store = self.store.get_or_init(|| SharedStore::following(&self.host, control));
         let mut janitor = Janitor::new(&self.host, control);
         loop {
             self.host.runtime.sleep(SWEEP_INTERVAL).await;
+            let is_store_shared = store.check().await.is_ok();
             if self.is_active(control) {
-                janitor.sweep().await?;
+                janitor.sweep(is_store_shared).await?;
             }
         }
     }
@@ -235,6 +244,8 @@ impl Service for Shared {
                 // One that has not caught up with the control log can do nothing for the workers that it hears.
                 ToCoordinator::Audience => respond(&self.control.get().map_or(0, |_| self.audience())),
                 ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
+                ToCoordinator::Panel => respond(&self.control.get().map(|control| control.read(Panel::of))),
+                ToCoordinator::Search(search) => respond(&search.run(&*self.host.store).await),
             }
         })
         .await

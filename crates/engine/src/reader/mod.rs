@@ -29,6 +29,7 @@ use crate::calls::ask;
 use crate::epoch::home;
 use crate::protocol::ToWorker;
 use crate::results::{News, Proof, Stamped};
+use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
 use crate::turns::Turns;
 use crate::watched::Watched;
@@ -93,6 +94,7 @@ struct Shared {
     host: Host,
     control: Control,
     first_floor: Superstep,
+    store: SharedStore,
     view: Watched<View>,
     pin_requests: Turns,
     clocks: Watched<Clocks>,
@@ -131,7 +133,8 @@ impl Reader {
         let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
         let (first_floor, pin_requests) = (view.with(|view| view.floor), Turns::new(PIN_REQUESTS_MAX));
         let (clocks, advance) = Default::default();
-        let shared = Arc::new(Shared { host, control, first_floor, view, pin_requests, clocks, advance });
+        let store = SharedStore::following(&host, &control);
+        let shared = Arc::new(Shared { host, control, store, first_floor, view, pin_requests, clocks, advance });
         let watcher = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).watch());
         let clock_reader = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).read_clocks());
         Ok(Self { shared, _watcher: Arc::new(watcher), _clock_reader: Arc::new(clock_reader) })
@@ -140,6 +143,11 @@ impl Reader {
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
     pub fn control(&self) -> &Control {
         &self.shared.control
+    }
+
+    /// The store, for imports. What is put there is in the store that the workers read.
+    pub fn store(&self) -> &SharedStore {
+        &self.shared.store
     }
 
     /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may

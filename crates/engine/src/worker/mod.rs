@@ -32,12 +32,16 @@ use crate::exchange::Mailbox;
 use crate::lead::Desk;
 use crate::protocol::{Heartbeat, ToCoordinator, Trouble};
 use crate::results::{Pinned, Pins, Shelf};
+use crate::shared_store::SharedStore;
 use crate::tasks::{RETRY_PAUSE, Task, race};
 use crate::turns::Turns;
 use crate::watched::Watched;
 use crate::{Catalog, ControlState, Epoch, Member};
 
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(3);
+/// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
+const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
+const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
 const PIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Makes a worker's placement policy, given its rank and a seed.
@@ -66,6 +70,8 @@ pub struct Worker(Arc<Shared>);
 /// What the computing thread shares with the network's. All of it outlives epochs.
 struct Shared {
     host: Host,
+    /// The host's store.
+    store: Arc<SharedStore>,
     config: WorkerConfig,
     status: Watched<Status>,
     mailbox: Arc<Mailbox>,
@@ -94,7 +100,9 @@ impl Worker {
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let (status, mailbox, desk, shelf, pins) = Default::default();
         let (scans, alert_searches) = (Turns::new(1), Turns::new(1));
-        Self(Arc::new(Shared { host, config, status, mailbox, desk, shelf, pins, scans, alert_searches }))
+        let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
+        let host = Host { store: store.clone(), ..host };
+        Self(Arc::new(Shared { host, store, config, status, mailbox, desk, shelf, pins, scans, alert_searches }))
     }
 
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
@@ -105,6 +113,7 @@ impl Worker {
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
     pub async fn run(self) -> Infallible {
         let shared = self.0;
+        shared.host.runtime.within(STORE_CHECK_LIMIT, shared.store.check()).await;
         let heartbeats = shared.config.coordinators.iter().map(|to| Arc::clone(&shared).send_heartbeats(to.clone()));
         let mut tasks: Vec<Task> =
             heartbeats.map(|heartbeats| Task::spawn(&*shared.host.runtime, heartbeats)).collect();
@@ -130,6 +139,7 @@ impl Shared {
         let Some(epoch) = control.epoch.clone() else { return };
         let Some(rank) = epoch.members.iter().position(|member| *member == self.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
+        self.store.rely_on(epoch.guarantors(rank).map(|peer| epoch.members[peer].address.clone()).collect());
         let Err(error) = self.run_epoch(&epoch, rank, control).await;
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
         self.desk.open_for(None);
@@ -167,6 +177,10 @@ impl Shared {
     async fn send_heartbeats(self: Arc<Self>, coordinator: Address) {
         loop {
             self.status.until(|status| (!status.is_away).then_some(())).await;
+            // A worker with a foreign store falls silent too, so that the cluster goes on without it.
+            while self.store.is_foreign() && self.store.check().await.is_err() {
+                self.host.runtime.sleep(STORE_RECHECK_PAUSE).await;
+            }
             let heartbeat = self.status.with(|status| Heartbeat {
                 member: self.config.member.clone(),
                 is_spare: self.config.is_spare,

@@ -45,6 +45,7 @@ impl Shared {
             ToWorker::ReachesLogs => respond(&self.reaches_logs().await),
             ToWorker::IsAtWork => respond(&self.is_at_work()),
             ToWorker::UnixTime => respond(&self.host.runtime.unix_time()),
+            ToWorker::Search(search) => respond(&search.run(&*self.host.store).await),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
             ToWorker::Vertex { proof, id } => {
                 respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))

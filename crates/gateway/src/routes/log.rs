@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use serde::Deserialize;
 use tidewater_api::{BINARY, Wanted};
-use tidewater_host::{Entry, LogReader};
+use tidewater_host::{Entry, LogReader, Store};
 use tidewater_model::export::frame_length;
 use tidewater_model::{Position, Record};
 use utoipa::IntoParams;
@@ -79,7 +79,7 @@ async fn send_records(
         piece.extend(length_of(&entry.payload)?);
         piece.extend_from_slice(&entry.payload);
         if let Record::Bulk(chunk) = Record::decode(&entry.payload).map_err(Refusal::unavailable)? {
-            let object = shared.host.store.get(&chunk.key()).await?;
+            let object = shared.store().await?.get(&chunk.key()).await?;
             piece.extend(length_of(&object)?);
             outlet.send(piece.split().freeze()).await?;
             outlet.send(object).await?;

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
-use tidewater_host::StoreError;
+use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{Batch, BulkChunk, Change, Record, Source};
 use utoipa::IntoParams;
@@ -126,8 +126,9 @@ pub async fn store_chunk(
         describe(&stored, &object, clock).map(|chunk| (stored, chunk))
     })
     .await??;
-    shared.host.store.put(&chunk.key(), body.bytes.clone()).await?;
-    if shared.host.store.get(&chunk.key()).await? != body.bytes {
+    let store = shared.store().await?;
+    store.put(&chunk.key(), body.bytes.clone()).await?;
+    if store.get(&chunk.key()).await? != body.bytes {
         return Err(Refusal::unavailable("the store gave back something other than what was put in"));
     }
     Ok(Json(stored))
@@ -148,12 +149,14 @@ pub async fn log_chunk(
     let stored: StoredChunk = body.json(&headers).await?;
     let _turn = shared.chunk_checks.acquire().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
-    let object = match shared.host.store.get(&unexamined(&stored).key()).await {
+    let (store, key) = (shared.store().await?, unexamined(&stored).key());
+    let object = match store.get(&key).await {
         Err(StoreError::Missing(_)) => {
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk; store it first"));
         }
         object => object?,
     };
+    store.confirm(&key).await?;
     let clock = shared.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
     admit(&shared, Kind::Chunk, chunk.latest.is_some()).await?;

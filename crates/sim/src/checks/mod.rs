@@ -12,12 +12,14 @@ pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
 use self::promises::{durable, exact, forwards, once, one_owner, saved, tagged, whole};
 use crate::cluster::{Cluster, GATEWAYS};
-use crate::faults::DAMAGED_CHECKPOINTS;
+use crate::faults::{DAMAGED_CHECKPOINTS, PRIVATE_STORE};
 use crate::world::CHECKPOINTS;
+
+pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 12] = [
+const EXCUSES: [(&str, &str); 13] = [
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
@@ -29,6 +31,7 @@ const EXCUSES: [(&str, &str); 12] = [
     ("could not save a checkpoint", "checkpoint writes retried"),
     ("could not cache a checkpoint", "checkpoints not cached"),
     ("could not collect old checkpoints", "collections of checkpoints put off"),
+    (FOREIGN_STORE, "private stores found out"),
     ("could not trim the logs", "trims of the logs put off"),
 ];
 
@@ -93,10 +96,13 @@ pub(crate) fn present(cluster: &Cluster) -> Verdict {
 pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
     let witness = &cluster.world.witness;
     let is_store_damaged = witness.coverage.lock().contains_key(DAMAGED_CHECKPOINTS);
+    let had_private_store = witness.coverage.lock().contains_key(PRIVATE_STORE);
     for warning in witness.warnings.lock().iter() {
         let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
         let is_unexplained_fallback =
             warning.contains("falling back") && !is_store_damaged && !warning.contains("the store is unavailable");
+        let is_false_alarm = warning.contains(FOREIGN_STORE) && !is_store_damaged && !had_private_store;
+        require!("consistent", !is_false_alarm, "{warning}");
         require!("consistent", excuse.is_some() && !is_unexplained_fallback, "{warning}");
         excuse.inspect(|(_, what)| witness.count(what, 1_u64));
     }

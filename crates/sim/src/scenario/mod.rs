@@ -52,6 +52,8 @@ pub enum Scenario {
     HonestGateways,
     /// A dead store does not stop supersteps
     DeadStore,
+    /// A node with a store of its own says so, and checkpoints go on without it
+    PrivateStore,
     /// Full memory is reported, migration pauses, and a worker retires
     Operations,
     /// What a reader abandons is dropped, and its pins give way when memory is short
@@ -95,6 +97,7 @@ impl Scenario {
             Self::LostCoordinator => nodes::lost_coordinator(load).await,
             Self::HonestGateways => health::honest_gateways(load).await,
             Self::DeadStore => storage::dead_store(load).await,
+            Self::PrivateStore => storage::private_store(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::ChangedLog => storage::changed_log(load).await,

@@ -53,6 +53,8 @@ pub(crate) struct World {
     pub updates: Arc<Ledger>,
     pub control: Arc<Ledger>,
     pub store: Arc<Shelves>,
+    /// What some nodes have instead of the store, without knowing it.
+    pub private_store: Mutex<Option<(Parties, Arc<Shelves>)>>,
     pub witness: Arc<Witness>,
     /// Rung by every frame, append and put, so that a fault can be aimed between any two of them.
     activity: Event,
@@ -71,6 +73,7 @@ impl World {
             updates: Arc::new(Ledger::new(Parties::UPDATES)),
             control: Arc::new(Ledger::new(Parties::CONTROL)),
             store: Arc::default(),
+            private_store: Mutex::default(),
             witness: Arc::new(Witness::new(scheduler.clone(), is_traced)),
             activity: Event::new(),
             scheduler,

@@ -27,6 +27,11 @@ pub(crate) struct Shelves {
 }
 
 impl Shelves {
+    /// The same objects, kept apart from now on.
+    pub(crate) fn copy(&self) -> Self {
+        Self { objects: Mutex::new(self.objects.lock().clone()), ..Self::default() }
+    }
+
     /// Goes back to some earlier moment, and brings back what had been deleted by then too.
     pub(crate) fn roll_back(&self, dice: &mut Rng) {
         let past = self.past.lock();
@@ -44,14 +49,20 @@ pub(super) struct StoreClient {
 }
 
 impl StoreClient {
+    fn shelves(&self) -> Arc<Shelves> {
+        let private = self.world.private_store.lock();
+        let private = private.as_ref().filter(|(users, _)| self.remote_for.is_some_and(|node| users.meets(node)));
+        Arc::clone(private.map_or(&self.shelves, |(_, shelves)| shelves))
+    }
+
     async fn request<T: Send + 'static>(
         &self,
-        act: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T + Send + 'static,
+        act: impl FnOnce(&Shelves) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
-        let shelves = Arc::clone(&self.shelves);
+        let shelves = self.shelves();
         let act = move |world: &World| {
             world.activity.notify(usize::MAX);
-            (shelves.outages.load(Ordering::Relaxed) == 0).then(|| act(&mut shelves.objects.lock()))
+            (shelves.outages.load(Ordering::Relaxed) == 0).then(|| act(&shelves))
         };
         self.world.sleep_between(DISK_TIMES.0, DISK_TIMES.1).await;
         let outcome = match self.remote_for {
@@ -65,24 +76,33 @@ impl StoreClient {
 #[async_trait]
 impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-        let (key, world, shelves) = (key.to_owned(), Arc::clone(&self.world), Arc::clone(&self.shelves));
-        let put = move |objects: &mut BTreeMap<_, _>| {
+        let (key, world) = (key.to_owned(), Arc::clone(&self.world));
+        let put = move |shelves: &Shelves| {
             shelves.past.lock().push((world.now(), key.clone(), object.clone()));
-            objects.insert(key, object);
+            shelves.objects.lock().insert(key, object);
         };
         self.request(put).await
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
         let (is_checkpoint, key) = (key.starts_with(CHECKPOINTS), key.to_owned());
-        let object = self.request(move |objects| objects.get(&key).cloned().ok_or(StoreError::Missing(key))).await??;
+        let object = self
+            .request(move |shelves| shelves.objects.lock().get(&key).cloned().ok_or(StoreError::Missing(key)))
+            .await??;
         Ok(if is_checkpoint { self.world.garbler.pass(Channel::Checkpoints, object) } else { object })
+    }
+
+    async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+        let key = key.to_owned();
+        self.request(move |shelves| shelves.objects.lock().contains_key(&key)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let prefix = format!("{folder}/");
         let mut keys: Vec<String> = self
-            .request(move |objects| objects.keys().filter(|key| key.starts_with(&prefix)).cloned().collect())
+            .request(move |shelves| {
+                shelves.objects.lock().keys().filter(|key| key.starts_with(&prefix)).cloned().collect()
+            })
             .await?;
         self.world.dice().shuffle(&mut keys);
         Ok(keys)
@@ -90,6 +110,6 @@ impl Store for StoreClient {
 
     async fn delete(&self, key: &str) -> Result<(), StoreError> {
         let key = key.to_owned();
-        self.request(move |objects| drop(objects.remove(&key))).await
+        self.request(move |shelves| drop(shelves.objects.lock().remove(&key))).await
     }
 }

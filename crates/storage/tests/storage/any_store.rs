@@ -17,12 +17,14 @@ pub async fn conforms(store: Arc<dyn Store>) {
 
 async fn suite(store: &dyn Store) {
     assert_eq!(store.get("a/b").await, Err(StoreError::Missing("a/b".into())));
+    assert_eq!(store.contains("a/b").await, Ok(false));
     assert_eq!(store.list("a").await, Ok(vec![]));
     assert_eq!(store.delete("a/b").await, Ok(()));
 
     for key in ["a/b", "a/c/d", "ab/e"] {
         store.put(key, key.into()).await.unwrap();
         assert_eq!(store.get(key).await.unwrap(), key);
+        assert_eq!(store.contains(key).await, Ok(true));
     }
     assert_eq!(sorted(store, "a").await, ["a/b", "a/c/d"]);
     assert_eq!(sorted(store, "").await, ["a/b", "a/c/d", "ab/e"]);

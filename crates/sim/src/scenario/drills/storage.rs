@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_engine::{ControlRecord, Wanted};
+use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 
-use crate::checks::{PATIENCE, Verdict, progress, recovery, require};
+use crate::checks::{FOREIGN_STORE, PATIENCE, Verdict, progress, recovery, require};
 use crate::client::Question;
-use crate::cluster::{Cluster, GATEWAYS};
-use crate::faults::{Disk, Fault};
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Role, address, name};
+use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
+use crate::setup::pick;
 use crate::stream::Write;
 use crate::world::{Condition, Effect, Ledger, Logged, Parties};
 
@@ -23,6 +26,37 @@ pub(crate) async fn dead_store(load: &Load) -> Verdict {
     // An import that was on its way has to be read from the store.
     load.cluster.world.sleep(Duration::from_secs(1)).await;
     Fault::DeadStore.during(&load.cluster, undisturbed(load, epoch)).await?;
+    recovery(load).await
+}
+
+/// One node's store is not the cluster's, from its start or from the middle of its run. It says so, and is left out.
+pub(crate) async fn private_store(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    warm_up(load).await?;
+    let (worker, newcomer) = (any(&cluster.workers(), &mut dice), cluster.add(Role::Worker));
+    let node = pick(&mut dice, [worker, worker, newcomer, COORDINATORS[0], COORDINATORS[1], GATEWAYS[1]]);
+    let going_on = async {
+        cluster.boot(newcomer);
+        if node == GATEWAYS[1] {
+            let key = "imports/unseen";
+            let outcome = cluster.reader(node).await.store().put(key, Bytes::new()).await;
+            require!("left out", outcome.is_err(), "{key} was taken to be stored");
+        }
+        load.during(world.sleep(A_WHILE * 3)).await;
+        let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
+        world.sleep(A_WHILE * 2).await;
+        let control = cluster.control();
+        let saved = control.checkpoints.first().map(|newest| newest.cutoff);
+        require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
+        let members = &control.epoch.as_ref().expect("it has a checkpoint").members;
+        let is_in =
+            members.iter().any(|member| member.name == name(node)) || control.coordinator == Some(address(node, 0));
+        require!("left out", !is_in, "node {node} still takes part");
+        let says_so = world.witness.warnings.lock().iter().any(|warning| warning.contains(FOREIGN_STORE));
+        require!("left out", says_so, "nobody said that a {FOREIGN_STORE}");
+        Ok(())
+    };
+    Fault::PrivateStore { nodes: vec![node], is_copy: dice.bool() }.during(cluster, going_on).await?;
     recovery(load).await
 }
 
