@@ -217,7 +217,12 @@ impl Shared {
         loop {
             let newest = self.recent(wanted, began + wanted.wait).await?;
             let (home, request) = question(&newest)?;
-            if let Some((stamp, value)) = self.ask_either(&newest.layout.epoch, home, &request).await {
+            // A backup that has moved on to a later epoch refuses, and a home that is cut off would use up all the time.
+            let epoch = &newest.layout.epoch;
+            let is_later =
+                |view: &mut View| view.newest.as_ref().is_some_and(|it| it.layout.epoch.number > epoch.number);
+            let moved_on = self.view.until(|view| is_later(view).then_some(None));
+            if let Some((stamp, value)) = race(self.ask_either(epoch, home, &request), moved_on).await {
                 self.raise_floor(&newest.layout, stamp);
                 return Ok(newest.answer(stamp, value));
             }
