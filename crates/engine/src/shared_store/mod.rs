@@ -105,8 +105,7 @@ impl SharedStore {
     /// Succeeds if the cluster's store, like this one a moment ago, holds the object or does not.
     async fn compare(&self, key: &str, is_here: bool, panel: &Panel) -> Result<Finding, StoreError> {
         let search = Search { key: key.into(), landmarks: panel.landmarks.clone() };
-        let findings = self.vote(&search, panel).await;
-        let decided = decide(&findings);
+        let decided = decide(&self.vote(&search, panel).await);
         if let Some(finding) = decided.filter(|finding| finding.has_object == is_here) {
             return Ok(finding);
         }
@@ -116,11 +115,14 @@ impl SharedStore {
         if decided.is_some() {
             return Err(self.note_foreign(key, is_here));
         }
-        // A store with no checkpoint at all is foreign however many use it, if any witness has one.
-        match findings.iter().flatten().find_map(|finding| panel.landmarks.get(finding.lag)) {
-            Some(landmark) if own.lag == panel.landmarks.len() => Err(self.note_foreign(landmark, false)),
-            _ => Err(unavailable(UNCONFIRMED)),
+        // A store with no checkpoint at all is foreign however many use it, if a witness has one even after that.
+        if own.lag == panel.landmarks.len()
+            && let findings = self.vote(&search, panel).await
+            && let Some(landmark) = findings.iter().flatten().find_map(|finding| panel.landmarks.get(finding.lag))
+        {
+            return Err(self.note_foreign(landmark, false));
         }
+        Err(unavailable(UNCONFIRMED))
     }
 
     fn note_foreign(&self, key: &str, is_here: bool) -> StoreError {
@@ -156,7 +158,7 @@ impl SharedStore {
         };
         // The first answer will do. Later ones are kept too, in case the quickest coordinator is behind the log.
         let (answered, mut answers) = futures::channel::mpsc::unbounded();
-        for to in coordinators.iter().cloned() {
+        for to in coordinators.clone() {
             let (host, newest, answered) = (self.host.clone(), Arc::clone(newest), answered.clone());
             self.host.runtime.spawn(Box::pin(async move {
                 if let Some(Some(panel)) = ask::<Option<Panel>>(&host, &to, &ToCoordinator::Panel, PANEL_LIMIT).await {
