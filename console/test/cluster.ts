@@ -40,7 +40,7 @@ export class Cluster {
 
   private constructor(
     readonly url: string,
-    readonly tokens: { reader: string; writer: string },
+    readonly tokens: { reader: string; analyst: string; writer: string },
     private folder: string,
     private supervisor: ChildProcess,
   ) {}
@@ -53,7 +53,7 @@ export class Cluster {
         encoding: "utf8",
         stdio: "pipe",
       }).trim();
-    const tokens = { reader: issue("reader"), writer: issue("writer") };
+    const tokens = { reader: issue("reader"), analyst: issue("analyst"), writer: issue("writer") };
     writeFileSync(settings, `[gateway]\ntokens = ${JSON.stringify(file)}`);
     const options = ["--dir", join(folder, "cluster"), "--port", String(port), "--workers", "3", "--config", settings];
     const supervisor = spawn(BINARY, ["up", ...options], { stdio: ["ignore", "ignore", "inherit"] });

@@ -43,7 +43,7 @@ async function signIn(page: Page, token: string) {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
-async function visit(fragment: string, token = cluster.tokens.writer): Promise<Page> {
+async function visit(fragment: string, token = cluster.tokens.analyst): Promise<Page> {
   const page = await browser.newPage({ viewport: VIEWPORT });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => mishaps.push(error.message));

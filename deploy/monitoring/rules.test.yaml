@@ -49,6 +49,8 @@ tests:
       - { series: 'tidewater_wrong_clocks', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1+1x60 }
       - { series: 'tidewater_checkpoints_failing', values: 1x60 }
+      - { series: 'tidewater_gateway_tokens_faulty', values: 1x60 }
+      - { series: 'tidewater_gateway_audit_failing', values: 1x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
       - { series: 'tidewater_edges', values: 3e9x60 }
       - { series: 'tidewater_workers', values: 600x60 }
@@ -71,6 +73,8 @@ tests:
           - { labels: '{alertname="TidewaterRecoveringOften"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsOld"}', value: 1 }
+          - { labels: '{alertname="TidewaterTokensFaulty"}', value: 1 }
+          - { labels: '{alertname="TidewaterAuditFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterImbalanced"}', value: 1 }
           - { labels: '{alertname="TidewaterCutHigh"}', value: 1 }
 

@@ -103,6 +103,20 @@ groups:
         annotations:
           summary: No checkpoint has been saved for ten minutes, so a recovery would be slow.
 
+      - alert: TidewaterTokensFaulty
+        expr: tidewater_gateway_tokens_faulty == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a bad line in its file of tokens, or cannot read it. Its /readyz says which."
+
+      - alert: TidewaterAuditFailing
+        expr: tidewater_gateway_audit_failing == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit file, so it refuses flags, exports and investigations."
+
       - alert: TidewaterImbalanced
         expr: max(tidewater_imbalance_ratio) > 1.5 and max(tidewater_edges) > 1e6
         for: 15m

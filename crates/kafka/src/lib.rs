@@ -12,6 +12,7 @@ mod history;
 mod jars;
 mod keeper;
 mod ledger;
+mod listeners;
 mod local;
 mod node;
 mod repair;

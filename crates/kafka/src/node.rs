@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::str::FromStr;
@@ -12,7 +13,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Error, Jars, admin, at, repair, run, sync_tree};
+use crate::{Error, Jars, admin, at, listeners, repair, run, sync_tree};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
@@ -88,6 +89,11 @@ impl Node {
         format!("{}:{}", self.host, self.port)
     }
 
+    /// Where it would listen without both TLS and a login.
+    pub fn unguarded_addresses(&self) -> Vec<SocketAddr> {
+        listeners::unguarded(&self.properties())
+    }
+
     /// Prepares an empty folder. Only a cluster's first controllers are `founding`: they vote without catching up.
     pub fn format(&self, jars: &Jars, founding: bool) -> Result<(), Error> {
         let mut tool = jars.java();
@@ -154,7 +160,7 @@ impl Node {
         Uuid::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
     }
 
-    fn write_settings(&self) -> Result<PathBuf, Error> {
+    fn properties(&self) -> String {
         let scheme = if self.role() == Role::Controller { "CONTROLLER" } else { "PLAINTEXT" };
         let controllers: Vec<&str> = self.controllers.iter().map(|voter| &*voter.address).collect();
         let own = [
@@ -165,9 +171,14 @@ impl Node {
             format!("controller.quorum.bootstrap.servers={}", controllers.join(",")),
             format!("log.dirs={}", self.data().display()),
         ];
-        let text = include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n");
+        include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n")
+    }
+
+    fn write_settings(&self) -> Result<PathBuf, Error> {
         let path = self.folder.join("server.properties");
-        fs::create_dir_all(&self.folder).and_then(|()| fs::write(&path, escaped(&text))).map_err(at(&path))?;
+        fs::create_dir_all(&self.folder)
+            .and_then(|()| fs::write(&path, escaped(&self.properties())))
+            .map_err(at(&path))?;
         Ok(path)
     }
 }

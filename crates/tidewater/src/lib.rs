@@ -15,7 +15,8 @@ mod workload;
 use std::process::ExitCode;
 
 use clap::Parser;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 pub use tidewater_engine::Catalog;
 pub use {tidewater_model as model, tidewater_programs as programs};
 
@@ -33,6 +34,7 @@ struct CommandLine {
 pub fn main(catalog: Catalog) -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install();
+    keep_files_private();
     allow_more_files();
     match command.run(catalog) {
         Ok(()) => ExitCode::SUCCESS,
@@ -41,6 +43,11 @@ pub fn main(catalog: Catalog) -> ExitCode {
             if error.is::<fatal::Fatal>() { fatal::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
+}
+
+/// Nearly every file that Tidewater writes names subscribers. A mask covers those of libraries and of Kafka too.
+fn keep_files_private() {
+    umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// The usual soft limit of 1,024 open files is too few for a node with a thousand peers.

@@ -1,8 +1,8 @@
 //! `tidewater certificates`: everything that a cluster needs for TLS, from a new authority of its own.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -42,8 +42,13 @@ pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
         bail!("{} exists already; choose another --out", out.join(name).display());
     }
     for (name, content, mode) in files {
-        let file = File::options().write(true).create_new(true).mode(mode).open(out.join(name));
-        file.and_then(|mut file| file.write_all(content.as_bytes())).with_context(|| format!("cannot write {name}"))?;
+        let write = || {
+            let mut file = File::create_new(out.join(name))?;
+            // Every file starts out private, and a certificate is meant to be handed round.
+            file.set_permissions(Permissions::from_mode(mode))?;
+            file.write_all(content.as_bytes())
+        };
+        write().with_context(|| format!("cannot write {name}"))?;
     }
 
     let path = |name| toml::Value::from(out.join(name).to_string_lossy().as_ref());

@@ -6,6 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidewater_kafka::{Jars, Node, Voter};
 
+use crate::node::refuse_exposure;
+use crate::settings::Security;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Subcommand)]
@@ -21,7 +24,7 @@ pub struct NodeArguments {
     /// Its id. One that is listed in --controllers is a controller, and any other a broker
     #[arg(long, value_parser = clap::value_parser!(i32).range(0..))]
     id: i32,
-    /// The name or address at which it listens and is reached. There is no encryption or login unless you --set them up
+    /// The name or address at which it listens and is reached. Beyond loopback, --set up TLS and a login
     #[arg(long)]
     host: String,
     /// Its port
@@ -46,8 +49,18 @@ pub struct NodeArguments {
     #[arg(long, value_name = "ID")]
     replaces: Option<i32>,
     /// Override one of Kafka's settings
-    #[arg(long, value_name = "KEY=VALUE")]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = setting)]
     set: Vec<String>,
+    /// Listen beyond loopback without TLS and a login. Whoever can reach it can read and change the graph
+    #[arg(long, env = "TIDEWATER_INSECURE", num_args = 0, default_missing_value = "true")]
+    insecure: Option<bool>,
+}
+
+/// Java has other ways to write a setting, in which a listener would go unnoticed.
+fn setting(text: &str) -> Result<String, &'static str> {
+    let is_plain = |key: &str| key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    let is_sound = text.split_once('=').is_some_and(|(key, value)| is_plain(key) && !value.contains(['\n', '\r']));
+    if is_sound { Ok(text.into()) } else { Err("a setting is written KEY=VALUE, on one line") }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -58,12 +71,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { id, host, port, controllers, dir, cluster, jars, new, mut replaces, set } = arguments;
-    let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
+    let NodeArguments { id, host, port, controllers, dir, cluster, jars, new, mut replaces, set, insecure } = arguments;
     let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings: set };
     if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
         bail!("a broker cannot replace itself; give it an --id that has never been used");
     }
+    for address in node.unguarded_addresses() {
+        refuse_exposure(
+            &Security { insecure, ..Security::default() },
+            address,
+            Some("TLS and a login (see docs/kafka.md)"),
+        )?;
+    }
+    let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
     if new {
         node.format(&jars, replaces.is_none())?;
     }

@@ -1,6 +1,7 @@
 //! Certificates, tokens and roles; what is audited, and what is kept out of the other logs.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -299,4 +300,20 @@ async fn every_route_refuses_a_parameter_that_it_does_not_know() {
     get(&cluster, "/openapi.json?x").await.assert_refused(400, "takes none");
     get(&cluster, "/v1/updates?x").await.assert_refused(405, "");
     assert_eq!(Reply::to(request(&cluster, Method::HEAD, "/v1/status?min%5Fcutoff=0&")).await.status, 200);
+}
+
+#[tokio::test]
+async fn every_file_is_for_its_owner_alone() {
+    let mut cluster = start(&["--workers", "2", "--checkpoint-interval", "100ms"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    run(&cluster, &["backup", "--out", "calls.backup"]).unwrap();
+    run(&cluster, &["export", "edges", "--out", "edges.csv"]).unwrap();
+    eventually("a checkpoint", async || get(&cluster, "/metrics").await.text().contains("checkpoint_cutoff 1")).await;
+    cluster.supervisor().stop();
+
+    let mut paths = Vec::from(["calls.backup", "edges.csv", "data", "nodes", "logs"].map(|it| cluster.dir().join(it)));
+    while let Some(path) = paths.pop() {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+        paths.extend(fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path()));
+    }
 }

@@ -192,6 +192,9 @@ fn arguments(name: &str) -> String {
         "coordinator" => format!("coordinator {cluster} --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
         "worker" => format!("worker {cluster} --name={name} --machine={name} --dir={name}"),
         "gateway" => format!("gateway {cluster} --audit={name}"),
-        _ => format!("kafka node --new --id={} --host={host} --dir={name} --controllers={controllers}", number(name)),
+        _ => format!(
+            "kafka node --insecure --new --id={} --host={host} --dir={name} --controllers={controllers}",
+            number(name)
+        ),
     }
 }

@@ -52,9 +52,37 @@ fn an_open_address_needs_security_or_insistence() {
         assert_refused(site.command(&[role, "--listen", "0.0.0.0:0"]).env("TIDEWATER_INSECURE", "false"), "--insecure");
     }
 
+    for exposed in [["--host=0.0.0.0", "--port=1"], ["--host=127.0.0.1", "--set=listeners=PLAINTEXT://:1"]] {
+        let mut kafka = tidewater(&["kafka", "node", "--id=2", "--controllers=1@127.0.0.1:2", "--dir=kafka"]);
+        assert_refused(kafka.args(exposed).current_dir(&site.folder), "--insecure");
+    }
+
     let open = ["worker", "--listen", "0.0.0.0:0", "--advertise", "localhost"];
     await_output(&Process::spawn(site.command(&open).arg("--insecure")), "is listening on");
     let secured = Site::new(&certificates(&site.folder.path().join("certificates")));
     await_output(&secured.start(&open), "is listening on");
     assert_refused(&mut site.command(&["worker", "--node-key", "node.key"]), "all three");
+}
+
+#[tokio::test]
+async fn beyond_loopback_metrics_need_a_token_which_can_read_nothing_else() {
+    let site = Site::new("");
+    let folder = site.folder.path();
+    certificates(folder);
+    let token = tidewater(&["token", "Prometheus", "--role=monitor", "--tokens=tokens"]).current_dir(folder).output();
+    let token = String::from_utf8(token.unwrap().stdout).unwrap();
+    let port = site.ports.at(0);
+    let secured = ["gateway", "--certificate=gateway.pem", "--key=gateway.key", "--tokens=tokens"];
+    let gateway = Process::spawn(site.command(&secured).arg(format!("--listen=0.0.0.0:{port}")).current_dir(folder));
+    await_output(&gateway, "listening on");
+
+    let authority = reqwest::Certificate::from_pem(&std::fs::read(folder.join("authority.pem")).unwrap()).unwrap();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
+    let token = token.trim();
+    for (path, token, status) in
+        [("healthz", "", 200), ("metrics", "", 401), ("metrics", token, 200), ("v1/status", token, 403)]
+    {
+        let request = http.get(format!("https://127.0.0.1:{port}/{path}")).bearer_auth(token);
+        assert_eq!(request.send().await.unwrap().status(), status, "{path}");
+    }
 }
