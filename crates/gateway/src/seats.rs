@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce, watch};
 
 use crate::budget::{Account, Holder, Lease};
 use crate::limits::{Resource, STRANGERS_MAX};
@@ -25,6 +26,7 @@ pub struct Seat {
     address: IpAddr,
     number: u64,
     closing: Arc<Notify>,
+    revocation: watch::Sender<Option<Arc<SetOnce<()>>>>,
     lease: Mutex<Option<(Holder, Lease)>>,
 }
 
@@ -47,7 +49,14 @@ impl Seats {
         strangers.arrivals += 1;
         let number = strangers.arrivals;
         strangers.change(address, |seats| seats.insert(number, closing.clone()));
-        Seat { strangers: self.0.clone(), address, number, closing, lease: Mutex::default() }
+        Seat {
+            strangers: self.0.clone(),
+            address,
+            number,
+            closing,
+            revocation: watch::Sender::default(),
+            lease: Mutex::default(),
+        }
     }
 
     /// Closes a stranger's connection, if there is one.
@@ -91,9 +100,23 @@ impl Seat {
         self.closing.notify_one();
     }
 
+    /// Has the connection closed when this token is revoked, in place of any earlier one.
+    pub fn close_on(&self, revocation: Option<Arc<SetOnce<()>>>) {
+        self.revocation.send_replace(revocation);
+    }
+
     /// Completes when the connection is to be closed.
     pub async fn closed(&self) {
-        self.closing.notified().await;
+        let mut revocations = self.revocation.subscribe();
+        loop {
+            let revocation = revocations.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                () = self.closing.notified() => return,
+                _ = revocations.changed() => {}
+                Some(_) = OptionFuture::from(revocation.as_deref().map(SetOnce::wait)) => return,
+            }
+        }
     }
 
     fn leave_strangers(&self) {
@@ -131,6 +154,18 @@ mod tests {
         assert!(old.iter().all(is_closed) && !new.iter().any(is_closed));
         drop((flood, elsewhere));
         assert!(seats.0.lock().by_address.is_empty() && seats.0.lock().by_count.is_empty());
+    }
+
+    #[test]
+    fn a_connection_that_a_proxy_shares_goes_with_the_token_of_its_latest_answer() {
+        let seat = Seats::default().admit(IpAddr::from([10, 0, 0, 1]));
+        let [earlier, latest] = [(); 2].map(|()| Arc::new(SetOnce::new()));
+        seat.close_on(Some(earlier.clone()));
+        seat.close_on(Some(latest.clone()));
+        earlier.set(()).unwrap();
+        assert!(!is_closed(&seat));
+        latest.set(()).unwrap();
+        assert!(is_closed(&seat));
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 pub mod audit;
 pub mod browsers;
-mod revocable;
 pub mod tls;
 pub mod tokens;
 
@@ -17,9 +16,9 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tokio::sync::SetOnce;
 
-use self::revocable::until_revoked;
 use self::tokens::{Grant, Role, TokenFile};
 use crate::refusal::Refusal;
+use crate::seats::Seat;
 use crate::server::Peer;
 use crate::state::Shared;
 
@@ -62,6 +61,7 @@ impl Caller {
 pub async fn require(
     State((shared, needed)): State<(Arc<Shared>, Role)>,
     Extension(Peer(address)): Extension<Peer>,
+    Extension(seat): Extension<Arc<Seat>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
@@ -77,11 +77,16 @@ pub async fn require(
     request.extensions_mut().insert(caller.clone());
     let answer = shared.audit.around(&caller, needed, request, next);
     let Some(revoked) = &caller.revoked else { return answer.await };
+    // Until an answer has begun, a revocation can be put in words. After that it breaks the connection.
+    seat.close_on(None);
     tokio::select! {
-        biased;
-        _ = revoked.wait() => authorise().and(Err(Refusal::unavailable("this token has just been changed; try again"))),
-        response = answer => Ok(response?.map(|body| until_revoked(body, revoked.clone()))),
+           biased;
+           _ = revoked.wait() => authorise().and(Err(Refusal::unavailable("this token has just been changed; try again"))),
+           response = answer => {
+    seat.close_on(Some(revoked.clone()));
+    response
     }
+       }
 }
 
 /// The grant of the token in an `Authorization` header.
