@@ -30,6 +30,37 @@ pub struct MigrationCap {
     pub bytes_per_s: Option<u64>,
 }
 
+/// Has a halted cluster go on without the position of the log that it cannot read. It cannot be undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Skip {
+    /// The position that the reason for the halt names.
+    pub position: u64,
+    /// Needed unless the record is one that Tidewater never wrote.
+    #[serde(default)]
+    pub accept_loss: bool,
+}
+
+/// A position of the log that an operator has skipped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Skipped {
+    /// The position.
+    pub position: u64,
+    /// Why it could not be read.
+    pub reason: String,
+    /// Whether it may have held acknowledged updates.
+    pub may_lose_updates: bool,
+}
+
+/// What a backup needs to know, which takes no superstep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogEnd {
+    /// The last position of the log.
+    pub position: u64,
+    /// The window under which the log is applied, in seconds.
+    pub window_s: Option<u32>,
+}
+
 /// A superstep's results, and those of a run from scratch on the same graph.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recomputation {

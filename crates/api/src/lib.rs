@@ -10,7 +10,7 @@ mod status;
 mod timeline;
 mod writes;
 
-pub use admin::{MigrationCap, Orders, Recomputation, Retirement};
+pub use admin::{LogEnd, MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped};
 pub use alerts::{Alert, AlertEvent};
 pub use health::{Health, State};
 pub use inquiries::{

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Health, Orders};
+use crate::{Health, Orders, Skipped};
 
 /// The state of the cluster at one superstep. Counters start again with each epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +50,8 @@ pub struct Status {
     pub checkpoints_failing: bool,
     /// Why the cluster has stopped for good, if it has.
     pub halted: Option<String>,
+    /// The positions of the log that operators have skipped.
+    pub skipped: Vec<Skipped>,
     /// What operators have asked for.
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.

@@ -1,6 +1,7 @@
 //! The update log, record by record. A long download outlasts gateways, so it carries on wherever it was broken off.
 
 use reqwest::Method;
+use tidewater_api::LogEnd;
 use tidewater_model::export::{Decoder, LogEntry};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Edge, Position, Record};
@@ -23,6 +24,11 @@ impl Client {
     pub async fn log(&self, cutoff: Position) -> Result<Log, Error> {
         let download = self.download_log(0, cutoff).await?;
         Ok(Log { client: self.clone(), cutoff, position: 0, download, decoder: Decoder::default() })
+    }
+
+    /// Where the log ends, whether or not supersteps have got that far.
+    pub async fn log_end(&self) -> Result<LogEnd, Error> {
+        self.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/log/end")).await }).await
     }
 
     async fn download_log(&self, after: Position, cutoff: Position) -> Result<Download, Error> {

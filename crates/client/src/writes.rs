@@ -7,7 +7,9 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Acknowledgement, BINARY, MigrationCap, Orders, Recomputation, Retirement, StoredChunk};
+use tidewater_api::{
+    Acknowledgement, BINARY, MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped, StoredChunk,
+};
 use tidewater_model::{Batch, BulkChunk, Position, Record};
 
 use crate::gateways::ANSWER_LIMIT;
@@ -46,6 +48,11 @@ impl Client {
     /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
     pub async fn cap_migration(&self, bytes_per_s: Option<u64>) -> Result<Orders, Error> {
         self.post_json("/v1/admin/migration", &MigrationCap { bytes_per_s }, ANSWER_LIMIT).await
+    }
+
+    /// Has a halted cluster go on, for ever, without the position that it cannot read. Returns all that was skipped.
+    pub async fn skip(&self, position: Position, accept_loss: bool) -> Result<Vec<Skipped>, Error> {
+        self.post_json("/v1/admin/skip", &Skip { position, accept_loss }, ANSWER_LIMIT).await
     }
 
     /// Has the cluster compute everything from scratch, and returns digests of its results before and after.

@@ -2,9 +2,10 @@
 
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Position, Rank};
+use tidewater_model::{Omission, Position, Rank};
+use tidewater_programs::Misfit;
 
-use crate::{CatalogError, ControlError};
+use crate::{CatalogError, ControlError, Halt};
 
 /// Whatever goes wrong, the worker stops and reports it, and the coordinator starts a new epoch.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -31,12 +32,28 @@ pub(crate) enum EpochError {
     Program(#[from] CatalogError),
     #[error("the update log is not what it was: {0}")]
     LogChanged(String),
+    #[error("position {0} of the update log cannot be read: {reason}; see `tidewater skip --help`", reason = .1.reason)]
+    Unreadable(Position, Omission),
+    #[error("the program \"{program}\" is at fault: {misfit}. Mend it or take it out of `programs`, and restart")]
+    Misfit { program: String, misfit: Misfit },
 }
 
 impl EpochError {
     /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
     pub(crate) fn is_fatal(&self) -> bool {
-        matches!(self, Self::LogChanged(_) | Self::Trimmed(_) | Self::Program(_))
+        matches!(
+            self,
+            Self::LogChanged(_) | Self::Unreadable(..) | Self::Misfit { .. } | Self::Trimmed(_) | Self::Program(_)
+        )
+    }
+
+    /// What to halt the cluster with, if this is fatal.
+    pub(crate) fn halt(&self) -> Option<Halt> {
+        let unreadable = match self {
+            Self::Unreadable(position, omission) => Some((*position, omission.clone())),
+            _ => None,
+        };
+        self.is_fatal().then(|| Halt { reason: self.to_string(), unreadable })
     }
 }
 

@@ -33,7 +33,9 @@ mod watched;
 mod worker;
 
 pub use computation::{Catalog, CatalogError};
-pub use control::{Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Orders, Retention};
+pub use control::{
+    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, SkipError,
+};
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
 pub use exchange::{Route, Traffic};

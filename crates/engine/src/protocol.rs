@@ -8,7 +8,7 @@ use tidewater_model::{Position, Superstep, VertexId};
 
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 use crate::shared_store::Search;
-use crate::{Intent, Member, SourceBudgets, SourcePage};
+use crate::{Halt, Intent, Member, SourceBudgets, SourcePage};
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
 /// round a frame belongs to.
@@ -51,7 +51,8 @@ pub(crate) struct Trouble {
     pub reason: String,
     /// The name of a worker that it could not reach, or its own if it could reach none.
     pub suspect: Option<String>,
-    pub is_fatal: bool,
+    /// Set if another epoch would only meet the same.
+    pub halt: Option<Box<Halt>>,
 }
 
 /// What can be asked of a worker. Each variant names its response.

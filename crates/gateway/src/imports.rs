@@ -55,8 +55,9 @@ impl Unapplied {
             // It is put back only if all went well.
             let mut reader = self.reader.take().unwrap_or_else(|| log.read_after(self.reached));
             let entry = next_entry(&mut *reader).await?;
-            let record = Record::decode(&entry.payload).map_err(Refusal::unavailable)?;
-            self.records.push_back((entry.position, record.updates()));
+            // One that cannot be read is never applied.
+            let updates = Record::decode(&entry.payload).map_or(0, |record| record.updates());
+            self.records.push_back((entry.position, updates));
             (self.reached, self.reader) = (entry.position, Some(reader));
         }
         Ok(())

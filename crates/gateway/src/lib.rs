@@ -7,6 +7,7 @@ mod admission;
 mod background;
 mod budget;
 mod entries;
+mod exported_log;
 mod health;
 mod http;
 mod imports;

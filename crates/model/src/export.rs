@@ -2,6 +2,7 @@
 //!
 //! The stream is a row of *frames*, each a length (four bytes, the lowest first) and that many bytes. A record is one
 //! frame. A bulk record is followed by another, with the chunk that it names. Both carry their own checksums.
+//! A position that was skipped or cannot be read has a [`Record::Omitted`] instead.
 
 use bytes::{Buf, Bytes, BytesMut};
 

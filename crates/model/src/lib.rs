@@ -5,11 +5,13 @@
 pub mod export;
 pub mod format;
 pub mod hash;
+mod omission;
 mod record;
 mod source_change;
 mod update;
 mod window;
 
+pub use omission::Omission;
 pub use record::{BulkChunk, Record};
 pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
 pub use update::{BATCH_UPDATES_MAX, Batch, Calls, Change, Edge, InvalidSource, Source, Update};

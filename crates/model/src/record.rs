@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError};
 use crate::hash::checksum;
-use crate::{Batch, Edge, Source, SourceChange, Time};
+use crate::{Batch, Edge, Omission, Source, SourceChange, Time};
 
 const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 1 };
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 1 };
@@ -23,6 +23,8 @@ pub enum Record {
     Advance(Time),
     /// Closes or reserves the ids of a source, or gives it an owner.
     Source(SourceChange),
+    /// Nothing, in place of a record that could not be read. Only a restore logs it.
+    Omitted(Omission),
 }
 
 impl Record {
@@ -36,7 +38,7 @@ impl Record {
         match self {
             Self::Batch(batch) => batch.updates.len() as u64,
             Self::Bulk(chunk) => chunk.rows,
-            Self::Advance(_) | Self::Source(_) => 0,
+            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) => 0,
         }
     }
 
@@ -87,11 +89,14 @@ impl BulkChunk {
         format!("imports/{:016x}-{}-{:016x}", checksum(0, self.source.as_str().as_bytes()), self.seq, self.checksum)
     }
 
-    /// Checks that `object` is the one that was logged, and reads it.
+    /// Checks that `object` is the one that was logged.
+    pub fn check(&self, object: &[u8]) -> Result<(), FormatError> {
+        if checksum(0, object) == self.checksum { Ok(()) } else { Err(FormatError::Checksum(CHUNK.name)) }
+    }
+
+    /// Checks `object`, and reads it.
     pub fn unpack(&self, object: &[u8]) -> Result<Vec<Edge>, FormatError> {
-        if checksum(0, object) != self.checksum {
-            return Err(FormatError::Checksum(CHUNK.name));
-        }
+        self.check(object)?;
         let edges: Vec<Edge> = CHUNK.decode(object)?;
         if edges.iter().all(|edge| edge.weight > 0) { Ok(edges) } else { Err(FormatError::Malformed(CHUNK.name)) }
     }

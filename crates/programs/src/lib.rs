@@ -19,5 +19,5 @@ pub use fraud::Fraud;
 pub use margin::{Margin, Nudge};
 pub use pagerank::PageRank;
 pub use program::{HUB_DEGREE, Hubs, Program, Surroundings, Totals, Vertex, Word};
-pub use schema::{Column, Meaning, ROW_COLUMNS_MAX, Row, Schema, row};
+pub use schema::{Column, Meaning, Misfit, ROW_COLUMNS_MAX, Row, Schema, row};
 pub use votes::{Vote, Winner, plurality};

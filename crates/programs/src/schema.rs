@@ -1,5 +1,7 @@
 //! The shape of a program's results.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// The most columns that a row can have.
@@ -34,7 +36,7 @@ pub struct Column {
     pub name: String,
     /// How to show it.
     pub meaning: Meaning,
-    /// How many bytes its values need, from 1 to 8.
+    /// How many bytes its values need, from 1 to 8. A value that needs more halts the cluster.
     pub bytes: usize,
 }
 
@@ -55,6 +57,21 @@ pub enum Meaning {
     },
 }
 
+/// A value that is too large for its column. The value is not named, since it may be a subscriber's number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Misfit {
+    column: Column,
+}
+
+impl fmt::Display for Misfit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Column { name, bytes, .. } = &self.column;
+        write!(formatter, "a value does not fit its {bytes}-byte column \"{name}\"")
+    }
+}
+
+impl std::error::Error for Misfit {}
+
 impl Column {
     /// A column.
     pub fn new(name: &str, meaning: Meaning, bytes: usize) -> Self {
@@ -74,15 +91,18 @@ impl Schema {
         self.columns.iter().map(|column| column.bytes).sum()
     }
 
-    /// Appends a row in as few bytes as its columns allow.
+    /// Appends a row in as few bytes as its columns allow. After an error, `bytes` ends with part of one.
     #[inline]
-    pub fn pack(&self, row: &Row, bytes: &mut Vec<u8>) {
+    pub fn pack(&self, row: &Row, bytes: &mut Vec<u8>) -> Result<(), Misfit> {
         for (column, value) in self.columns.iter().zip(row) {
-            assert!(value.leading_zeros() as usize >= 64 - 8 * column.bytes, "a value must fit its column");
+            if (value.leading_zeros() as usize) < 64 - 8 * column.bytes {
+                return Err(Misfit { column: column.clone() });
+            }
             // Copying all eight bytes and cutting back is quicker than copying a number that is not known in advance.
             bytes.extend_from_slice(&value.to_le_bytes());
             bytes.truncate(bytes.len() - (8 - column.bytes));
         }
+        Ok(())
     }
 
     /// The inverse of [`Schema::pack`].

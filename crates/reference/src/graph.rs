@@ -92,6 +92,7 @@ impl Graph {
                 }
             }
             Record::Advance(time) => self.advance(*time),
+            Record::Omitted(_) => {}
             Record::Source(change) => self.ids.apply(self.position, change),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
-use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, Wanted};
+use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, SkipError, Wanted};
 use tidewater_host::{Host, Store};
 use tidewater_model::{Position, VertexId};
 
@@ -56,6 +56,13 @@ impl Cluster {
         let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
         let change = async { Control::connect(&host).await?.change_orders(change).await };
         change.await.expect("the control log is sound");
+    }
+
+    /// Asks for a position to be skipped, as an operator does.
+    pub(crate) async fn skip(&self, position: Position, accepts_loss: bool) -> Result<(), SkipError> {
+        let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
+        let skipping = async { Control::connect(&host).await?.skip(position, accepts_loss).await };
+        skipping.await.expect("the control log is sound")
     }
 
     /// Asks a gateway. The wait is endless if the gateway dies meanwhile.

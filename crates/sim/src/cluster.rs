@@ -11,6 +11,7 @@ use tidewater_host::{Address, Host};
 
 use crate::echo::Echo;
 use crate::history::History;
+use crate::narrow::Narrow;
 use crate::poll::Poll;
 use crate::setup::Setup;
 use crate::shuffler::Shuffler;
@@ -176,7 +177,7 @@ impl Cluster {
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
             memory_limit: Some(MEMORY_LIMIT),
-            catalog: Catalog::default().with(|_| Echo).with(|_| Poll),
+            catalog: Catalog::default().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
         };
         let worker = Worker::new(host, config);

@@ -19,6 +19,7 @@ mod faults;
 mod greed;
 mod history;
 mod load;
+mod narrow;
 mod poll;
 mod scenario;
 mod setup;

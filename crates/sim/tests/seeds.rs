@@ -123,6 +123,16 @@ fn a_missing_import_halts_the_cluster() {
 }
 
 #[test]
+fn an_unreadable_record_halts_the_cluster_until_it_is_skipped_for_good() {
+    passes(Scenario::SkippedRecord, 40, &[]);
+}
+
+#[test]
+fn a_value_that_does_not_fit_its_column_halts_the_cluster_once() {
+    passes(Scenario::Misfit, 10, &[]);
+}
+
+#[test]
 fn with_the_log_trimmed_a_dead_store_and_a_bad_object_lose_nothing() {
     passes(Scenario::OnlyCopy, 40, &["records trimmed"]);
 }

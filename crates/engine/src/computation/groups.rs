@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_graph::{PREFETCH_BATCH, prefetch_all};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_programs::{Program, Row, Schema};
+use tidewater_programs::{Misfit, Program, Row, Schema};
 
 use super::Keyed;
 use crate::epoch::home;
@@ -20,6 +20,8 @@ pub(crate) struct Publication {
     /// For each home: an id, then a packed row.
     pub rows: Drafts,
     pub ranks: Vec<RankChange>,
+    /// If this is set, the rows are unfit to send.
+    pub misfit: Option<Misfit>,
 }
 
 /// A group's move into, within or out of the ranking.
@@ -47,7 +49,9 @@ impl Writer<'_> {
     pub(super) fn row(&mut self, id: VertexId, row: &Row) {
         let draft = self.publication.rows.to(home(id, self.worker_count));
         draft.extend_from_slice(&id.to_le_bytes());
-        self.schema.pack(row, draft);
+        if let Err(misfit) = self.schema.pack(row, draft) {
+            self.publication.misfit = Some(misfit);
+        }
     }
 }
 

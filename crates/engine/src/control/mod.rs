@@ -7,12 +7,12 @@ mod summons;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_host::{Host, Log, LogError};
+use tidewater_host::{Entry, Host, Log, LogError};
 use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub use self::retention::Retention;
-pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Orders};
+pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, SkipError};
 pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
@@ -64,7 +64,7 @@ impl Control {
         let (shared, shared_number) = (Arc::clone(&view), Arc::clone(&epoch_number));
         let follower = Task::spawn(&*host.runtime, async move {
             let failure = loop {
-                match reader.next().await.map(|entry| (entry.position, ControlRecord::decode(&entry.payload))) {
+                match reader.next().await.map(|entry| (entry.position, decode(&entry))) {
                     Ok((position, Ok(record))) => shared.update(|view| view.state.apply(position, record)),
                     Ok((_, Err(error))) => break error.into(),
                     Err(error) => break error.into(),
@@ -124,8 +124,36 @@ impl Control {
         }
     }
 
+    /// Has the cluster go on without the position of the update log on which it has halted. Asking twice does no harm.
+    pub async fn skip(&self, position: Position, accepts_loss: bool) -> Result<Result<(), SkipError>, ControlError> {
+        loop {
+            self.propose(&ControlRecord::Skip { position, accepts_loss }).await?;
+            let outcome = self.read(|state| match state.skipped.contains_key(&position) {
+                true => Some(Ok(())),
+                // If it is allowed by now, the record came just before the halt.
+                false => state.may_skip(position, accepts_loss).err().map(Err),
+            });
+            if let Some(outcome) = outcome {
+                return Ok(outcome);
+            }
+        }
+    }
+
     async fn read_until(&self, position: Position) -> Result<(), ControlError> {
         self.until(|state| (state.position >= position).then_some(())).await
+    }
+}
+
+/// A log checks that it gives back what it was given. So bytes that are not ours, or fail our checksum, were logged
+/// like that: no reader ever accepted them, and all can pass over them alike. A sound record that this build cannot
+/// read is another matter, since another build may have acted on it.
+fn decode(entry: &Entry) -> Result<ControlRecord, FormatError> {
+    match ControlRecord::decode(&entry.payload) {
+        Err(error @ (FormatError::Foreign(_) | FormatError::Checksum(_))) => {
+            tracing::warn!(entry.position, "passing over a stray record in the control log: {error}");
+            Ok(ControlRecord::Marker)
+        }
+        outcome => outcome,
     }
 }
 
@@ -151,7 +179,7 @@ async fn find_snapshot(log: &dyn Log, mut end: Position) -> Result<ControlState,
         let start = end.saturating_sub(SEARCH_RECORDS);
         let mut reader = log.read_after(start);
         for _ in start..end {
-            if let ControlRecord::Snapshot(state) = ControlRecord::decode(&reader.next().await?.payload)? {
+            if let ControlRecord::Snapshot(state) = decode(&reader.next().await?)? {
                 newest = Some(*state);
             }
         }

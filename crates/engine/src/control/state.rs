@@ -4,14 +4,14 @@
 //! or twice. So a record counts only if these rules accept it where it lands, and nobody acts on their own record until
 //! they have read it back. No rule depends on a clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
-use tidewater_model::{Position, Superstep};
+use tidewater_model::{Omission, Position, Superstep};
 
 use crate::{Epoch, Retention};
 
@@ -30,8 +30,10 @@ pub enum ControlRecord {
     Declare { epoch: u64, declaration: Declaration },
     /// Says that every part of a checkpoint is in the store.
     Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
-    /// Stops the cluster until an operator has looked at it and restarted a worker.
-    Halt { epoch: u64, reason: String },
+    /// Stops the cluster until an operator has restarted a worker, or skipped what could not be read.
+    Halt { epoch: u64, halt: Halt },
+    /// An operator's decision that this position of the update log counts as empty, for ever.
+    Skip { position: Position, accepts_loss: bool },
     /// Makes a coordinator the active one. The first record of a term wins.
     TakeOver { term: u64, coordinator: Address },
     /// An operator's orders. The first record of a revision wins.
@@ -42,6 +44,27 @@ pub enum ControlRecord {
     Marker,
     /// How long the update log has waited to be trimmed. The first record of a revision wins.
     Retention(Retention),
+}
+
+/// Why an epoch has stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    /// For people to read.
+    pub reason: String,
+    /// The position of the update log that could not be read, if that is why.
+    pub unreadable: Option<(Position, Omission)>,
+}
+
+/// Why a position may not be skipped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SkipError {
+    #[error("only a record on which the cluster has halted can be skipped, and position {0} is not one")]
+    NotHaltedOn(Position),
+    #[error("a checkpoint holds position {0}, so a later recovery could bring it back; restore from a backup instead")]
+    Checkpointed(Position),
+    #[error("position {0} may hold acknowledged updates: {1}. Put it back, or accept their loss explicitly")]
+    WouldLose(Position, String),
 }
 
 /// A superstep and its cutoff.
@@ -93,7 +116,9 @@ pub struct ControlState {
     /// Newest first.
     pub checkpoints: Vec<Checkpoint>,
     /// Why the newest epoch has stopped for good, if it has.
-    pub halted: Option<String>,
+    pub halted: Option<Halt>,
+    /// The positions of the update log that operators have skipped.
+    pub skipped: BTreeMap<Position, Omission>,
     /// Counts the changes of the active coordinator.
     pub term: u64,
     /// The active coordinator.
@@ -122,6 +147,28 @@ impl ControlState {
         self.epoch.as_ref().map_or(0, |epoch| epoch.number)
     }
 
+    /// What would be left out by skipping this position, if that is allowed.
+    ///
+    /// The epoch that halted on it applies nothing more, and every later one starts from a state that has the decision
+    /// and a checkpoint from before the position. So no two recoveries can differ over it.
+    pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
+        let unreadable = self.halted.as_ref().and_then(|halt| halt.unreadable.as_ref());
+        let (_, omission) = unreadable.filter(|(at, _)| *at == position).ok_or(SkipError::NotHaltedOn(position))?;
+        if self.checkpoints.iter().any(|checkpoint| checkpoint.cutoff >= position) {
+            Err(SkipError::Checkpointed(position))
+        } else if omission.may_lose_updates && !accepts_loss {
+            Err(SkipError::WouldLose(position, omission.reason.clone()))
+        } else {
+            Ok(omission)
+        }
+    }
+
+    /// Why the cluster has halted, unless what it halted on has since been skipped.
+    pub fn halt_in_force(&self) -> Option<&Halt> {
+        let is_skipped = |(position, _): &(Position, Omission)| self.skipped.contains_key(position);
+        self.halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped))
+    }
+
     /// Takes the next record into account.
     pub fn apply(&mut self, position: Position, record: ControlRecord) {
         self.position = position;
@@ -143,7 +190,12 @@ impl ControlState {
                     self.commit(Checkpoint { epoch, base, head, cutoff });
                 }
             }
-            ControlRecord::Halt { epoch, reason } if epoch == current => self.halted = Some(reason),
+            ControlRecord::Halt { epoch, halt } if epoch == current => self.halted = Some(halt),
+            ControlRecord::Skip { position, accepts_loss } => {
+                if let Ok(omission) = self.may_skip(position, accepts_loss) {
+                    self.skipped.insert(position, Omission { is_accepted: true, ..omission.clone() });
+                }
+            }
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
                 self.term = term;
                 self.coordinator = Some(coordinator);
@@ -198,6 +250,28 @@ mod tests {
         let state =
             fold([claim(1, 0), declare(1, 1, 5), declare(1, 2, 6), declare(1, 1, 5), claim(2, 0), declare(1, 3, 9)]);
         assert_eq!((state.declared.superstep, state.declared.cutoff), (2, 6));
+    }
+
+    #[test]
+    fn only_the_position_that_halted_the_cluster_is_skipped_and_no_update_is_lost_unasked() {
+        let halt = |may_lose_updates| {
+            let omission = Omission { reason: String::new(), may_lose_updates, is_accepted: false };
+            ControlRecord::Halt { epoch: 1, halt: Halt { reason: String::new(), unreadable: Some((7, omission)) } }
+        };
+        let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss };
+        let checkpoint = |cutoff| ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff };
+        for (records, is_skipped) in [
+            (vec![halt(false), skip(7, false)], true),
+            (vec![checkpoint(6), halt(true), skip(7, true), claim(2, 0)], true),
+            (vec![halt(true), skip(7, false)], false),
+            (vec![halt(false), skip(8, true)], false),
+            (vec![skip(7, true), halt(false)], false),
+            (vec![halt(true), claim(2, 0), skip(7, true)], false),
+            (vec![checkpoint(7), halt(true), skip(7, true)], false),
+        ] {
+            let state = fold([claim(1, 0)].into_iter().chain(records.clone()));
+            assert_eq!(state.skipped.len(), usize::from(is_skipped), "{records:?}");
+        }
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tidewater_model::hash::Map;
 use super::quarantine::{Offence, Quarantine};
 use super::roll::Roll;
 use crate::protocol::{Heartbeat, Trouble};
-use crate::{ControlState, Member};
+use crate::{ControlState, Halt, Member};
 
 /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
 const GATHERING: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ const RECOVERY_MAX: Duration = Duration::from_secs(300);
 pub(super) enum Decision {
     Wait,
     Claim { members: Vec<Member>, reason: String },
-    Halt(String),
+    Halt(Halt),
 }
 
 #[derive(Debug)]
@@ -73,12 +73,13 @@ impl Membership {
             self.quarantine.disregard(elapsed);
         }
         if state.halted.is_none()
-            && let Some((_, trouble)) = self.troubles(state).find(|(_, trouble)| trouble.is_fatal)
+            && let Some(halt) = self.troubles(state).find_map(|(_, trouble)| trouble.halt.clone())
         {
-            return Decision::Halt(trouble.reason.clone());
+            return Decision::Halt(*halt);
         }
 
-        let is_held = state.halted.is_some() && !current(state).iter().any(|member| self.roll.has_restarted(member));
+        let is_held =
+            state.halt_in_force().is_some() && !current(state).iter().any(|member| self.roll.has_restarted(member));
         let fault = self.fault(state, now);
         let members = self.choose(state, now);
         let growth = || (members.len() > current(state).len()).then(|| format!("{} workers are ready", members.len()));

@@ -154,9 +154,9 @@ impl Shared {
                     control.propose(&self.claim(epoch + 1, members, reason)).await?;
                     backoff.note_attempt(runtime.now());
                 }
-                Decision::Halt(reason) => {
-                    tracing::error!("the cluster has stopped: {reason}");
-                    control.propose(&ControlRecord::Halt { epoch, reason }).await?;
+                Decision::Halt(halt) => {
+                    tracing::error!("the cluster has stopped: {}", halt.reason);
+                    control.propose(&ControlRecord::Halt { epoch, halt }).await?;
                 }
             }
         }

@@ -138,7 +138,7 @@ impl Shared {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
             claimed: state.epoch.clone(),
-            halted: state.halted.clone(),
+            halted: state.halt_in_force().map(|halt| halt.reason.clone()),
             control_position: state.position,
         })
     }

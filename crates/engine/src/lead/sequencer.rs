@@ -13,6 +13,7 @@ use crate::sources::Sources;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AdmittedChunk {
     pub chunk: BulkChunk,
+    pub position: Position,
     /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
     repeats: Vec<RangeInclusive<u64>>,
 }
@@ -88,7 +89,7 @@ impl Sequencer {
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
             self.stream_time = self.stream_time.max(chunk.latest.unwrap_or(0));
-            AdmittedChunk { chunk, repeats }
+            AdmittedChunk { chunk, position: self.position, repeats }
         })
     }
 

@@ -50,7 +50,10 @@ impl Lead {
             }
             NextWave::Gathering(until) => {
                 let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
-                more.await.transpose()?;
+                // A failure is left for the next superstep, so that this one shows what came before it.
+                if let Some(Err(_)) = more.await {
+                    self.host.runtime.sleep(until.saturating_sub(self.host.runtime.now())).await;
+                }
                 self.take_helping();
             }
             NextWave::Applying => {}
@@ -79,6 +82,7 @@ impl Lead {
         let Some(is_memory_full) = self.previous.as_ref().map(|summary| summary.is_memory_full) else {
             return self.await_declared_records().await;
         };
+        self.intake.check()?;
         while !self.pacing.wants_superstep(self.migration_cap(), self.host.runtime.now()) {
             let news = race(self.intake.wait(Position::MAX), self.desk.wait().map(Ok));
             if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
@@ -128,7 +132,7 @@ impl Lead {
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
             Record::Bulk(_) => chunks < worker_count,
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
-            Record::Advance(_) | Record::Source(_) => true,
+            Record::Advance(_) | Record::Source(_) | Record::Omitted(_) => true,
         };
         while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
             self.sequencer.reach(logged.position, logged.checksum);
@@ -145,6 +149,7 @@ impl Lead {
                 }
                 Record::Source(change) => self.sequencer.change_source(change),
                 Record::Advance(time) => self.sequencer.advance(time),
+                Record::Omitted(_) => {}
             }
         }
         let times = time_before..self.sequencer.stream_time();

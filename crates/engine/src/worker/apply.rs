@@ -10,7 +10,7 @@
 use tidewater_graph::{End, Place, Remainder};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
-use tidewater_model::{BulkChunk, Change, Edge};
+use tidewater_model::{Change, Edge, Omission};
 
 use super::laps::{Laps, Pace};
 use super::run::Run;
@@ -73,7 +73,7 @@ impl Run {
     async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<Drafts, EpochError> {
         let mut updates = Drafts::default();
         if let Some(admitted) = assignment {
-            let edges = fetch_chunk(&self.shared.host, &admitted.chunk).await?;
+            let edges = fetch_chunk(&self.shared.host, admitted).await?;
             admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.members.len()));
         }
         Ok(updates)
@@ -149,10 +149,13 @@ impl Run {
 }
 
 /// Waits out an outage of the store, which a new epoch would only meet again. A chunk is part of the log, so one that
-/// is missing or damaged is as grave as a changed record.
-async fn fetch_chunk(host: &Host, chunk: &BulkChunk) -> Result<Vec<Edge>, EpochError> {
+/// is missing or damaged is as grave as a damaged record.
+async fn fetch_chunk(
+    host: &Host,
+    AdmittedChunk { chunk, position, .. }: &AdmittedChunk,
+) -> Result<Vec<Edge>, EpochError> {
     let key = chunk.key();
-    let lost = |reason: String| EpochError::LogChanged(format!("it needs the import {key}, but {reason}"));
+    let lost = |reason: String| EpochError::Unreadable(*position, Omission::of_chunk(chunk, reason));
     loop {
         match host.store.get(&key).await {
             Ok(object) => return chunk.unpack(&object).map_err(|error| lost(error.to_string())),

@@ -150,7 +150,7 @@ impl Shared {
         };
         self.status.with(|status| {
             if status.control.epoch_number() == epoch.number {
-                status.trouble = Some(Trouble { reason: error.to_string(), suspect, is_fatal: error.is_fatal() });
+                status.trouble = Some(Trouble { reason: error.to_string(), suspect, halt: error.halt().map(Box::new) });
             }
         });
     }

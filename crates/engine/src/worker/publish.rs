@@ -13,15 +13,19 @@ use crate::results::{Footprint, Published};
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
-    pub(super) fn address_results(&mut self) -> Outbox {
+    pub(super) fn address_results(&mut self) -> Result<Outbox, EpochError> {
         let mut outbox = Outbox::of(Lane::Owners, self.holdings().with_copies(&self.backups));
         for (computation, number) in self.computations.iter_mut().zip(0..) {
-            let (Publication { rows, ranks }, mut ranking) = (computation.take_publication(), Drafts::default());
+            let (Publication { rows, ranks, misfit }, mut ranking) =
+                (computation.take_publication(), Drafts::default());
+            if let Some(misfit) = misfit {
+                return Err(EpochError::Misfit { program: computation.schema().name.clone(), misfit });
+            }
             ranks.iter().for_each(|change| ranking.write(self.epoch.ranking_home(), change));
             outbox.post(Lane::Rows(number), rows.with_copies(&self.backups));
             outbox.post(Lane::Ranks(number), ranking.with_copies(&self.backups));
         }
-        outbox
+        Ok(outbox)
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.

@@ -35,7 +35,7 @@ impl Run {
 
     /// Sends the changed results to their homes, and with them every worker's books, which must balance.
     async fn account(&mut self, agenda: &Agenda) -> Result<(Arc<Summary>, Inbox), EpochError> {
-        let mut outbox = self.address_results();
+        let mut outbox = self.address_results()?;
         self.tidy();
         self.save(agenda);
         self.report(&mut outbox);

@@ -6,8 +6,9 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement};
-use tidewater_engine::{self as engine, ControlState, Pin, Wanted};
+use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped};
+use tidewater_engine::{self as engine, ControlError, ControlState, Pin, Wanted};
+use tidewater_model::Omission;
 
 use crate::http::Upload;
 use crate::refusal::Refusal;
@@ -79,6 +80,32 @@ pub async fn migration(
     change_orders(&shared, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
+/// Skip the record on which the cluster has halted
+///
+/// That position counts as empty from then on: in every recovery, in the log's export, and so in backups.
+#[utoipa::path(post, path = "/v1/admin/skip", tag = "Administration", request_body = Skip,
+    responses((status = OK, description = "All that has been skipped", body = Vec<Skipped>)),
+)]
+pub async fn skip(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Vec<Skipped>>, Refusal> {
+    let Skip { position, accept_loss } = body.json(&headers).await?;
+    let control = shared.reader(ORDER_LIMIT).await?.control();
+    shared.audit.record(&caller, vec![Deed::Skip { position, accept_loss }]).await?;
+    let outcome = in_time(control.skip(position, accept_loss)).await?;
+    outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    Ok(Json(control.read(skipped)))
+}
+
+pub fn skipped(state: &ControlState) -> Vec<Skipped> {
+    let describe =
+        |(position, Omission { reason, may_lose_updates, .. })| Skipped { position, reason, may_lose_updates };
+    state.skipped.clone().into_iter().map(describe).collect()
+}
+
 /// Recompute everything from scratch, and compare
 ///
 /// A check for graphs too large for one machine. Results pause as in a recovery, and nothing may be written meanwhile.
@@ -98,8 +125,13 @@ pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recompu
 }
 
 async fn change_orders(shared: &Shared, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
-    let orders =
-        tokio::time::timeout(ORDER_LIMIT, shared.reader(ORDER_LIMIT).await?.control().change_orders(change)).await;
-    let orders = orders.map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?;
-    Ok(Json(describe(&orders.map_err(Refusal::unavailable)?)))
+    Ok(Json(describe(&in_time(shared.reader(ORDER_LIMIT).await?.control().change_orders(change)).await?)))
+}
+
+/// The control log's clients wait through any outage, and a request should not.
+pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> Result<T, Refusal> {
+    let outcome = tokio::time::timeout(ORDER_LIMIT, work).await;
+    outcome
+        .map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?
+        .map_err(Refusal::unavailable)
 }

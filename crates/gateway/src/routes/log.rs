@@ -2,22 +2,25 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::State;
 use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::BytesMut;
 use futures::FutureExt;
 use serde::Deserialize;
-use tidewater_api::{BINARY, Wanted};
-use tidewater_host::{Entry, LogReader, Store};
+use tidewater_api::{BINARY, LogEnd, Wanted};
+use tidewater_engine::Control;
+use tidewater_host::{Entry, LogReader};
+use tidewater_model::Position;
 use tidewater_model::export::frame_length;
-use tidewater_model::{Position, Record};
 use utoipa::IntoParams;
 
+use super::admin::in_time;
 use crate::budget::Account;
 use crate::entries::next_entry;
+use crate::exported_log::ExportedLog;
 use crate::http::Query;
 use crate::limits::{LOG_PIECE_BYTES, Resource};
 use crate::refusal::Refusal;
@@ -33,14 +36,15 @@ pub struct Extent {
     /// Leave out the records up to this position, to carry on with a download that broke.
     #[serde(default)]
     after: u64,
-    /// The last position to include. A superstep must have reached it.
+    /// The last position to include. The log must have reached it.
     cutoff: u64,
 }
 
 /// Export the log
 ///
 /// For `tidewater verify`. The records in order, each as its length (four bytes, the lowest first) and its
-/// bytes. A bulk record is followed by its chunk, framed the same way.
+/// bytes. A bulk record is followed by its chunk, framed the same way. A position that was skipped, or cannot be
+/// read, has a record that says so instead. It needs no worker, so it works on a cluster that has halted.
 #[utoipa::path(get, path = "/v1/log", tag = "Administration", params(Extent),
     responses((status = OK, description = "The records", content_type = "application/vnd.tidewater")),
 )]
@@ -52,23 +56,47 @@ pub async fn log(
     version: Version,
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
-    shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
+    let control = caught_up(&shared).await?;
+    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > shared.host.updates.end().await? {
+        shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
+    }
+    let exported = control.read(ExportedLog::new);
     let lease = account.take(Resource::Exports, 1)?;
     let mut reader = shared.host.updates.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
     shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
     let body = stream(lease, async move |outlet| match first {
-        Some(first) => send_records(&shared, first, reader, cutoff, &outlet).await,
+        Some(first) => send_records(&shared, &exported, first, reader, cutoff, &outlet).await,
         None => Ok(()),
     });
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
+}
+
+/// Where the log ends
+///
+/// For `tidewater backup`. It needs no worker either.
+#[utoipa::path(get, path = "/v1/log/end", tag = "Administration",
+    responses((status = OK, description = "Its last position", body = LogEnd)),
+)]
+pub async fn end(State(shared): State<Arc<Shared>>) -> Result<Json<LogEnd>, Refusal> {
+    let known = caught_up(&shared).await?.read(|state| Some((state.epoch.clone()?, state.declared.cutoff)));
+    let (epoch, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
+    Ok(Json(LogEnd { position: shared.host.updates.end().await?.max(declared), window_s: epoch.settings.window }))
+}
+
+/// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
+async fn caught_up(shared: &Shared) -> Result<&Control, Refusal> {
+    let (control, end) = (shared.reader(Wanted::LATEST.wait()).await?.control(), shared.host.control.end().await?);
+    in_time(control.until(|state| (state.position >= end).then_some(()))).await?;
+    Ok(control)
 }
 
 /// Records that are at hand leave together. A record may be a few hundred bytes, and to send each alone wakes several
 /// threads, on cores that supersteps need.
 async fn send_records(
     shared: &Shared,
+    exported: &ExportedLog,
     mut entry: Entry,
     mut reader: Box<dyn LogReader>,
     cutoff: Position,
@@ -76,15 +104,16 @@ async fn send_records(
 ) -> Result<(), Refusal> {
     let mut piece = BytesMut::new();
     loop {
-        piece.extend(length_of(&entry.payload)?);
-        piece.extend_from_slice(&entry.payload);
-        if let Record::Bulk(chunk) = Record::decode(&entry.payload).map_err(Refusal::unavailable)? {
-            let object = shared.store().await?.get(&chunk.key()).await?;
+        let position = entry.position;
+        let (record, object) = exported.frames(entry, shared.store().await?).await?;
+        piece.extend(length_of(&record)?);
+        piece.extend_from_slice(&record);
+        if let Some(object) = object {
             piece.extend(length_of(&object)?);
             outlet.send(piece.split().freeze()).await?;
             outlet.send(object).await?;
         }
-        if entry.position == cutoff {
+        if position == cutoff {
             return outlet.send(piece.freeze()).await;
         }
         let at_hand = if piece.len() < LOG_PIECE_BYTES { reader.next().now_or_never() } else { None };

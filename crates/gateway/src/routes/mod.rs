@@ -72,6 +72,8 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
         .route_layer(needs(Role::Writer));
     let admins = OpenApiRouter::new()
         .routes(routes!(log::log))
+        .routes(routes!(log::end))
+        .routes(routes!(admin::skip))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
         .routes(routes!(admin::recompute))

@@ -47,6 +47,7 @@ pub enum Deed<'a> {
     Request { route: &'a str, requests: u64, answer_bytes: u64 },
     Administer { route: &'a str },
     Export { table: &'a str, superstep: Superstep },
+    Skip { position: Position, accept_loss: bool },
     ExportLog { cutoff: Position },
     Retire { worker: &'a str, retired: bool },
     CapMigration { bytes_per_s: Option<u64> },

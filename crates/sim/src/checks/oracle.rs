@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_model::{Position, Record};
+use tidewater_model::{Omission, Position, Record};
 use tidewater_programs::{Row, row};
 use tidewater_reference::{Graph, Program, Snapshot};
 
@@ -16,6 +16,7 @@ use crate::world::Logged;
 pub(crate) struct Oracle {
     log: Vec<Logged>,
     objects: BTreeMap<String, Bytes>,
+    skipped: BTreeMap<Position, Omission>,
     graph: Graph,
     position: Position,
     truth: Truth,
@@ -39,13 +40,17 @@ impl Oracle {
     pub(crate) fn new(cluster: &Cluster) -> Self {
         let graph = Graph::new(cluster.setup.lock().settings.window);
         let (log, objects) = (cluster.world.updates.records(), cluster.history.objects.lock().clone());
-        Self { log, objects, truth: Truth::of(&graph), graph, position: 0 }
+        Self { log, objects, skipped: cluster.control().skipped, truth: Truth::of(&graph), graph, position: 0 }
     }
 
     pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
         if cutoff > self.position {
-            for logged in &self.log[self.position as usize..cutoff as usize] {
-                let record = Record::decode(&logged.payload).expect("clients send sound records");
+            for (logged, position) in self.log[self.position as usize..cutoff as usize].iter().zip(self.position + 1..)
+            {
+                let record = match self.skipped.get(&position) {
+                    Some(omission) => Record::Omitted(omission.clone()),
+                    None => Record::decode(&logged.payload).expect("clients send sound records"),
+                };
                 let edges = match &record {
                     Record::Bulk(chunk) => chunk.unpack(&self.objects[&chunk.key()]).expect("and sound chunks"),
                     _ => Vec::new(),

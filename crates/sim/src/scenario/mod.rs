@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::drills::{health, nodes, readers, storage, time};
+use self::drills::{health, nodes, programs, readers, storage, time};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -62,6 +62,10 @@ pub enum Scenario {
     ChangedLog,
     /// A missing import halts the cluster
     LostImport,
+    /// A record that cannot be read halts the cluster until it is skipped
+    SkippedRecord,
+    /// A value that does not fit its column halts the cluster, with no loop of crashes
+    Misfit,
     /// With the log trimmed, a dead store and a damaged checkpoint lose nothing
     OnlyCopy,
     /// A wiped control log is refused
@@ -102,6 +106,8 @@ impl Scenario {
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::ChangedLog => storage::changed_log(load).await,
             Self::LostImport => storage::lost_import(load).await,
+            Self::SkippedRecord => storage::skipped_record(load).await,
+            Self::Misfit => programs::misfit(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,
             Self::WipedControlLog => storage::wiped_control_log(load).await,
             Self::SlowListing => storage::slow_listing(load).await,

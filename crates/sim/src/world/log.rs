@@ -66,7 +66,8 @@ impl Ledger {
         change(&mut self.records.lock());
     }
 
-    fn push(&self, world: &World, payload: Bytes) -> Position {
+    /// Appends at once, whatever it is.
+    pub(crate) fn push(&self, world: &World, payload: Bytes) -> Position {
         self.records.lock().push(Logged { at: world.now(), payload });
         self.grown.notify(usize::MAX);
         world.activity.notify(usize::MAX);

@@ -232,7 +232,7 @@ async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mu
     }
     if how == Verification::Full {
         let verdict = verify::verify(client, Wanted::LATEST).await?;
-        if !verdict.is_exact() {
+        if verdict.is_wrong() {
             bail!("{verdict}");
         }
         passed(verdict.to_string());

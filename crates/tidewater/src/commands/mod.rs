@@ -18,6 +18,7 @@ mod restore;
 mod retire;
 mod rings;
 mod simulate;
+mod skip;
 mod status;
 mod token;
 mod up;
@@ -52,10 +53,15 @@ pub enum Command {
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
     Verify(verify::Arguments),
-    /// Copy every update of a running cluster to a file
+    /// Copy every update of a cluster, running or halted, to a file
     Backup(backup::Arguments),
     /// Put a backup into a new cluster, straight into its log and store
     Restore(Box<restore::Arguments>),
+    /// Have a halted cluster go on without the record that it cannot read
+    ///
+    /// That position of the log then counts as empty for ever: in every recovery, in backups and in `verify`. So first
+    /// try to put back what is missing and restart a worker, and take a backup.
+    Skip(skip::Arguments),
     /// Take a worker out of a cluster
     Retire(retire::Arguments),
     /// Pause, cap or resume the movement of vertices
@@ -98,6 +104,7 @@ impl Command {
             Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),
             Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
+            Self::Skip(arguments) => block_on(skip::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

@@ -36,6 +36,9 @@ pub async fn run(Arguments { file, shared }: Arguments) -> Result<()> {
     let mut backup = Backup::open(&file)?.1;
     for position in 1..=cutoff {
         let LogEntry { record, bytes, object } = backup.next()?;
+        if let Record::Omitted(omission) = &record {
+            println!("Position {position} was left out of this backup: {}.", omission.reason);
+        }
         if position <= present {
             ensure!(reader.next().await?.payload == bytes, "this cluster holds other updates; restore to a new one");
             continue;

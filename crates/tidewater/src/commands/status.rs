@@ -41,9 +41,14 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
     };
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");
     let window = |seconds: u32| humantime::format_duration(Duration::from_secs(seconds.into())).to_string();
+    let skipped = status.skipped.iter().map(|skipped| {
+        let loss = if skipped.may_lose_updates { " (updates may be lost)" } else { "" };
+        format!("; position {} is skipped{loss}", skipped.position)
+    });
+    let skipped = skipped.format("");
     listing([
         ("state", state),
-        ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms", status.superstep_ms)),
+        ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms{skipped}", status.superstep_ms)),
         ("graph", format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))),
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),

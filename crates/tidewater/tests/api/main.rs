@@ -5,6 +5,7 @@ mod alerts;
 mod backup;
 mod commands;
 mod feeds;
+mod halts;
 mod inquiries;
 mod monitoring;
 mod pressure;

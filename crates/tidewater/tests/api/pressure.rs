@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
-use tidewater_engine::ControlRecord;
-use tidewater_harness::{Node, Process};
+use tidewater_engine::{ControlRecord, Halt};
+use tidewater_harness::Node;
 use tidewater_model::BulkChunk;
 use tidewater_storage::{LogSpec, open_log};
 
@@ -97,21 +97,7 @@ async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
 
 #[tokio::test]
 async fn a_halted_cluster_says_why() {
-    // `up` ends when its cluster halts, so the nodes are started by hand, as they are on separate machines.
-    let mut cluster = Cluster::start(BINARY, &["--workers", "1"]);
-    cluster.supervisor().stop();
-    let coordinator =
-        format!("127.0.0.1:{}", cluster.gateways()[0].rsplit(':').next().unwrap().parse::<u16>().unwrap() + 2);
-    let [first, second] = [0, 1].map(|number| cluster.gateways()[number].trim_start_matches("http://"));
-    let roles = [["coordinator", "--listen", &coordinator], ["worker", "--dir", "disk"]];
-    let _nodes =
-        Vec::from_iter(roles.into_iter().chain([first, second].map(|at| ["gateway", "--listen", at])).map(|role| {
-            Process::spawn(
-                Command::new(BINARY).args(role).args(["--config", "tidewater.toml"]).current_dir(cluster.dir()),
-            )
-        }));
-    await_position(&cluster, 0).await;
-
+    let cluster = start(&["--workers", "1"]).await;
     let logs = LogSpec::Folder(cluster.dir().join("data/log"));
     let control = open_log(&logs, "control", &tokio::runtime::Handle::current()).unwrap();
     loop {
@@ -119,8 +105,10 @@ async fn a_halted_cluster_says_why() {
         if status["halted"] == "the log has changed" {
             break;
         }
-        let halt =
-            ControlRecord::Halt { epoch: status["epoch"].as_u64().unwrap(), reason: "the log has changed".into() };
+        let halt = ControlRecord::Halt {
+            epoch: status["epoch"].as_u64().unwrap(),
+            halt: Halt { reason: "the log has changed".into(), unreadable: None },
+        };
         control.append(halt.encode()).await.unwrap();
     }
     post_rows(&cluster, "a,1,flag,1,,,").await.assert_refused(503, "halted: the log has changed");

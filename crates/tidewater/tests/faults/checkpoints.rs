@@ -8,7 +8,7 @@ use tidewater_audit::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
 use crate::site::{hold_still, with_credentials};
-use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent};
+use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent, get};
 
 /// What becomes of a file's bytes, given those of another. Nothing means that it is deleted.
 type Rot = fn(Vec<u8>, &[u8]) -> Option<Vec<u8>>;
@@ -73,7 +73,9 @@ fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
     workers.iter().for_each(hold_still);
     files(&trial.cluster.dir().join("data/store")).into_iter().for_each(|file| drop(fs::remove_file(file)));
     workers.iter().for_each(Node::wipe);
-    assert!(!trial.cluster.supervisor().wait().success(), "the cluster did not halt");
+    let unreached = format!("{}/v1/status?min_cutoff={}&wait_ms=0", trial.cluster.gateways()[0], u64::MAX);
+    wait_for("a halt", || get(&unreached).err().filter(|refusal| refusal.contains("the cluster has halted")));
+    assert!(trial.cluster.supervisor().stop().success());
     assert_eq!(trial.abandon(), [Check::Progress]);
 }
 

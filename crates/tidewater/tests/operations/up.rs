@@ -121,7 +121,12 @@ async fn a_log_that_lost_updates_is_shown() {
     extend_and_check(&cluster.client(), 0).await;
     assert!(cluster.supervisor().stop().success());
     std::fs::remove_dir_all(cluster.dir().join("data/log/updates")).unwrap();
-    assert_stops(&mut cluster, &["--workers", "2"], "the update log is not what it was");
+    cluster.resume(&["--workers", "2"]);
+    let words = "the cluster has halted: the update log is not what it was";
+    wait_for("a halt", || cluster.supervisor().output().contains(words).then_some(()));
+    let once = cluster.client().with_patience(std::time::Duration::ZERO);
+    let refusal = once.status(Wanted::LATEST).await.unwrap_err();
+    assert!(refusal.to_string().contains(words), "{refusal}");
 }
 
 #[track_caller]

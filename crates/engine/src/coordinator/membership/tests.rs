@@ -45,7 +45,8 @@ impl Scene {
 
     fn give_up(&mut self, name: char, suspect: Option<char>, is_fatal: bool) {
         self.worker(name).epoch = self.state.epoch_number();
-        self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), is_fatal });
+        let halt = is_fatal.then(|| Box::new(Halt { reason: "no".into(), unreadable: None }));
+        self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), halt });
     }
 
     /// Hears these workers for some seconds. Returns the members of each epoch that was claimed.
@@ -63,7 +64,7 @@ impl Scene {
         let epoch = self.state.epoch_number();
         match self.membership.decide(&self.state, self.now) {
             Decision::Wait => return None,
-            Decision::Halt(reason) => self.state.apply(0, ControlRecord::Halt { epoch, reason }),
+            Decision::Halt(halt) => self.state.apply(0, ControlRecord::Halt { epoch, halt }),
             Decision::Claim { members, .. } => {
                 let claim = Epoch {
                     number: epoch + 1,
@@ -75,7 +76,11 @@ impl Scene {
                 self.state.apply(0, ControlRecord::Claim(Arc::new(claim)));
             }
         }
-        self.state.halted.clone().or(Some(current(&self.state).iter().map(|member| &*member.name).collect()))
+        self.state
+            .halted
+            .clone()
+            .map(|halt| halt.reason)
+            .or(Some(current(&self.state).iter().map(|member| &*member.name).collect()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_engine::{ControlRecord, Wanted};
+use tidewater_engine::{ControlRecord, SkipError, Wanted};
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 
@@ -87,10 +87,55 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     cluster.write(&GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
     world.sleep(A_WHILE).await;
     let (halted, words) = (cluster.control().halted, chunk.key());
-    require!("halts", halted.as_ref().is_some_and(|reason| reason.contains(&words)), "it says {halted:?}");
+    require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
     world.witness.warnings.lock().retain(|warning| !warning.contains(&words));
     world.store.objects.lock().insert(chunk.key(), object);
     Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
+    recovery(load).await
+}
+
+/// A record or a chunk cannot be read. The cluster halts on it, across a restart too, until that position is skipped.
+/// The decision then holds through recoveries that replay it, even though the chunk has come back.
+pub(crate) async fn skipped_record(load: &Load) -> Verdict {
+    let (cluster, world, kind) = (&load.cluster, &load.cluster.world, load.cluster.world.dice().u8(..4));
+    warm_up(load).await?;
+    let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new("lost").expect("it is a valid name"), 0, &[edge]);
+    let sound = Record::Bulk(chunk.clone()).encode();
+    let payload = match kind {
+        0 => "hello".into(),
+        1 => sound.slice(..sound.len() - 1),
+        _ => sound,
+    };
+    if kind == 2 {
+        world.store.objects.lock().insert(chunk.key(), object.slice(1..));
+    }
+    let position = world.updates.push(world, payload);
+    let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
+    for _ in 0..2 {
+        load.during(world.sleep(A_WHILE)).await;
+        let halt = cluster.control().halted;
+        require!("halts", halt.clone().and_then(|halt| Some(halt.unreadable?.0)) == Some(position), "it says {halt:?}");
+        restart().await;
+    }
+    world.sleep(A_WHILE).await;
+    if kind == 0 {
+        let wanted = Wanted { min_superstep: 0, min_cutoff: position - 1, wait: A_WHILE };
+        let outcome = cluster.read(GATEWAYS[0], Question::Vertex(1), wanted).await;
+        require!("halts", outcome.is_ok(), "what came before the record is not served");
+    }
+
+    let outcomes = [cluster.skip(position + 1, true).await, cluster.skip(position, false).await];
+    let is_careful = matches!(outcomes, [Err(SkipError::NotHaltedOn(_)), _]) && outcomes[1].is_ok() == (kind == 0);
+    require!("skips", is_careful && cluster.skip(position, true).await.is_ok(), "it says {outcomes:?}");
+    world.store.objects.lock().insert(chunk.key(), object);
+    progress(load, GATEWAYS[0]).await?;
+    world
+        .witness
+        .warnings
+        .lock()
+        .retain(|warning| !warning.contains(&format!("position {position} of the update log")));
+    restart().await;
     recovery(load).await
 }
 

@@ -12,7 +12,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use tidewater_engine::{Catalog, Control, ControlState};
@@ -124,7 +124,7 @@ async fn operate(
     let roster = supervisor.roster();
     tokio::select! {
         error = supervisor.run() => Err(error),
-        outcome = watch_for_halt(&control, old_epoch) => outcome,
+        outcome = report_halts(&control, old_epoch) => outcome,
         outcome = keep_reporting(folder, &gateways, roster, kafka.as_ref()) => outcome,
     }
 }
@@ -148,10 +148,15 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     Ok(())
 }
 
-/// Ends when the cluster halts. No process dies then, so only the control log tells.
-async fn watch_for_halt(control: &Control, old_epoch: u64) -> Result<Infallible> {
-    let reason = control.until(|state| state.halted.clone().filter(|_| state.epoch_number() > old_epoch)).await?;
-    bail!("the cluster has halted: {reason}")
+/// No process dies when the cluster halts, so only the control log tells. The nodes stay up: they still answer reads,
+/// and an operator needs the gateways for a backup and for a way on.
+async fn report_halts(control: &Control, mut reported_epoch: u64) -> Result<Infallible> {
+    loop {
+        let halt = |state: &ControlState| Some((state.epoch_number(), state.halted.clone()?));
+        let (epoch, halt) = control.until(|state| halt(state).filter(|(epoch, _)| *epoch > reported_epoch)).await?;
+        tracing::error!("the cluster has halted: {}", halt.reason);
+        reported_epoch = epoch;
+    }
 }
 
 async fn listening(addresses: &[SocketAddr]) -> Result<()> {

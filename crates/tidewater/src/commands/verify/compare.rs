@@ -6,6 +6,7 @@ use indicatif::HumanCount;
 use itertools::{EitherOrBoth, Itertools};
 use rayon::prelude::*;
 use serde::Serialize;
+use tidewater_model::Position;
 use tidewater_reference::Snapshot;
 
 use super::observed::{Observed, padded};
@@ -21,22 +22,33 @@ pub struct Verdict {
     pub checked: Vec<String>,
     /// Those that have no reference to compare with.
     pub unchecked: Vec<String>,
+    /// The positions of the log that an operator had left out, and that the comparison lacks too.
+    pub skipped: Vec<Position>,
     /// One line for each table that is wrong.
     pub differences: Vec<String>,
 }
 
 impl Verdict {
-    /// Whether everything that was compared is equal.
+    /// Whether anything that was compared differs.
+    pub fn is_wrong(&self) -> bool {
+        !self.differences.is_empty()
+    }
+
+    /// Whether everything was compared, and is equal.
     pub fn is_exact(&self) -> bool {
-        self.differences.is_empty()
+        !self.is_wrong() && self.unchecked.is_empty() && self.skipped.is_empty()
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { superstep, cutoff, vertices, edges, .. } = *self;
-        let (word, vertices, edges) =
-            (if self.is_exact() { "exact" } else { "WRONG" }, HumanCount(vertices), HumanCount(edges));
+        let (vertices, edges) = (HumanCount(vertices), HumanCount(edges));
+        let word = match (self.is_exact(), self.is_wrong()) {
+            (true, _) => "exact",
+            (_, true) => "WRONG",
+            _ => "only PARTLY checked, with no difference found",
+        };
         write!(formatter, "Superstep {superstep} (cutoff {cutoff}) is {word}. ")?;
         write!(formatter, "Compared {vertices} vertices and their owners, {edges} edges")?;
         self.checked.iter().try_for_each(|name| write!(formatter, ", all of {name}"))?;
@@ -44,11 +56,14 @@ impl fmt::Display for Verdict {
         self.unchecked
             .iter()
             .try_for_each(|name| write!(formatter, "\n  not checked, for want of a reference: {name}"))?;
+        self.skipped
+            .iter()
+            .try_for_each(|position| write!(formatter, "\n  skipped in the log: position {position}"))?;
         self.differences.iter().try_for_each(|difference| write!(formatter, "\n  {difference}"))
     }
 }
 
-pub fn compare(graph: &Snapshot, mut observed: Observed) -> Verdict {
+pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed) -> Verdict {
     let edges = graph.edges().iter().map(|edge| ((edge.src, edge.dst), (edge.weight, edge.time)));
     let held = observed.owners.iter().map(|&(id, _)| (id, ())).collect();
     observed.owners.par_sort_unstable();
@@ -72,6 +87,7 @@ pub fn compare(graph: &Snapshot, mut observed: Observed) -> Verdict {
         edges: graph.edges().len() as u64,
         checked,
         unchecked: observed.unchecked,
+        skipped,
         differences: differences.into_iter().flatten().collect(),
     }
 }
@@ -129,6 +145,15 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_called_exact_if_any_of_it_was_left_out() {
+        let (graph, observed) = honest();
+        let with_own_program = Observed { unchecked: vec!["hops".into()], ..observed.clone() };
+        for verdict in [compare(&graph, vec![3], observed), compare(&graph, Vec::new(), with_own_program)] {
+            assert!(!verdict.is_wrong() && !verdict.to_string().contains("exact"), "{verdict}");
+        }
+    }
+
+    #[test]
     fn every_kind_of_fault_is_found() {
         type Fault = fn(&mut Observed);
         let faults: [(Fault, &str); 11] = [
@@ -145,12 +170,12 @@ mod tests {
             (|it| it.programs[0].ranking.truncate(1), "ring list: 1 wrong; 2 is missing"),
         ];
         let (graph, observed) = honest();
-        assert!(compare(&graph, observed.clone()).is_exact());
+        assert!(compare(&graph, Vec::new(), observed.clone()).is_exact());
         for (fault, expected) in faults {
             let mut observed = observed.clone();
             fault(&mut observed);
-            let verdict = compare(&graph, observed);
-            assert!(!verdict.is_exact() && verdict.to_string().contains(expected), "{expected}: {verdict}");
+            let verdict = compare(&graph, Vec::new(), observed);
+            assert!(verdict.is_wrong() && verdict.to_string().contains(expected), "{expected}: {verdict}");
         }
     }
 }

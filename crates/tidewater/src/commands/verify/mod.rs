@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let verdict = verify(&client, Wanted::including(arguments.min_cutoff)).await?;
     arguments.output.print(&verdict, ToString::to_string)?;
-    ensure!(verdict.is_exact(), "superstep {} is not what the log says it should be", verdict.superstep);
+    ensure!(!verdict.is_wrong(), "superstep {} is not what the log says it should be", verdict.superstep);
     Ok(())
 }
 
@@ -77,8 +77,8 @@ pub async fn verify(client: &Client, wanted: Wanted) -> Result<Verdict> {
     let client = client.with_patience(PATIENCE);
     // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
     let observed = observe(&client, &status.programs, wanted).await?;
-    let graph = replay(&client, &status, observed.stamp.cutoff).await?;
-    Ok(spawn_blocking(move || compare::compare(&graph, observed)).await?)
+    let (graph, skipped) = replay(&client, &status, observed.stamp.cutoff).await?;
+    Ok(spawn_blocking(move || compare::compare(&graph, skipped, observed)).await?)
 }
 
 /// A recovery ends every pin, so a download that was cut short begins again with a new one. Nothing else is retried.
@@ -100,8 +100,8 @@ async fn observe(client: &Client, programs: &[ProgramInfo], wanted: Wanted) -> R
     }
 }
 
-/// The graph as of `cutoff`, from the log alone.
-async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Snapshot> {
+/// The graph as of `cutoff`, from the log alone, and the positions that operators have skipped in it.
+async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<(Snapshot, Vec<Position>)> {
     let (sender, mut receiver) = mpsc::channel::<Vec<(Record, Vec<Edge>)>>(2);
     let mut graph = Graph::new(status.window_s);
     let snapshot = spawn_blocking(move || {
@@ -111,8 +111,13 @@ async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Sn
         graph.snapshot()
     });
     let mut log = client.log(cutoff).await.context("cannot read the log")?;
-    let (mut records, mut updates) = (Vec::new(), 0);
+    let (mut records, mut updates, mut position, mut skipped) = (Vec::new(), 0, 0, Vec::new());
     while let Some((record, chunk_edges)) = log.next_record().await.context("cannot read the log")? {
+        position += 1;
+        if let Record::Omitted(omission) = &record {
+            ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
+            skipped.push(position);
+        }
         updates += record.updates().max(1);
         records.push((record, chunk_edges));
         if updates >= UPDATES_PER_HANDOVER {
@@ -122,7 +127,7 @@ async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<Sn
     }
     sender.send(records).await?;
     drop(sender);
-    Ok(snapshot.await?)
+    Ok((snapshot.await?, skipped))
 }
 
 fn reference_for(program: &ProgramInfo) -> Option<Program> {
@@ -135,7 +140,8 @@ async fn recompute(client: &Client, cutoff: Position, name: Option<&str>, out: &
     let found = named.or(status.programs.first().filter(|_| name.is_none()));
     let program =
         found.and_then(reference_for).context("name a program that this cluster runs and that has a reference")?;
-    let graph = replay(client, &status, cutoff).await?;
+    let (graph, skipped) = replay(client, &status, cutoff).await?;
+    skipped.iter().for_each(|position| println!("Position {position} of the log was skipped, and is left out."));
     let results = spawn_blocking(move || program.run(&graph)).await?;
     let write = || {
         let mut file = BufWriter::new(File::create(out)?);

@@ -1,0 +1,35 @@
+//! A position of the update log whose record, or the chunk that it names, cannot be read.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+use crate::BulkChunk;
+use crate::format::FormatError;
+
+/// What is known of a record that cannot be read. As a [`Record`](crate::Record) it stands in for that one and changes
+/// nothing, so that exports and backups keep every position, and say for ever what they lack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omission {
+    /// Why, for people to read.
+    pub reason: String,
+    /// False only for a record that Tidewater never wrote, and so never acknowledged.
+    pub may_lose_updates: bool,
+    /// Whether an operator has decided to go on without it.
+    pub is_accepted: bool,
+}
+
+impl Omission {
+    /// Of a record that does not decode.
+    pub fn of_record(error: &FormatError) -> Self {
+        let may_lose_updates = !matches!(error, FormatError::Foreign(_));
+        Self { reason: error.to_string(), may_lose_updates, is_accepted: false }
+    }
+
+    /// Of a chunk whose object is missing or damaged.
+    pub fn of_chunk(chunk: &BulkChunk, error: impl Display) -> Self {
+        let BulkChunk { source, seq, rows, .. } = chunk;
+        let reason = format!("it needs the import {} ({rows} rows of {source}, from {seq}), but {error}", chunk.key());
+        Self { reason, may_lose_updates: true, is_accepted: false }
+    }
+}
