@@ -4,11 +4,10 @@
 . "$(dirname "$0")/common.sh"
 
 seconds=${1:-3600} subscribers=${SUBSCRIBERS:-1000000} rate=${RATE:-25000}
-# The stream replaces a subscriber's edges in 15 updates, not counting repeat calls, which are a fifth of it. With a
-# window of 15, an edge that is called again leaves by the stream's own expiry, and most others by the window.
-window=$((15 * subscribers / rate))
-# The window drops the base graph at once, so the graph takes one window to fill, and placement a little longer.
-warm_up=$((window * 3 / 2))
+# With a fifth more calls than usual, a week of stream time is about 20 calls a subscriber.
+week=$((20 * subscribers / rate))
+# The first week replaces the base graph, and placement takes a little longer to follow.
+warm_up=$((week * 3 / 2))
 # What follows is judged in thirds, and each needs a minute to have figures of every kind.
 seconds_min=$((warm_up + (warm_up > 180 ? warm_up : 180)))
 if ((seconds < seconds_min)); then
@@ -18,7 +17,7 @@ python3 -m venv "$RESULTS/venv"
 "$RESULTS/venv/bin/pip" install --quiet --disable-pip-version-check matplotlib
 
 rm -f "$RESULTS"/soak.*
-start --workers "${WORKERS:-6}" --log kafka --window "${window}s"
+start --workers "${WORKERS:-6}" --log kafka --window 7d
 python3 "$here/soak/attend.py" "$TIDEWATER" "$RESULTS" "$seconds" "$SEED" &
 attendant=$!
 # Only running jobs are signalled: the number of one that has ended may belong to another process by now.

@@ -1,20 +1,25 @@
 //! The graph that a run should leave, without holding it:
 //! the base's fingerprint, corrected for what the stream touched.
 
+use std::fmt;
+
 use rayon::prelude::*;
 use tidewater_client::Status;
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Time, VertexId};
-use tidewater_workload::{Share, World};
+use tidewater_model::{Change, Edge, VertexId, Window};
+use tidewater_workload::World;
 
 use crate::fingerprint::slices;
 use crate::plan::History;
+use crate::windowed::Remains;
 use crate::{Error, Fingerprint, Plan};
 
-/// What a cluster without a window should hold once it has the base graph and every update of a plan.
+/// What a cluster should hold once it has the base graph and every update of a plan.
 pub struct Expected {
     pub(crate) world: World,
     graph: Fingerprint,
+    /// With a window, how many of the edges have calls that end at different turns.
+    repeated_edges: Option<u64>,
     /// Whether each subscriber who has ever been flagged still is.
     pub(crate) flags: Map<VertexId, bool>,
 }
@@ -30,27 +35,32 @@ struct Touched {
     /// Whether the calls in the base graph, if any, are gone.
     has_expired: bool,
     weight: u32,
-    time: Time,
 }
 
 impl Touched {
     fn add(&mut self, edge: Edge) {
-        (self.weight, self.time) = (self.weight.saturating_add(edge.weight), self.time.max(edge.time));
+        self.weight = self.weight.saturating_add(edge.weight);
     }
 }
 
 impl Expected {
-    /// Replays the plan's stream, a lane to a core. Time and memory grow with the updates, not with the edges.
-    pub fn after(plan: &Plan, base: Fingerprint) -> Result<Self, Error> {
-        let lanes: Vec<_> =
-            Share::WHOLE.split(plan.writers).map(|lane| plan.history(lane)).collect::<Result<_, _>>()?;
-        let flagged: Vec<_> = slices().flat_map_iter(|slice| plan.world.flags(slice)).collect();
-        let (mut graph, mut flags) = (base, Map::from_iter(flagged.into_iter().map(|id| (id, true))));
-        for effect in lanes.into_par_iter().map(replay).collect::<Vec<_>>() {
+    /// Replays the plan's stream, a lane to a core. Memory grows with the updates, not with the edges. So does time, if
+    /// there is no window and the base's fingerprint is given.
+    pub fn after(plan: &Plan, base: Option<Fingerprint>) -> Result<Self, Error> {
+        let (world, lanes) = (plan.world.clone(), plan.lanes()?.into_par_iter());
+        let flagged: Vec<_> = slices().flat_map_iter(|slice| world.flags(slice)).collect();
+        let mut flags = Map::from_iter(flagged.into_iter().map(|id| (id, true)));
+        if let Some(window) = world.model().window {
+            let Remains { graph, repeated_edges, flags: changed } = Remains::after(plan, Window::new(window))?;
+            flags.extend(changed);
+            return Ok(Self { world, graph, repeated_edges: Some(repeated_edges), flags });
+        }
+        let mut graph = base.unwrap_or_else(|| Fingerprint::of_base(&world));
+        for effect in lanes.map(replay).collect::<Vec<_>>() {
             graph = graph + effect.graph;
             flags.extend(effect.flags);
         }
-        Ok(Self { world: plan.world.clone(), graph, flags })
+        Ok(Self { world, graph, repeated_edges: None, flags })
     }
 
     /// Compares the graph's fingerprint with the cluster's.
@@ -60,6 +70,16 @@ impl Expected {
             return Ok(());
         }
         Err(Error::Wrong(format!("its edges and their checksum are {found}, and it was sent {}", self.graph)))
+    }
+}
+
+impl fmt::Display for Expected {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} edges", self.graph.edges)?;
+        self.repeated_edges.into_iter().try_for_each(|repeated| {
+            let percent = 100.0 * repeated as f64 / self.graph.edges.max(1) as f64;
+            write!(formatter, ", of which {percent:.0}% have calls in several steps of the window")
+        })
     }
 }
 
@@ -82,21 +102,21 @@ fn replay(mut lane: History) -> Effect {
         }
         Some(edge)
     }));
-    let after = touched.into_iter().map(|((src, dst), it)| Edge { src, dst, weight: it.weight, time: it.time });
+    let after = touched.into_iter().map(|((src, dst), it)| Edge { src, dst, weight: it.weight, time: 0 });
     Effect { graph: Fingerprint::of(after.filter(|edge| edge.weight > 0)) - before, flags }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
     use tidewater_reference::{Graph, Snapshot};
-    use tidewater_workload::{Model, Traffic};
+    use tidewater_workload::{Model, Share, Traffic};
 
     use super::*;
     use crate::plan::tests::plan;
 
     /// The same graph, the slow way.
     pub fn held_in_full(plan: &Plan) -> Snapshot {
-        let mut graph = Graph::new(None);
+        let mut graph = Graph::new(plan.world.model().window);
         plan.world.base(Share::WHOLE).for_each(|edge| graph.change(Change::Insert(edge)));
         plan.world.flags(Share::WHOLE).into_iter().for_each(|id| graph.change(Change::Flag(id)));
         let history = Share::WHOLE.split(plan.writers).flat_map(|lane| plan.history(lane).unwrap());
@@ -109,12 +129,32 @@ pub(crate) mod tests {
         let short = || plan(Model { repeats: 0.3, ..Model::new(100_000, 2) }, 10_000.0, 2);
         let (flash_crowd, relocation) = ("0.1@0+1".parse().ok(), "0.1@1+4".parse().ok());
         let eventful = Plan { traffic: Traffic { flash_crowd, relocation, ..short().traffic }, ..short() };
-        for plan in [short(), eventful, plan(Model { repeats: 0.5, ..Model::new(10_000, 2) }, 20_000.0, 10)] {
-            let (expected, full) =
-                (Expected::after(&plan, Fingerprint::of_base(&plan.world)).unwrap(), held_in_full(&plan));
+        let windowed = |window, seconds| Plan {
+            traffic: Traffic { rate: 20_000.0, ..eventful.traffic },
+            ..plan(Model { window: Some(window), ..Model::new(10_000, 2) }, 20_000.0, seconds)
+        };
+        let windowed = [windowed(7 * 86_400, 0), windowed(7 * 86_400, 2), windowed(10, 20)];
+        let long = plan(Model { repeats: 0.5, ..Model::new(10_000, 2) }, 20_000.0, 10);
+        for plan in [short(), eventful, long].into_iter().chain(windowed) {
+            let (expected, full) = (Expected::after(&plan, None).unwrap(), held_in_full(&plan));
             assert_eq!(expected.graph, Fingerprint::of(full.edges().iter().copied()));
             let mut flags = full.vertices().iter().zip(full.flagged());
             assert!(flags.all(|(id, is_flagged)| expected.flags.get(id).unwrap_or(&false) == is_flagged));
+        }
+    }
+
+    #[test]
+    fn under_a_window_the_graph_stays_level_with_no_expiries() {
+        let model = Model { window: Some(7 * 86_400), ..Model::new(20_000, 6) };
+        // A week is about 16 calls a subscriber.
+        for seconds in [0, 1, 4, 15] {
+            let plan = plan(model, 50_000.0, seconds);
+            assert!(
+                plan.lanes().unwrap().into_iter().flatten().all(|sent| !matches!(sent.change, Change::Expire { .. }))
+            );
+            let expected = Expected::after(&plan, None).unwrap();
+            let (edges, repeated) = (expected.graph.edges as f64, expected.repeated_edges.unwrap() as f64);
+            assert!((7.3..8.3).contains(&(edges / 20_000.0)) && (0.4..0.6).contains(&(repeated / edges)), "{expected}");
         }
     }
 }

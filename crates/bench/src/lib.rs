@@ -21,6 +21,7 @@ mod sampled;
 mod session;
 mod shared;
 mod table;
+mod windowed;
 mod writers;
 
 pub use expected::Expected;

@@ -35,6 +35,11 @@ impl Plan {
         self.earlier.iter().map(|run| run.duration).sum()
     }
 
+    /// Every lane's [history](Plan::history).
+    pub(crate) fn lanes(&self) -> Result<Vec<History>, InvalidWorkload> {
+        Share::WHOLE.split(self.writers).map(|lane| self.history(lane)).collect()
+    }
+
     /// One lane, from the start of the first run to the end of this one.
     pub(crate) fn history(&self, lane: Share) -> Result<History, InvalidWorkload> {
         let offset_s = self.offset().as_secs_f64();

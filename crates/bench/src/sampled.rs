@@ -192,7 +192,7 @@ mod tests {
 
     async fn check(model: Model, count: u32) {
         let plan = plan(model, 20_000.0, 2);
-        let (expected, full) = (Expected::after(&plan, Fingerprint::default()).unwrap(), held_in_full(&plan));
+        let (expected, full) = (Expected::after(&plan, Some(Fingerprint::default())).unwrap(), held_in_full(&plan));
         let mut lists = Map::<VertexId, Map<VertexId, u64>>::default();
         for edge in full.edges() {
             for (end, other) in [(edge.src, edge.dst), (edge.dst, edge.src)] {

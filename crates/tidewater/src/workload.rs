@@ -55,9 +55,10 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn world(&self) -> Result<World> {
+    /// With a window, edges leave by that and not by expiries.
+    pub fn world(&self, window: Option<u32>) -> Result<World> {
         let Self { subscribers, seed, sparse, repeats, movers, joiners, ring_life, .. } = *self;
-        Ok(World::new(Model { subscribers, seed, sparse, repeats, movers, joiners, ring_weeks: ring_life })?)
+        Ok(World::new(Model { subscribers, seed, sparse, repeats, movers, joiners, ring_weeks: ring_life, window })?)
     }
 
     pub fn traffic(&self) -> Result<Traffic> {

@@ -62,6 +62,15 @@ fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
 }
 
 #[test]
+fn weeks_of_calls_pass_through_a_window_and_a_fault() {
+    let ports = Ports::reserve();
+    let options = "--workers 3 --window 7d --rate 50000 --duration 4 --faults kill:worker@2";
+    let report = bench(&format!("--port {} {options}", ports.at(0))).unwrap();
+    assert!(report["verified"][0].as_str().unwrap().contains("have calls in several steps"), "{report}");
+    assert!(report["verified"][1].as_str().unwrap().contains("exact"), "{report}");
+}
+
+#[test]
 fn a_cluster_that_cannot_start_says_why() {
     let ports = Ports::reserve();
     let _taken = std::net::TcpListener::bind(("127.0.0.1", ports.at(0))).unwrap();

@@ -8,19 +8,20 @@ use std::collections::VecDeque;
 use std::iter::StepBy;
 use std::ops::Range;
 
-use tidewater_model::{Change, Edge};
+use tidewater_model::{Change, Edge, Time};
 
 use crate::cell::Contents;
 use crate::dice::{Dice, Purpose};
 use crate::people::{Moment, Person};
 use crate::ties::Tie;
+use crate::timetable::Timetable;
 use crate::{START_TIME, Share, World};
 
 const DELAYS_MAX: usize = 256;
 const VISITS_PER_DELAY_MAX: f64 = 512.0;
 
 /// One lane of changes. Every expiry is of a live edge, and every insert is of a new one unless it is a repeat call.
-/// It ends only if there are more lanes than people and this one has nobody.
+/// With a window there are only calls and flags. It ends only if there are more lanes than people and this one has nobody.
 pub struct Changes {
     world: World,
     lane: Share,
@@ -59,7 +60,7 @@ impl Changes {
             },
             due: Vec::new().into_iter(),
             repeats: Dice::new(model.seed, Purpose::Repeats).of(lane.index().into()),
-            yesterday: Moment::BASE,
+            yesterday: world.start(),
             relocation: None,
             ties: Default::default(),
             contents: Default::default(),
@@ -73,6 +74,11 @@ impl Changes {
     /// Call it on every lane.
     pub fn relocate(&mut self, share: f64) {
         assert!(self.relocation.is_none(), "one relocation at a time");
+        if self.world.timetable.is_some() {
+            // They call from where they now are, and their old ties fade from the window.
+            self.yesterday.relocated = share;
+            return;
+        }
         let all = self.lane.of(self.world.model().subscribers);
         let visited = all.len() - self.waiting.len();
         self.relocation = Some(Relocation { share, cells: self.waiting.clone().chain(all.take(visited)) });
@@ -81,6 +87,12 @@ impl Changes {
     /// Whether a relocation still has cells to visit. Its last changes trail off among the ordinary ones that follow.
     pub fn is_relocating(&self) -> bool {
         self.relocation.is_some()
+    }
+
+    /// With a window, the time that the visits have reached.
+    pub(crate) fn stream_time(&self) -> Option<Time> {
+        let waiting = self.waiting.len() as f64 / self.lane.of(self.world.model().subscribers).len() as f64;
+        Some(self.world.timetable?.time(self.yesterday.day + 1, 1.0 - waiting))
     }
 
     /// A part of the base graph that has every edge which the changes so far can have touched.
@@ -108,9 +120,36 @@ impl Changes {
             self.yesterday.day += 1;
         }
         let person = self.waiting.next()?;
-        let changes = self.visit(person, self.yesterday, Moment { day: self.yesterday.day + 1, ..self.yesterday });
-        self.call_again(person, changes);
+        let today = Moment { day: self.yesterday.day + 1, ..self.yesterday };
+        if let Some(timetable) = self.world.timetable {
+            self.call_for_a_day(person, today, timetable);
+        } else {
+            let changes = self.visit(person, self.yesterday, today);
+            self.call_again(person, changes);
+        }
         Some(())
+    }
+
+    /// Queues a day's calls on all of a cell's edges, and the flags that change.
+    fn call_for_a_day(&mut self, person: Person, today: Moment, timetable: Timetable) {
+        let [old, new] = &mut self.contents;
+        self.world.fill(person, today, false, &mut self.ties, new);
+        for &edge in &new.edges {
+            for _ in 0..timetable.calls(edge, today.day) {
+                let wait = self.repeats.below(self.delayed.delays());
+                self.delayed.push(Change::Insert(Edge { weight: 1, time: START_TIME, ..edge }), wait);
+            }
+        }
+        let World { ties, rings, .. } = &self.world;
+        if let Some(ring) =
+            rings.in_cell(person, today.day - 1).filter(|&it| rings.in_cell(person, today.day) != Some(it))
+        {
+            old.clear();
+            rings.fill(ring, ties, old);
+            let flags =
+                old.flags.iter().copied().map(Change::Unflag).chain(new.flags.iter().copied().map(Change::Flag));
+            flags.for_each(|change| self.delayed.push(change, 0));
+        }
     }
 
     /// Queues what differs in a cell between two moments, and says how many changes that was.

@@ -25,6 +25,7 @@ pub(crate) enum Purpose {
     Traffic,
     Bursts,
     Reads,
+    Calls,
 }
 
 /// A SplitMix64 sequence.

@@ -6,6 +6,7 @@
 //! A tie lasts seven days, and the first day is no different from any other, so the graph's statistics never drift.
 //!
 //! A day is a unit of churn and not of time: it lasts as long as the stream takes to visit every cell.
+//! For a cluster with a [window](Model::window), the stream has each day's calls instead, and no expiries.
 //!
 //! ```
 //! use tidewater_workload::{Model, Share, World};
@@ -30,6 +31,7 @@ mod rings;
 mod shuffle;
 mod stream;
 mod ties;
+mod timetable;
 mod world;
 
 pub use changes::Changes;

@@ -26,12 +26,24 @@ pub struct Model {
     pub joiners: f64,
     /// How many weeks a fraud ring lasts before another takes its place.
     pub ring_weeks: f64,
+    /// The seconds of the cluster's window, if edges are to leave by that. Then a week of churn takes one window of
+    /// stream time, every insert is one call, and `repeats` multiplies the calls by 1 / (1 - `repeats`).
+    pub window: Option<Time>,
 }
 
 impl Model {
     /// The usual model at some size.
     pub const fn new(subscribers: u32, seed: u64) -> Self {
-        Self { subscribers, seed, sparse: false, repeats: 0.0, movers: 0.035, joiners: 0.035, ring_weeks: 1.0 }
+        Self {
+            subscribers,
+            seed,
+            sparse: false,
+            repeats: 0.0,
+            movers: 0.035,
+            joiners: 0.035,
+            ring_weeks: 1.0,
+            window: None,
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), InvalidWorkload> {
@@ -39,6 +51,7 @@ impl Model {
         within("the share of repeat calls", self.repeats, 0.0..=0.99)?;
         within("the share of movers", self.movers, 0.0..=1.0)?;
         within("the share of joiners", self.joiners, 0.0..=1.0)?;
+        within("the window's seconds", self.window.unwrap_or(1).into(), 1.0..=1e8)?;
         within("a ring's lifetime in weeks", self.ring_weeks, 0.1..=1e6)
     }
 }

@@ -195,7 +195,7 @@ impl Stream {
 
     /// The number and time of the record that is sent next. Lateness changes only these, so expiries stay true.
     fn stamp(&mut self, at: Duration) -> (u64, Time) {
-        let time = START_TIME.saturating_add(at.as_secs() as Time);
+        let time = self.changes.stream_time().unwrap_or(START_TIME.saturating_add(at.as_secs() as Time));
         if self.dice.chance(self.traffic.late) {
             let free = at + Duration::from_secs_f64(self.dice.exponential(LATE_SECONDS_MEAN));
             self.stuck.insert((free, self.next_seq), time);

@@ -8,7 +8,8 @@ use crate::cell::Contents;
 use crate::dice::{Dice, Purpose};
 use crate::people::{FIRST_DAY, Moment, Person};
 use crate::rings::Rings;
-use crate::ties::Ties;
+use crate::ties::{Tie, Ties};
+use crate::timetable::{BASE_DAYS, Timetable};
 use crate::{Changes, InvalidWorkload, Model, Share, Stream, Traffic};
 
 /// The population that a [`Model`] describes. It takes about a megabyte at any size, and clones share that.
@@ -17,13 +18,20 @@ pub struct World {
     model: Model,
     pub(crate) ties: Arc<Ties>,
     pub(crate) rings: Arc<Rings>,
+    /// Only with a window.
+    pub(crate) timetable: Option<Timetable>,
 }
 
 impl World {
     /// Lays out the towns and hubs.
     pub fn new(model: Model) -> Result<Self, InvalidWorkload> {
         model.check()?;
-        Ok(Self { model, ties: Arc::new(Ties::new(&model)), rings: Arc::new(Rings::new(&model)) })
+        Ok(Self {
+            model,
+            ties: Arc::new(Ties::new(&model)),
+            rings: Arc::new(Rings::new(&model)),
+            timetable: Timetable::new(&model),
+        })
     }
 
     /// What it was made from.
@@ -37,6 +45,7 @@ impl World {
     }
 
     /// One slice of the graph before the stream. No edge appears twice, in this slice or in another.
+    /// But with a window, an edge has a row for each day on which it was called, and those rows follow each other.
     pub fn base(&self, slice: Share) -> impl Iterator<Item = Edge> + Send + use<> {
         self.base_of(slice.of(self.model.subscribers))
     }
@@ -46,25 +55,56 @@ impl World {
         mut cells: Cells,
     ) -> impl Iterator<Item = Edge> + use<Cells> {
         let world = self.clone();
-        let (mut ties, mut contents) = (Vec::new(), Contents::default());
+        let (mut ties, mut contents, mut edges) = (Default::default(), Contents::default(), Vec::new());
         std::iter::from_fn(move || {
-            while contents.edges.is_empty() {
+            while edges.is_empty() {
                 let person = cells.next()?;
-                contents.clear();
-                world.ties.draw(&mut world.ties.caller(person), Moment::BASE, &[], &mut ties);
-                ties.iter().for_each(|tie| contents.add_tie(&world.ties, person, tie));
-                if let Some(ring) = world.rings.in_cell(person, FIRST_DAY) {
-                    world.rings.fill(ring, &world.ties, &mut contents);
+                let Some(timetable) = world.timetable else {
+                    world.fill(person, Moment::BASE, false, &mut ties, &mut contents);
+                    edges.append(&mut contents.edges);
+                    continue;
+                };
+                for day in BASE_DAYS {
+                    world.fill(person, Moment { day, ..Moment::BASE }, day > BASE_DAYS.start, &mut ties, &mut contents);
+                    let time = timetable.time(day, f64::from(person) / f64::from(world.model.subscribers));
+                    let calls =
+                        contents.edges.iter().map(|&edge| Edge { weight: timetable.calls(edge, day), time, ..edge });
+                    edges.extend(calls.filter(|calls| calls.weight > 0));
                 }
+                edges.sort_unstable();
             }
-            contents.edges.pop()
+            edges.pop()
         })
+    }
+
+    /// Replaces `contents` with all that a cell holds. It is less work if `ties` were last used for the day before.
+    pub(crate) fn fill(
+        &self,
+        person: Person,
+        moment: Moment,
+        follows: bool,
+        ties: &mut [Vec<Tie>; 2],
+        contents: &mut Contents,
+    ) {
+        ties.reverse();
+        let [today, yesterday] = ties;
+        self.ties.draw(&mut self.ties.caller(person), moment, if follows { yesterday } else { &[] }, today);
+        contents.clear();
+        today.iter().for_each(|tie| contents.add_tie(&self.ties, person, tie));
+        if let Some(ring) = self.rings.in_cell(person, moment.day) {
+            self.rings.fill(ring, &self.ties, contents);
+        }
+    }
+
+    /// The state of the world as the stream starts.
+    pub(crate) fn start(&self) -> Moment {
+        Moment { day: if self.timetable.is_some() { BASE_DAYS.end - 1 } else { FIRST_DAY }, ..Moment::BASE }
     }
 
     /// One slice of the subscribers who are flagged before the stream.
     pub fn flags(&self, slice: Share) -> Vec<VertexId> {
         let mut contents = Contents::default();
-        for ring in slice.of(self.model.subscribers).filter_map(|person| self.rings.in_cell(person, FIRST_DAY)) {
+        for ring in slice.of(self.model.subscribers).filter_map(|person| self.rings.in_cell(person, self.start().day)) {
             contents.edges.clear();
             self.rings.fill(ring, &self.ties, &mut contents);
         }

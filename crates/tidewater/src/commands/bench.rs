@@ -27,6 +27,10 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
     "Use this running cluster, and fill it with synthetic data, instead of starting one. Give several gateways, \
      separated by commas. If it runs on this machine, give its --dir too, to see its CPU and memory"
 )))]
+#[command(mut_arg("window", |window| window.help(
+    "Give the cluster this window, as in 7d. A cluster that has one is sent only calls, spread over days that pass as \
+     fast as the rate allows, and its edges leave by the window"
+)))]
 pub struct Arguments {
     /// How long the stream lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
@@ -110,7 +114,8 @@ struct Outcome {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let plan = arguments.plan()?;
+    // Made before any cluster is started, to refuse bad options early.
+    let plan = arguments.plan(None)?;
     if arguments.fingerprint_only {
         println!("{}", Fingerprint::of_base(&plan.world));
         return Ok(());
@@ -124,11 +129,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 "--url names a cluster that is running, so options for starting one do not apply"
             );
             let listing = arguments.cluster.dir.as_ref().map(|dir| dir.join(up::REPORT_FILE));
-            return measure(&arguments, &plan, arguments.connection.client()?, listing).await;
+            return measure(&arguments, arguments.connection.client()?, listing).await;
         }
         let scratch = scratch.insert(Scratch::start(&arguments.cluster)?);
         let ((_, client), listing) = (scratch.ready().await?, scratch.listing());
-        scratch.during(measure(&arguments, &plan, client, Some(listing))).await
+        scratch.during(measure(&arguments, client, Some(listing))).await
     };
     let outcome = tokio::select! {
         biased;
@@ -142,10 +147,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 impl Arguments {
-    fn plan(&self) -> Result<Plan> {
+    fn plan(&self, window: Option<u32>) -> Result<Plan> {
         let seconds = |count: u32| Duration::from_secs(count.into());
         let plan = Plan {
-            world: self.workload.world()?,
+            world: self.workload.world(window)?,
             traffic: self.workload.traffic()?,
             duration: seconds(self.duration),
             earlier: self.after.clone(),
@@ -161,16 +166,17 @@ impl Arguments {
     }
 }
 
-async fn measure(arguments: &Arguments, plan: &Plan, client: Client, listing: Option<PathBuf>) -> Result<()> {
+async fn measure(arguments: &Arguments, client: Client, listing: Option<PathBuf>) -> Result<()> {
     // A cluster that refuses is at least there, which one at a mistyped address never will be.
     if let Err(error @ ClientError::Unreachable { .. }) = client.status(Wanted::LATEST).await {
         return Err(error.into());
     }
     let client = client.with_patience(RECOVERY_PATIENCE);
     let status = client.status(Wanted::LATEST).await?.value;
+    let plan = &arguments.plan(status.window_s)?;
     ensure!(
-        status.window_s.is_none() || arguments.verify != Verification::Sampled,
-        "the generator does not know what a window drops, so --verify sampled needs a cluster without one"
+        status.window_s.is_none() || arguments.fingerprint.is_none(),
+        "what a window leaves of the graph depends on the stream, so --fingerprint needs a cluster without one"
     );
     ensure!(
         status.vertices == 0 || arguments.loaded || arguments.load_only.is_some(),
@@ -220,15 +226,12 @@ async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mu
         outcome.verified.push(what);
     };
     let Stamped { cutoff, value: status, .. } = client.status(Wanted::LATEST).await?;
-    if status.window_s.is_none() {
-        let plan = plan.clone();
-        let expect = move || Expected::after(&plan, fingerprint.unwrap_or_else(|| Fingerprint::of_base(&plan.world)));
-        let expected = spawn_blocking(expect).await??;
-        expected.check_graph(&status)?;
-        passed(format!("The graph's checksum is the generator's, over {} edges.", status.edges));
-        if how == Verification::Sampled && status.programs.iter().any(|program| program.name == MAIN_PROGRAM) {
-            passed(expected.check_sample(client, cutoff, samples).await?.to_string());
-        }
+    let plan = plan.clone();
+    let expected = spawn_blocking(move || Expected::after(&plan, fingerprint)).await??;
+    expected.check_graph(&status)?;
+    passed(format!("The graph's checksum is the generator's, over {expected}."));
+    if how == Verification::Sampled && status.programs.iter().any(|program| program.name == MAIN_PROGRAM) {
+        passed(expected.check_sample(client, cutoff, samples).await?.to_string());
     }
     if how == Verification::Full {
         let verdict = verify::verify(client, Wanted::LATEST).await?;

@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { out, duration, workload }: Arguments) -> Result<()> {
-    let (world, traffic) = (workload.world()?, workload.traffic()?);
+    let (world, traffic) = (workload.world(None)?, workload.traffic()?);
     let lanes = Share::WHOLE.split(SWITCHES).map(|lane| world.stream(traffic, lane)).collect::<Result<_, _>>()?;
     let Written { edges, flags, updates } = write_folder(&out, &world, lanes, Duration::from_secs(duration.into()))
         .with_context(|| format!("cannot write to {}", out.display()))?;

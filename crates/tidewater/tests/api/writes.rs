@@ -38,6 +38,24 @@ async fn a_refused_batch_changes_nothing_and_an_awkward_one_applies_exactly() {
 }
 
 #[tokio::test]
+async fn an_edge_weighs_only_the_calls_in_the_window_at_both_its_ends() {
+    const DAY: u32 = 86_400;
+    let cluster = start(&["--workers", "3", "--window", "7d", "--placement", "hash"]).await;
+    let time = |number: u32| 1_700_000_000 + number * 6 * DAY;
+    for number in 0..20 {
+        let calls = Vec::from_iter((1..10).map(|caller| insert(caller, 0, 1, time(number))));
+        apply(&cluster, &format!("day-{number}"), &calls).await;
+    }
+    let edges = edges(&cluster).await;
+    let contacts = get(&cluster, "/v1/subscribers/0/contacts").await.json();
+    assert_eq!(edges.len(), 9);
+    for (edge, contact) in edges.iter().zip(contacts["contacts"].as_array().unwrap()) {
+        assert!(edge[2] == 2 && u64::from(time(19)) - edge[3] < DAY.into(), "{edge:?}");
+        assert_eq!([&contact["id"], &contact["calls_received"], &contact["last_call"]], [edge[0], 2, edge[3]]);
+    }
+}
+
+#[tokio::test]
 async fn only_a_sound_chunk_that_is_in_the_store_can_be_logged() {
     let cluster = start(&["--workers", "2", "--window", "7s"]).await;
     let (client, source) = (cluster.client(), Source::new("bulk").unwrap());
