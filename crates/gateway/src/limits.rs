@@ -154,7 +154,7 @@ pub const EXPLANATION_TIES_MAX: usize = 250_000;
 /// What one token may add to the audit trail at once, which is about a million flags,
 pub const AUDIT_BURST_BYTES: u64 = 128 << 20;
 /// and from then on.
-pub const AUDIT_BYTES_PER_SECOND: u64 = 4 << 10;
+pub const AUDIT_BYTES_PER_SECOND: u64 = 16 << 10;
 /// How often the audit trail gets a caller's counts. A gateway that is killed loses this much of them.
 pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 /// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.
