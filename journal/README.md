@@ -22,7 +22,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
-| [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md) | The logs, and applying each update once |
+| [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |

@@ -20,7 +20,8 @@ in 0.04 s, and the saved state stays under 2 MiB.
 
 That was too short a test. A Roaring bitmap has an entry for every 65,536 ids, so 200,000 updates a second add eight million
 a month, and the lead saves them all within a superstep at every cut. Now a block that has filled up is kept only as its
-number, in a second bitmap (`283998b`), and a week at that rate saves in under a kilobyte. A source with gaps in its ids still grows.
+number, in a second bitmap (`283998b`), and a week at that rate saves in under a kilobyte. A source with gaps in its ids still grew,
+and [sources](sources.md) tells what replaced the bitmaps.
 
 One thing is given up. The lead must know stream time without reading the chunk, so it advances to the chunk's latest time
 even if that row was a repeat. For an import this is exact: the source is a hash of the rows, so a repeat has already had

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pytest
 from conftest import BINARY, PATIENCE, Cluster
 
-from tidewater import Client, Expire, Insert, Refused, Unreachable
+from tidewater import Client, Expire, Insert, Refused, RepeatsWarning, Unreachable
 
 LAST_ID = 2**64 - 1
 
@@ -22,13 +22,28 @@ def edges(client: Client) -> list[tuple[int, ...]]:
 
 def test_an_id_applies_once_and_a_bad_batch_not_at_all(cluster: Cluster) -> None:
     client = cluster.client()
-    for first_seq in (0, 0, 5_000):
-        cluster.client().write([Insert(0, LAST_ID, time=67)] * 25_000, source="switch", first_seq=first_seq)
+    calls = [Insert(0, LAST_ID, time=67)] * 25_000
+    assert cluster.client().write(calls, source="switch", first_seq=0).repeats == 0
+    for first_seq, repeats in [(0, 25_000), (5_000, 20_000)]:
+        with pytest.warns(RepeatsWarning, match=f"{repeats} of 25000"):
+            assert cluster.client().write(calls, source="switch", first_seq=first_seq).repeats == repeats
     with pytest.raises(Refused) as refusal:
         client.write([Insert(3, 4), Insert(3, 4, weight=0)])
     assert (refusal.value.status, refusal.value.row) == (422, 2)
     client.write([Insert(5, 6), Expire(5, 6)])
     assert edges(client) == [(0, LAST_ID, 30_000, 60)]
+
+
+def test_new_data_gets_new_ids_and_uses_up_no_sources_or_gaps(cluster: Cluster) -> None:
+    for dst in (2, 3, 4):
+        cluster.client().write([Insert(1, dst, time=60)])
+    client = cluster.client()
+    with pytest.raises(ValueError, match="first_seq"):
+        client.write([Insert(1, 5)], source="notebook")
+    client.close_source("switch", below=9)
+    assert edges(client) == [(1, dst, 1, 60) for dst in (2, 3, 4)]
+    reserved, switch = client.sources()
+    assert (reserved.gaps, reserved.repeats, switch.lowest_open) == (0, 0, 9)
 
 
 def test_writes_and_reads_go_on_through_the_loss_of_either_gateway(cluster: Cluster) -> None:
@@ -45,8 +60,9 @@ def test_frames_and_tables_go_in_and_come_out_whole(start: Callable[..., Cluster
     numbers = np.arange(25_000, dtype=np.uint64)
     when = pd.Timestamp("2026-01-01T01:00:00.9+01:00")
     frame = pd.DataFrame({"src": numbers, "dst": np.uint64(LAST_ID) - numbers, "time": when, "note": "ignored"})
-    for _ in range(2):
-        position = client.write_calls(frame, source="frame")
+    client.write_calls(frame, source="frame", first_seq=0)
+    with pytest.warns(RepeatsWarning):
+        position = client.write_calls(frame, source="frame", first_seq=0).position
     assert edges(client) == [(number, LAST_ID - number, 1, 1_767_225_600) for number in range(25_000)]
 
     table = client.export("edges")

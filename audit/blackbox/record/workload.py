@@ -61,6 +61,7 @@ class Lane:
         self.dice = random.Random(f"{seed}:lane:{lane}")
         self.source = f"switch-{lane}"
         self._unused, self._blocks = [], 0
+        self._marked_block, self._marked_gap = 0, None
         self._used, self._recent, self._flagged = [], deque(maxlen=2000), deque(maxlen=200)
 
     def batch(self, size):
@@ -73,6 +74,14 @@ class Lane:
             else:
                 rows.append(self._row(*self._update()))
         return rows
+
+    def closing(self):
+        """Now and then, once all rows so far are acknowledged: a number to close below, and a row with a closed id."""
+        if self._blocks <= self._marked_block + 20:
+            return None
+        # The next block of low numbers to begin gives the gap for the next time.
+        self._marked_block = (self._blocks + 4) // 5 * 5
+        return (self._blocks - 1) * 1000, [self.source, self._marked_gap, "flag", MASK - self._blocks, None, None, None]
 
     def flags(self, count):
         return [self._row(*self._flag()) for _ in range(count)]
@@ -93,8 +102,12 @@ class Lane:
     def _refill(self):
         """Numbers come out of order, with gaps, and from both ends of the range."""
         if not self._unused:
-            block = self.dice.sample(range(self._blocks * 1000, (self._blocks + 1) * 1000), 950)
-            self._unused = [MASK - seq for seq in block] if self._blocks % 5 == 4 else block
+            numbers, is_high = range(self._blocks * 1000, (self._blocks + 1) * 1000), self._blocks % 5 == 4
+            # Gaps at the high end cannot be closed, so they must stay within the source's budget.
+            block = self.dice.sample(numbers, 1000 if is_high and self._blocks > 2000 else 950)
+            self._unused = [MASK - seq for seq in block] if is_high else block
+            if self._blocks == self._marked_block:
+                self._marked_gap = min(set(numbers) - set(block))
             self._blocks += 1
 
     def _row(self, op, src, dst=None, weight=None, when=None):

@@ -41,6 +41,8 @@ class Writers:
                     rows, bad_row = lane.bad_batch()
                     self._attempt(dice, self._declare(rows, bad_row=bad_row), rows)
                 self.send(dice, lane.batch(size))
+                if not self.run.abandoned.is_set() and (closing := lane.closing()):
+                    self._close(self.run.urls[lane.lane % len(self.run.urls)], *closing)
             self.run.stopping.wait(max(0.001, due - time.monotonic()))
 
     def keep_time_and_import(self, rows_each):
@@ -96,6 +98,12 @@ class Writers:
         except subprocess.TimeoutExpired:
             seen["failure"] = "killed"
         return self._note(name, seen | {"end": time.monotonic()})
+
+    def _close(self, url, below, row):
+        """Neither request is recorded, so if the row with a closed id were applied, it would show as a stray flag."""
+        seen, _ = exchange(url, "POST", "/v1/sources/close", json.dumps({"source": row[0], "below": below}), timeout=3)
+        if seen["status"] == 200:
+            exchange(url, "POST", "/v1/updates", as_json([row]), timeout=3)
 
     def _declare(self, rows, bad_row=None):
         name = next(self._names)

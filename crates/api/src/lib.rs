@@ -6,6 +6,7 @@ mod health;
 mod inquiries;
 mod problem;
 mod reads;
+mod sources;
 mod status;
 mod timeline;
 mod writes;
@@ -19,6 +20,7 @@ pub use inquiries::{
 };
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
+pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
 pub use status::{ProgramInfo, Status, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{Acknowledgement, StoredChunk};

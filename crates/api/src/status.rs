@@ -30,6 +30,14 @@ pub struct Status {
     pub bytes_by_kind: BTreeMap<String, u64>,
     /// A checksum of all edges and their weights, which does not depend on placement.
     pub checksum: u64,
+    /// The updates that were skipped as seen, in the cluster's whole life.
+    pub repeats: u64,
+    /// How many sources there have been. `/v1/sources` lists them.
+    pub sources: u64,
+    /// The gaps in their ids.
+    pub gaps: u64,
+    /// How many of them have passed their budget of gaps.
+    pub sources_over_budget: usize,
     /// Counts the recoveries and changes of workers, from 1.
     pub epoch: u64,
     /// How many workers share the graph.

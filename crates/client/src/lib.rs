@@ -20,6 +20,7 @@ mod gateways;
 mod inquiries;
 mod log;
 mod reads;
+mod sources;
 mod writes;
 
 use std::sync::Arc;

@@ -60,7 +60,7 @@ impl Client {
         self.post_json("/v1/admin/recompute", &(), RECOMPUTATION_LIMIT).await
     }
 
-    async fn post_json<T: DeserializeOwned>(
+    pub(crate) async fn post_json<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl Serialize,

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
@@ -15,6 +16,7 @@ use tidewater_client::Client;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Source, Update};
 
 use crate::dead_letters::DeadLetters;
+use crate::gaps::Gaps;
 use crate::kafka::is_lasting;
 use crate::mapping::Flaw;
 use crate::{Error, Kafka, Mapping, persist};
@@ -46,6 +48,7 @@ impl CallFeed {
 
         let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
         let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
+        let mut gaps = Gaps::default();
         while let Some(arrived) = arrivals.next().await {
             let records = sift(arrived)?;
             let (mut calls, mut flawed) = (Vec::new(), Vec::new());
@@ -55,7 +58,7 @@ impl CallFeed {
                     Err(flaw) => flawed.push((record, flaw)),
                 }
             }
-            flawed.extend(self.write(client, calls).await?.into_iter().map(|record| (record, Flaw::Early)));
+            flawed.extend(self.write(client, calls, &mut gaps).await?.into_iter().map(|record| (record, Flaw::Early)));
             dead_letters.send(&flawed).await;
             if let Err(error) = self.commit(&consumer, &records) {
                 tracing::debug!("could not commit, so some records may be sent again: {error}");
@@ -82,13 +85,22 @@ impl CallFeed {
         Source::new(format!("kafka:{}:{partition}", self.source)).map_err(unfit)
     }
 
+    async fn close(&self, client: &Client, partition: i32, below: i64) -> Result<(), Error> {
+        let source = self.source_of(partition)?;
+        persist(|| client.close(source.clone(), below.cast_unsigned())).await?;
+        Ok(())
+    }
+
     /// Returns the records that the cluster will not take. All that it can object to in one call is a time too far
     /// ahead, and then it would object to every later time too.
     async fn write<'a>(
         &self,
         client: &Client,
         mut calls: Vec<(&'a OwnedMessage, Edge)>,
+        gaps: &mut Gaps,
     ) -> Result<Vec<&'a OwnedMessage>, Error> {
+        let due = gaps.due(calls.iter().map(|(record, _)| (record.partition(), record.offset())));
+        try_join_all(due.into_iter().map(|(partition, offset)| self.close(client, partition, offset))).await?;
         let mut refused = Vec::new();
         while !calls.is_empty() {
             let batch = self.batch(&calls)?;
@@ -97,6 +109,7 @@ impl CallFeed {
             let &(_, early) = row.and_then(|row| calls.get(row.checked_sub(1)?)).ok_or(error)?;
             refused.extend(calls.extract_if(.., |(_, call)| call.time >= early.time).map(|(record, _)| record));
         }
+        calls.iter().for_each(|(record, _)| gaps.note_written(record.partition(), record.offset()));
         Ok(refused)
     }
 

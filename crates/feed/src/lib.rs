@@ -6,6 +6,7 @@
 mod alerts;
 mod calls;
 mod dead_letters;
+mod gaps;
 mod kafka;
 mod mapping;
 

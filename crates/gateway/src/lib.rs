@@ -16,6 +16,7 @@ mod limits;
 mod metrics;
 mod parameters;
 mod parse;
+mod permits;
 mod pins;
 mod refusal;
 mod routes;

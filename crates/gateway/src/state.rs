@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::Wanted;
 use tidewater_engine::{
-    self as engine, Answer, ControlError, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
+    self as engine, Answer, ControlError, Health, Intent, Monitor, Present, ReadError, Reader, SharedStore, Summary,
 };
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
@@ -20,6 +20,7 @@ use crate::imports::Unapplied;
 use crate::limits::{CHUNK_CHECKS_MAX, WAIT_MAX};
 use crate::metrics::Metrics;
 use crate::parse::Clock;
+use crate::permits::Permits;
 use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::Audit;
@@ -45,6 +46,7 @@ pub struct Shared {
     pub timeline: Timeline,
     pub pins: Pins,
     pub shared_pins: SharedPins,
+    permits: Permits,
     admission: Mutex<Admission>,
     reader: SetOnce<Reader>,
     monitor: SetOnce<Monitor>,
@@ -65,6 +67,7 @@ impl Shared {
             metrics,
             pins: Pins::default(),
             shared_pins: SharedPins::default(),
+            permits: Permits::default(),
             admission: Mutex::default(),
             reader: SetOnce::new(),
             monitor: SetOnce::new(),
@@ -173,6 +176,11 @@ impl Shared {
     /// The reader, if it has connected.
     pub fn connected_reader(&self) -> Option<&Reader> {
         self.reader.get()
+    }
+
+    /// Refuses a write whose ids are not its sender's to use.
+    pub async fn permit(&self, intent: Intent) -> Result<(), Refusal> {
+        self.permits.ensure(intent, self.reader(START_WAIT).await?, &*self.host.updates).await
     }
 
     /// The admission of writes, brought up to date.

@@ -14,14 +14,16 @@ from .answers import (
     Ring,
     RingParts,
     Rings,
+    Source,
     Stamp,
     Status,
     Subscriber,
     Suspects,
+    Written,
     WrongClock,
 )
 from .client import Client
-from .errors import Refused, TidewaterError, Unreachable
+from .errors import Refused, RepeatsWarning, TidewaterError, Unreachable
 from .updates import Expire, Flag, Insert, Unflag, Update
 
 __all__ = [
@@ -45,9 +47,11 @@ __all__ = [
     "Profile",
     "Progress",
     "Refused",
+    "RepeatsWarning",
     "Ring",
     "RingParts",
     "Rings",
+    "Source",
     "Stamp",
     "Status",
     "Subscriber",
@@ -56,5 +60,6 @@ __all__ = [
     "Unflag",
     "Unreachable",
     "Update",
+    "Written",
     "WrongClock",
 ]

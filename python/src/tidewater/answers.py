@@ -34,6 +34,9 @@ class Status(Stamp, frozen=True):
     cut: float
     imbalance: float
     moves: int
+    repeats: int
+    sources: int
+    gaps: int
     bytes_sent: int
     epoch: int
     worker_count: int
@@ -46,6 +49,27 @@ class Status(Stamp, frozen=True):
     stream_time_advanced: bool
     present: int | None
     wrong_clocks: list[WrongClock]
+
+
+class Written(Struct, frozen=True):
+    """Where a write is in the log, and how many of its updates were skipped because their ids had been used.
+
+    That count takes in the client's own retries, and whatever others repeated under the same source meanwhile.
+    """
+
+    position: int
+    repeats: int
+
+
+class Source(Struct, frozen=True):
+    """A source: the name of the token that owns it, which of its ids are used, and how many updates repeated one."""
+
+    source: str
+    owner: str | None
+    lowest_open: int | None
+    highest: int | None
+    gaps: int
+    repeats: int
 
 
 class Subscriber(Stamp, frozen=True):

@@ -5,8 +5,8 @@ from __future__ import annotations
 import operator
 import os
 import threading
-import uuid
-from collections.abc import Iterable, Iterator, Sequence
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 
 import msgspec
@@ -14,7 +14,20 @@ import urllib3
 
 from ._gateways import Gateways, Query
 from .alerts import Event, _follow
-from .answers import Community, Contacts, Explanation, Found, Rings, Stamp, Status, Subscriber, Suspects
+from .answers import (
+    Community,
+    Contacts,
+    Explanation,
+    Found,
+    Rings,
+    Source,
+    Stamp,
+    Status,
+    Subscriber,
+    Suspects,
+    Written,
+)
+from .errors import RepeatsWarning
 from .updates import Flag, Unflag, Update
 
 if TYPE_CHECKING:
@@ -24,6 +37,18 @@ if TYPE_CHECKING:
 BATCH_UPDATES_MAX = 10_000
 
 Answer = TypeVar("Answer", bound=Stamp)
+# Makes the body of a request, given where its updates start, their source and the first one's number.
+Encoder = Callable[[int, str, int], bytes]
+
+
+class _Reserved(msgspec.Struct):
+    source: str
+    first_seq: int
+
+
+class _Sources(msgspec.Struct):
+    sources: list[Source]
+    next: str | None
 
 
 class Client:
@@ -51,8 +76,6 @@ class Client:
         )
         self._lock = threading.Lock()
         self._floor = Stamp(superstep=0, cutoff=0)
-        # The process that they were made in, the source, and the next number.
-        self._own_ids = (0, "", 0)
 
     def __enter__(self) -> Self:
         return self
@@ -64,37 +87,60 @@ class Client:
         """Closes its connections."""
         self._gateways.close()
 
-    def write(self, updates: Iterable[Update], *, source: str | None = None, first_seq: int = 0) -> int:
-        """Makes updates durable, in order, and returns their position in the log. Each 10,000 go in whole or not at all.
+    def write(self, updates: Iterable[Update], *, source: str | None = None, first_seq: int | None = None) -> Written:
+        """Makes updates durable, in order. Each 10,000 go in whole or not at all.
 
-        With a `source`, they are numbered from `first_seq`, and sending the same numbers again changes nothing, even
-        from another process. Without one the client picks ids, which cover its own retries but not a second call.
+        Every call is new data: the cluster gives it ids, which cover the client's own retries. To make a call safe to
+        repeat, even from another process, give it a `source` and the `first_seq` to number it from. Updates whose ids
+        were used before are then skipped. Counting them takes up to a superstep, and any are told in a `RepeatsWarning`.
         """
         listed = list(updates)
-        source, first_seq = self._ids(source, first_seq, len(listed))
 
-        def batch(start: int) -> bytes:
+        def batch(start: int, source: str, first_seq: int) -> bytes:
             fields = msgspec.to_builtins(listed[start : start + BATCH_UPDATES_MAX], enc_hook=operator.index)
-            rows = [{"source": source, "seq": seq, **row} for seq, row in enumerate(fields, first_seq + start)]
+            rows = [{"source": source, "seq": seq, **row} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
-        return self._send(map(batch, range(0, len(listed), BATCH_UPDATES_MAX)), "application/json")
+        return self._write(batch, "application/json", len(listed), source, first_seq)
 
-    def write_calls(self, calls: pa.Table | pd.DataFrame, *, source: str | None = None, first_seq: int = 0) -> int:
+    def write_calls(
+        self, calls: pa.Table | pd.DataFrame, *, source: str | None = None, first_seq: int | None = None
+    ) -> Written:
         """Like `write`, for a table with the columns src and dst, and perhaps weight and time (seconds or timestamps)."""
         from . import tables
 
         checked = tables._checked_calls(calls)
-        source, first_seq = self._ids(source, first_seq, checked.num_rows)
-        return self._send(tables._as_csv(checked, source, first_seq, BATCH_UPDATES_MAX), "text/csv")
 
-    def flag(self, *ids: int) -> int:
+        def batch(start: int, source: str, first_seq: int) -> bytes:
+            return tables._as_csv(checked.slice(start, BATCH_UPDATES_MAX), source, first_seq)
+
+        return self._write(batch, "text/csv", checked.num_rows, source, first_seq)
+
+    def flag(self, *ids: int) -> Written:
         """Marks subscribers as known fraud."""
         return self.write(map(Flag, ids))
 
-    def unflag(self, *ids: int) -> int:
+    def unflag(self, *ids: int) -> Written:
         """Takes that mark away."""
         return self.write(map(Unflag, ids))
+
+    def close_source(self, source: str, *, below: int) -> int:
+        """Makes a source's ids below a number count as seen, for good, which frees its gaps. Returns the position."""
+        return self._log("/v1/sources/close", msgspec.json.encode({"source": source, "below": operator.index(below)}))
+
+    def hand_over(self, source: str, *, to: str) -> int:
+        """Gives a source to the token of this name, and returns the position. It needs an admin's token."""
+        return self._log("/v1/admin/hand-over", msgspec.json.encode({"source": source, "token": to}))
+
+    def sources(self, prefix: str | None = None) -> Iterator[Source]:
+        """The sources whose names begin with `prefix`, in order, with their owners, gaps and repeats."""
+        query: Query = {"prefix": prefix or None, "min_cutoff": self._floor.cutoff}
+        while True:
+            page = msgspec.json.decode(self._gateways.request("/v1/sources", query).data, type=_Sources)
+            yield from page.sources
+            if page.next is None:
+                return
+            query = {**query, "after": page.next}
 
     def include(self, position: int) -> None:
         """Makes later reads wait for a write that someone else made."""
@@ -159,25 +205,34 @@ class Client:
         headers = response.headers
         return tables._from_parquet(response.data, headers["Tidewater-Superstep"], headers["Tidewater-Cutoff"])
 
-    def _ids(self, source: str | None, first_seq: int, count: int) -> tuple[str, int]:
-        if source is not None:
-            return source, operator.index(first_seq)
-        if first_seq:
-            raise ValueError("`first_seq` needs a `source`")
-        with self._lock:
-            pid, source, seq = self._own_ids
-            # A forked child that went on with its parent's ids would have its updates dropped as repeats.
-            if pid != os.getpid():
-                pid, source, seq = os.getpid(), f"python:{uuid.uuid4().hex}", 0
-            self._own_ids = (pid, source, seq + count)
-        return source, seq
+    def _write(self, batch: Encoder, media_type: str, count: int, source: str | None, first_seq: int | None) -> Written:
+        position, starts = self._floor.cutoff, range(0, count, BATCH_UPDATES_MAX)
+        if source is None and first_seq is None:
+            for start in starts:
+                wanted = msgspec.json.encode({"count": min(BATCH_UPDATES_MAX, count - start)})
+                ids = msgspec.json.decode(
+                    self._gateways.request("/v1/sources/reserve", {}, wanted).data, type=_Reserved
+                )
+                position = self._log("/v1/updates", batch(start, ids.source, ids.first_seq), media_type)
+            return Written(position, repeats=0)
+        if source is None or first_seq is None:
+            raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
 
-    def _send(self, batches: Iterator[bytes], media_type: str) -> int:
-        position = self._floor.cutoff
-        for batch in batches:
-            response = self._gateways.request("/v1/updates", {}, batch, media_type)
-            position = msgspec.json.decode(response.data)["position"]
-            self.include(position)
+        repeats_before = self._repeats(source)
+        for start in starts:
+            position = self._log("/v1/updates", batch(start, source, operator.index(first_seq) + start), media_type)
+        if repeats := min(count, self._repeats(source) - repeats_before):
+            words = f"{repeats} of {count} updates were skipped, since their ids in {source} had been used before"
+            warnings.warn(words, RepeatsWarning, stacklevel=3)
+        return Written(position, repeats)
+
+    def _repeats(self, source: str) -> int:
+        first = next(self.sources(source), None)
+        return first.repeats if first and first.source == source else 0
+
+    def _log(self, path: str, body: bytes, media_type: str = "application/json") -> int:
+        position: int = msgspec.json.decode(self._gateways.request(path, {}, body, media_type).data)["position"]
+        self.include(position)
         return position
 
     def _read(self, kind: type[Answer], path: str, query: Query, body: bytes | None = None) -> Answer:

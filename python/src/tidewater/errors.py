@@ -26,3 +26,7 @@ class Refused(TidewaterError):
     def is_temporary(self) -> bool:
         """Whether the same request might succeed later. 502 and 504 come from a proxy in front of a gateway."""
         return self.status in (408, 429, 502, 503, 504)
+
+
+class RepeatsWarning(UserWarning):
+    """Some updates were skipped, because their ids had been used before."""

@@ -1,7 +1,7 @@
 """Arrow tables and pandas frames, in and out. This module needs the `tables` extra."""
 
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import pandas as pd
@@ -49,15 +49,11 @@ def _checked_calls(calls: pa.Table | pd.DataFrame) -> pa.Table:
     return pa.table(columns)
 
 
-def _as_csv(calls: pa.Table, source: str, first_seq: int, batch_rows: int) -> Iterator[bytes]:
-    for start in range(0, calls.num_rows, batch_rows):
-        rows = calls.slice(start, batch_rows)
-        count, seq = rows.num_rows, first_seq + start
-        ids = [pa.repeat(source, count), pa.array(range(seq, seq + count), pa.uint64()), pa.repeat("insert", count)]
-        text = io.BytesIO()
-        batch = pa.table([*ids, *rows.columns], names=["source", "seq", "op", *rows.column_names])
-        pyarrow.csv.write_csv(batch, text)
-        yield text.getvalue()
+def _as_csv(calls: pa.Table, source: str, seq: int) -> bytes:
+    count, text = calls.num_rows, io.BytesIO()
+    ids = [pa.repeat(source, count), pa.array(range(seq, seq + count), pa.uint64()), pa.repeat("insert", count)]
+    pyarrow.csv.write_csv(pa.table([*ids, *calls.columns], names=["source", "seq", "op", *calls.column_names]), text)
+    return text.getvalue()
 
 
 def _from_parquet(data: bytes, superstep: str, cutoff: str) -> pa.Table:

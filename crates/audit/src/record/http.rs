@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidewater_model::{Batch, Change, Edge, VertexId};
+use tidewater_model::{Batch, Change, Edge, Source, VertexId};
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
@@ -37,11 +37,20 @@ impl Gateway {
 
     /// Sends updates as CSV, and gives their position.
     pub fn write(&self, csv: &str) -> Result<u64, Failure> {
+        self.log("/v1/updates", csv)
+    }
+
+    /// Closes a source's ids below a number, and gives the position of that.
+    pub fn close(&self, source: &Source, below: u64) -> Result<u64, Failure> {
+        self.log("/v1/sources/close", &format!(r#"{{"source": "{source}", "below": {below}}}"#))
+    }
+
+    fn log(&self, path: &str, body: &str) -> Result<u64, Failure> {
         #[derive(Deserialize)]
         struct Acknowledgement {
             position: u64,
         }
-        Ok(self.request("POST", "/v1/updates", csv, WRITE_PATIENCE)?.accepted()?.json::<Acknowledgement>()?.position)
+        Ok(self.request("POST", path, body, WRITE_PATIENCE)?.accepted()?.json::<Acknowledgement>()?.position)
     }
 
     pub fn read(&self, question: Question, at_least: Tag) -> Result<(Tag, Answer), Failure> {

@@ -2,6 +2,7 @@
 //!
 //! It retries on another gateway, sends a batch to two at once, numbers its updates out of order and with gaps, repeats
 //! other writers' ids from moments or ages ago with the same or another content, and now and then sends a bad row.
+//! It closes its gaps before they pass their budget, and then sends an id that it has closed.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,6 +18,12 @@ const BATCH_EVERY: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const BATCH_CHANGES_MAX: usize = 5000;
 const REMEMBERED: usize = 4096;
+/// Numbers are shuffled within blocks of this many.
+const SHUFFLED: u64 = 1024;
+const CLOSE_EVERY: u64 = 5000;
+/// The writer that counts down from the top. It cannot close its gaps, so it leaves only so many.
+const DESCENDING: u16 = 1;
+const DESCENDING_GAPS_MAX: u64 = 50_000;
 
 /// Acknowledged updates, for any writer to send again.
 #[derive(Default)]
@@ -50,10 +57,11 @@ struct Writer<'a> {
     rng: Rng,
     gateway: usize,
     numbered: u64,
+    numbered_at_close: u64,
 }
 
 pub fn write(shared: &Shared, writer: usize, rng: Rng) {
-    let mut this = Writer { shared, rng, gateway: writer % shared.gateways.len(), numbered: 0 };
+    let mut this = Writer { shared, rng, gateway: writer % shared.gateways.len(), numbered: 0, numbered_at_close: 0 };
     let (started, mut made) = (Instant::now(), 0);
     let rate = shared.plan.rate as f64 / shared.plan.writers as f64;
     for index in (0..).take_while(|_| shared.is_writing()) {
@@ -73,6 +81,7 @@ pub fn write(shared: &Shared, writer: usize, rng: Rng) {
         if let Some(position) = position {
             shared.echoes.lock().remember(&batch.updates, &mut this.rng);
             shared.acknowledged(name, position);
+            this.close_gaps(writer as u16);
         }
         thread::sleep(BATCH_EVERY.saturating_sub(began.elapsed()));
     }
@@ -83,9 +92,14 @@ impl Writer<'_> {
         let source = turn.name.writer as u16;
         let mut updates = Vec::new();
         for change in self.shared.load.changes(turn, count, &mut self.rng) {
-            let shuffled = (2 * self.numbered) ^ 0x2B5;
+            let gaps = if source == DESCENDING { self.numbered.min(DESCENDING_GAPS_MAX) } else { self.numbered };
+            let shuffled = (self.numbered + gaps) ^ 0x2B5;
             self.numbered += 1;
-            updates.push(Update { source, seq: if source == 1 { u64::MAX - shuffled } else { shuffled }, change });
+            updates.push(Update {
+                source,
+                seq: if source == DESCENDING { u64::MAX - shuffled } else { shuffled },
+                change,
+            });
             if self.rng.u8(..30) == 0 {
                 let repeat = if self.rng.u8(..4) == 0 { None } else { self.shared.echoes.lock().draw(&mut self.rng) };
                 let mut repeat = repeat.unwrap_or_else(|| updates[self.rng.usize(..updates.len())]);
@@ -96,6 +110,19 @@ impl Writer<'_> {
             }
         }
         Batch { sources: self.shared.sources.clone(), updates }
+    }
+
+    /// The history has neither request, so if the closed id were applied, its flag would show as a stray one.
+    fn close_gaps(&mut self, source: u16) {
+        let (gateway, sources) = (&self.shared.gateways[self.gateway], &self.shared.sources);
+        let below = 2 * self.numbered / SHUFFLED * SHUFFLED;
+        let is_due = source != DESCENDING && self.numbered >= self.numbered_at_close + CLOSE_EVERY;
+        if is_due && gateway.close(&sources[usize::from(source)], below).is_ok() {
+            self.numbered_at_close = self.numbered;
+            // The updates have only odd numbers.
+            let stray = Update { source, seq: below - 2, change: Change::Flag(u64::MAX - below) };
+            gateway.write(&http::csv(&Batch { sources: sources.clone(), updates: vec![stray] })).ok();
+        }
     }
 
     fn deliver(&mut self, batch: &Batch) -> Vec<Attempt> {

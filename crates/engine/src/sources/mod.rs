@@ -13,7 +13,7 @@ use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Position, Source, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, Source, SourceChange, reserved_ids};
 
 use self::seen::Seen;
 pub use self::verdict::{Intent, Verdict};
@@ -28,8 +28,8 @@ pub struct SourceBudgets {
 }
 
 impl SourceBudgets {
-    /// The least budget of gaps.
-    pub const GAPS_MIN: u64 = 1_000;
+    /// The least budget of gaps. A writer that closes them between batches, as the feed does, never reaches it.
+    pub const GAPS_MIN: u64 = 2 * BATCH_UPDATES_MAX as u64;
 }
 
 impl Default for SourceBudgets {

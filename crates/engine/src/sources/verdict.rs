@@ -33,14 +33,19 @@ pub enum Verdict {
 }
 
 impl Intent {
-    /// `token` is the name of the writer's token, if the gateway uses any. An empty run only names its source.
+    /// `token` is the name of the writer's token, if the gateway uses any.
     pub fn new<'a>(token: Option<&str>, ids: impl IntoIterator<Item = (&'a Source, RangeInclusive<u64>)>) -> Self {
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         for (source, seqs) in ids {
-            by_source.entry(source).or_default().extend(Some(seqs).filter(|seqs| !seqs.is_empty()));
+            by_source.entry(source).or_default().push(seqs);
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
         Self { token: token.map(Into::into), runs: runs.collect() }
+    }
+
+    /// Of something that only a source's owner may do, and that opens no gap.
+    pub fn without_ids(token: Option<&str>, source: Source) -> Self {
+        Self { token: token.map(Into::into), runs: [(source, Vec::new())].into() }
     }
 
     /// The name of the writer's token.

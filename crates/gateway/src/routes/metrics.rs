@@ -83,6 +83,9 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         ("workers", "Workers that share the graph", summary.workers.len() as f64),
         ("vertices", "Vertices in the graph", stamp.vertices as f64),
         ("edges", "Directed edges in the graph", summary.edges() as f64),
+        ("sources", "The sources that there have been", summary.sources.count as f64),
+        ("source_gaps", "The gaps in their ids", summary.sources.gaps as f64),
+        ("sources_over_budget", "Those that may open no more gaps", summary.sources.over_budget.len() as f64),
         ("cut_ratio", "The share of edges whose ends are on different workers", summary.cut()),
         ("imbalance_ratio", "The heaviest worker's load over the mean", summary.imbalance()),
         ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
@@ -95,6 +98,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         registry.register(name, help, ConstGauge::new(value));
     }
     registry.register("moves", "Vertices moved in this epoch", ConstCounter::new(summary.moves));
+    registry.register("repeats", "Updates skipped as seen", ConstCounter::new(summary.sources.repeats));
     let sent = Family::<[(&str, &str); 1], Counter>::default();
     for (kind, bytes) in Traffic::ALL.iter().zip(summary.bytes_sent) {
         sent.get_or_create(&[("kind", kind.name())]).inc_by(bytes);

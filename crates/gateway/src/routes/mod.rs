@@ -9,6 +9,7 @@ mod inquiries;
 pub mod log;
 mod metrics;
 mod reads;
+mod sources;
 mod status;
 mod writes;
 
@@ -65,15 +66,21 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(exports::release))
         .route_layer(needs(Role::Reader));
     // A batch with calls in it needs a writer, which only its handler can tell.
-    let analysts = OpenApiRouter::new().routes(routes!(writes::updates)).route_layer(needs(Role::Analyst));
+    let analysts = OpenApiRouter::new()
+        .routes(routes!(writes::updates))
+        .routes(routes!(sources::reserve))
+        .route_layer(needs(Role::Analyst));
     let writers = OpenApiRouter::new()
         .routes(routes!(writes::store_chunk))
         .routes(routes!(writes::log_chunk))
+        .routes(routes!(sources::list))
+        .routes(routes!(sources::close))
         .route_layer(needs(Role::Writer));
     let admins = OpenApiRouter::new()
         .routes(routes!(log::log))
         .routes(routes!(log::end))
         .routes(routes!(admin::skip))
+        .routes(routes!(sources::hand_over))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
         .routes(routes!(admin::recompute))

@@ -9,9 +9,10 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
+use tidewater_engine::Intent;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::checksum;
-use tidewater_model::{Batch, BulkChunk, Change, Record, Source};
+use tidewater_model::{Batch, BulkChunk, Change, Record, Source, SourceChange};
 use utoipa::IntoParams;
 
 use crate::admission::{Denial, Kind};
@@ -43,8 +44,13 @@ pub async fn updates(
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
     let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, shared.clock().await?, body.bytes.clone());
-    let prepare = move || parse(&bytes, clock).map(|batch| (Record::Batch(batch.clone()).encode(), batch));
-    let (record, batch) = if body.bytes.len() <= INLINE_PARSE_BYTES_MAX {
+    let token = caller.name.clone();
+    let prepare = move || {
+        let batch = parse(&bytes, clock)?;
+        let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
+        Ok::<_, Refusal>((Record::Batch(batch.clone()).encode(), intent, batch))
+    };
+    let (record, intent, batch) = if body.bytes.len() <= INLINE_PARSE_BYTES_MAX {
         prepare()?
     } else {
         let _turn = shared.parsers.acquire().await;
@@ -52,6 +58,7 @@ pub async fn updates(
     };
     caller.ensure_role(role_for(&batch))?;
     admit(&shared, Kind::Batch, has_inserts(&batch)).await?;
+    shared.permit(intent).await?;
     shared.audit.record(&caller, flags(&batch)).await?;
     let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
     shared.audit.count_expiries(&caller, expiries.count() as u64);
@@ -86,6 +93,17 @@ async fn admit(shared: &Shared, kind: Kind, has_inserts: bool) -> Result<(), Ref
         shared.reader(Duration::ZERO).await?.advance_window().await?;
     }
     Ok(verdict?)
+}
+
+/// Logs a change that a writer makes to a source of its own.
+pub(super) async fn change_source(
+    shared: &Shared,
+    intent: Intent,
+    change: SourceChange,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    admit(shared, Kind::Batch, false).await?;
+    shared.permit(intent).await?;
+    append(shared, Kind::Batch, Record::Source(change).encode(), 0).await
 }
 
 async fn append(shared: &Shared, kind: Kind, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
@@ -143,6 +161,7 @@ pub async fn store_chunk(
 )]
 pub async fn log_chunk(
     State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
@@ -160,6 +179,8 @@ pub async fn log_chunk(
     let clock = shared.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
     admit(&shared, Kind::Chunk, chunk.latest.is_some()).await?;
+    let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
+    shared.permit(Intent::new(caller.name.as_deref(), seqs)).await?;
     let mut unapplied = shared.unapplied.lock().await;
     unapplied.ensure_room(chunk.rows, &*shared.host.updates, &*shared.figures().await?).await?;
     let rows = chunk.rows;

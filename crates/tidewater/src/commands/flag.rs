@@ -1,8 +1,8 @@
 //! `tidewater flag` and `tidewater unflag`: marking known fraud, and taking the mark away.
 
 use anyhow::{Result, ensure};
-use tidewater_client::{Acknowledgement, Wanted};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Source, VertexId};
+use tidewater_client::{Acknowledgement, ReservedIds, Wanted};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, VertexId};
 
 use crate::connection::Connection;
 use crate::output::Output;
@@ -22,8 +22,8 @@ pub async fn run(Arguments { ids, output, connection }: Arguments, change: fn(Ve
     ensure!(ids.len() <= BATCH_UPDATES_MAX, "give at most {BATCH_UPDATES_MAX} subscribers at a time");
     let client = connection.client()?;
     // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
-    let source = Source::new(format!("command:{:016x}", getrandom::u64()?))?;
-    let position = client.write(&Batch::numbered(source, 0, ids.into_iter().map(change))).await?;
+    let ReservedIds { source, first_seq } = client.reserve(ids.len() as u32).await?;
+    let position = client.write(&Batch::numbered(source, first_seq, ids.into_iter().map(change))).await?;
     // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
     let effect = match client.status(Wanted::including(position)).await {
         Ok(status) => format!("scores include it from superstep {}", status.superstep),

@@ -19,6 +19,7 @@ mod retire;
 mod rings;
 mod simulate;
 mod skip;
+mod sources;
 mod status;
 mod token;
 mod up;
@@ -62,6 +63,9 @@ pub enum Command {
     /// That position of the log then counts as empty for ever: in every recovery, in backups and in `verify`. So first
     /// try to put back what is missing and restart a worker, and take a backup.
     Skip(skip::Arguments),
+    /// List the sources of updates, close their gaps, or hand one to another token
+    #[command(subcommand)]
+    Sources(sources::Arguments),
     /// Take a worker out of a cluster
     Retire(retire::Arguments),
     /// Pause, cap or resume the movement of vertices
@@ -105,6 +109,7 @@ impl Command {
             Self::Backup(arguments) => block_on(backup::run(arguments)),
             Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
             Self::Skip(arguments) => block_on(skip::run(arguments)),
+            Self::Sources(arguments) => block_on(sources::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

@@ -50,6 +50,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("state", state),
         ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms{skipped}", status.superstep_ms)),
         ("graph", format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))),
+        ("sources", sources(status)),
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
@@ -72,6 +73,15 @@ fn clocks(status: &Status) -> String {
         (_, []) => "agree".into(),
         (_, wrong) => wrong.iter().map(|clock| format!("{} is off by {:+} s", clock.node, clock.ahead_s)).join(", "),
     }
+}
+
+fn sources(status: &Status) -> String {
+    let [sources, gaps, repeats] = [status.sources, status.gaps, status.repeats].map(HumanCount);
+    let over_budget = match status.sources_over_budget {
+        0 => String::new(),
+        count => format!(" ({count} over their budget)"),
+    };
+    format!("{sources}, with {gaps} gaps{over_budget}; {repeats} updates skipped as seen")
 }
 
 fn by_worker(workers: &[WorkerStatus]) -> String {

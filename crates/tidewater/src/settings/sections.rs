@@ -56,7 +56,7 @@ pub struct Engine {
     /// Delete updates once a checkpoint this old holds them. The store then has the only copy [default: never]
     #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
     pub trim_after: Option<Written<Period>>,
-    /// The gaps in its ids from which a source may open no more. Under 1000 counts as 1000 [default: 100000]
+    /// The gaps in its ids from which a source may open no more. Under 20000 counts as that [default: 100000]
     #[arg(long, env = "TIDEWATER_GAPS_PER_SOURCE", value_name = "N")]
     pub gaps_per_source: Option<u64>,
     /// The most sources that one token may ever write [default: 100000]

@@ -142,10 +142,15 @@ async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn feeds_carry_calls_in_and_alerts_out() {
     let kafka = Kafka::start();
-    for (topic, partitions) in [("calls", PARTITIONS), ("lines", PARTITIONS), ("alerts", 1)] {
+    for (topic, partitions) in [("calls", PARTITIONS), ("lines", PARTITIONS), ("gappy", PARTITIONS), ("alerts", 1)] {
         kafka.create(topic, partitions).await;
     }
-    tokio::join!(each_call_applies_once(&kafka), bad_records_are_set_aside(&kafka), no_alert_is_missed(&kafka));
+    tokio::join!(
+        each_call_applies_once(&kafka),
+        bad_records_are_set_aside(&kafka),
+        gaps_are_closed(&kafka),
+        no_alert_is_missed(&kafka)
+    );
 }
 
 async fn each_call_applies_once(kafka: &Kafka) {
@@ -208,6 +213,23 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
     ];
     assert_eq!(letters, expected.into());
     assert!(!feed.output().contains("447700900123"));
+}
+
+/// Each round leaves 1,100 gaps in every partition, and the last finds those of a feed that was killed.
+async fn gaps_are_closed(kafka: &Kafka) {
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = || kafka.feed(&cluster, "calls --topic gappy --src from.number --dst to");
+    let (mut running, each_round) = (feed(), 1_100 * PARTITIONS as u64);
+    for round in 1..=3 {
+        if round == 3 {
+            running.crash();
+            running = feed();
+        }
+        kafka.send("gappy", "none", calls(0..each_round).flat_map(|call| ["not a call".into(), call])).await;
+        assert_eq!(await_calls(&cluster, round * each_round).await, round * each_round);
+    }
+    let sources = cluster.client().sources(None, 0).await.unwrap();
+    assert!(sources.iter().all(|source| source.gaps < 3_000), "{sources:?}");
 }
 
 async fn no_alert_is_missed(kafka: &Kafka) {

@@ -11,6 +11,7 @@ mod monitoring;
 mod pressure;
 mod reads;
 mod security;
+mod sources;
 mod writes;
 
 use std::process::Command;

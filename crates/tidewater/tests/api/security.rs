@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tempfile::TempDir;
 use tidewater_client::{Credentials, Error};
 
@@ -177,8 +178,10 @@ async fn only_the_audit_trail_names_a_subscriber() {
     let unaudited = guarded.client(Some(writer)).with_patience(Duration::ZERO).write(&flag).await;
     assert!(unaudited.unwrap_err().to_string().contains("audit trail"));
     Reply::to(guarded.request(Method::GET, "/v1/suspects", reader)).await.assert_refused(503, "audit trail");
-    assert_eq!(guarded.write(writer, "a,1,insert,1,2,1,\na,2,expire,3,4,,").await.status, 200);
-    assert_eq!(Reply::to(guarded.request(Method::GET, "/v1/subscribers/1?min_cutoff=3", reader)).await.status, 200);
+    let written = guarded.write(writer, "a,1,insert,1,2,1,\na,2,expire,3,4,,").await;
+    assert_eq!(written.status, 200);
+    let caller = format!("/v1/subscribers/1?min_cutoff={}", written.json()["position"]);
+    assert_eq!(Reply::to(guarded.request(Method::GET, &caller, reader)).await.status, 200);
     fs::remove_dir(&audit).unwrap();
     let is_counted = async || audit.exists() && guarded.trail().iter().any(|line| line["action"] == "expire");
     eventually("the expiry is recorded once it can be", is_counted).await;
@@ -315,5 +318,52 @@ async fn every_file_is_for_its_owner_alone() {
     while let Some(path) = paths.pop() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
         paths.extend(fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path()));
+    }
+}
+
+#[tokio::test]
+async fn a_source_is_its_first_writers_through_races_restarts_and_restores_until_it_is_handed_over() {
+    let (mut guarded, restored) = tokio::join!(Guarded::start(), Guarded::start());
+    let source = |number: usize| Source::new(format!("switch-{number}")).unwrap();
+    // Wil goes through one gateway, and Ada through the other.
+    let clients = |guarded: &Guarded| {
+        [0, 1].map(|writer| {
+            let token = Some(guarded.tokens[1 + writer].clone());
+            let credentials = Credentials { token, authorities: Some(guarded.authority()) };
+            Client::with_credentials([&guarded.cluster.gateways()[writer]], &credentials)
+                .unwrap()
+                .with_patience(PATIENCE)
+        })
+    };
+    let accepted = async |guarded: &Guarded, number| {
+        let writes = clients(guarded).map(async |client| {
+            let outcome = client.write(&Batch::numbered(source(number), 0, [insert(1, 2, 1, 0)])).await;
+            outcome.inspect_err(|error| assert!(error.to_string().contains("another token"), "{error}")).is_ok()
+        });
+        join_all(writes).await
+    };
+    let winners = join_all((0..20).map(|number| accepted(&guarded, number))).await;
+    assert!(winners.iter().all(|accepted| accepted[0] != accepted[1]), "{winners:?}");
+
+    let (loser, [_, admin]) = (usize::from(winners[0][0]), clients(&guarded));
+    assert!(clients(&guarded)[loser].close(source(0), 9).await.unwrap_err().to_string().contains("another token"));
+    let position = admin.hand_over(source(0), ["Wil", "Ada"][loser]).await.unwrap();
+    join_all(clients(&guarded).map(async |client| client.status(Wanted::including(position)).await.unwrap())).await;
+    assert_eq!(accepted(&guarded, 0).await, [loser == 0, loser == 1]);
+
+    let [authority, settings] = ["authority.pem", "settings"].map(|name| guarded.secrets.path().join(name));
+    let access = ["--ca", authority.to_str().unwrap(), "--token", &guarded.tokens[2]];
+    run(
+        &guarded.cluster,
+        &[&["backup", "--out", "backup", "--min-cutoff", &position.to_string()], &access[..]].concat(),
+    )
+    .unwrap();
+    let backup = guarded.cluster.dir().join("backup");
+    run(&restored.cluster, &["restore", backup.to_str().unwrap(), "--config", "tidewater.toml"]).unwrap();
+    guarded.cluster.crash();
+    guarded.cluster.resume(&["--workers", "2", "--config", settings.to_str().unwrap()]);
+    for guarded in [&guarded, &restored] {
+        assert_eq!(accepted(guarded, 0).await, [loser == 0, loser == 1]);
+        assert_eq!(accepted(guarded, 1).await, winners[1]);
     }
 }

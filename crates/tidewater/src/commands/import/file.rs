@@ -7,9 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, Source, Time};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::versions::{Family, Version, lineage};
 
 /// A row's `src`, `dst`, `weight` and `time`, wide enough for whatever a file may say.
 pub type Values = [i128; 4];
@@ -21,6 +24,8 @@ pub struct Rules {
     /// The latest time that a windowed cluster takes.
     pub time_max: Option<u64>,
     pub bulk: bool,
+    /// Whether to take a file that begins like an earlier one and then differs.
+    pub may_differ: bool,
 }
 
 impl Rules {
@@ -66,58 +71,83 @@ pub struct Block {
 pub struct CheckedFile {
     path: PathBuf,
     rules: Rules,
-    source: Source,
+    family: Family,
     pub rows: u64,
-    /// The fingerprint after each block, to notice a file that changes between the passes before any change is sent.
-    fingerprints: Vec<u128>,
+    /// The versions whose sources take its rows.
+    lineage: Vec<Version>,
+    /// The rows up to the end of each block, to notice a file that changes between the passes before any change is sent.
+    blocks: Vec<Version>,
+}
+
+/// The family of a file, unless it has no rows. This reads only the first.
+pub fn family_of(path: &Path, rules: Rules) -> Result<Option<Family>> {
+    let mut family = None;
+    let read = read_edges(path, rules, &ProgressBar::hidden(), &mut |edge| {
+        family = Some(Family(xxh3_64(bytes_of(edge).as_flattened())));
+        bail!("one row is enough")
+    });
+    if family.is_some() { Ok(family) } else { read.map(|()| None).with_context(|| path.display().to_string()) }
+}
+
+fn bytes_of(Edge { src, dst, weight, time }: Edge) -> [[u8; 8]; 3] {
+    [src, dst, u64::from(weight) << 32 | u64::from(time)].map(u64::to_le_bytes)
 }
 
 impl CheckedFile {
-    pub fn check(path: PathBuf, rules: Rules, progress: &ProgressBar) -> Result<Self> {
-        let (mut rows, mut fingerprints) = (0, Vec::new());
-        read_blocks(&path, rules, progress, |edges, fingerprint| {
-            rows += edges.len() as u64;
-            fingerprints.push(fingerprint);
+    /// `imported` are the versions of its family that the cluster has had. This one joins them.
+    pub fn check(
+        path: PathBuf,
+        rules: Rules,
+        family: Family,
+        imported: &mut Vec<Version>,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        let mut blocks = Vec::new();
+        read_blocks(&path, rules, imported, progress, |_, version| {
+            blocks.push(version);
             Ok(())
         })?;
-        let source = Source::new(format!("import:{:032x}", fingerprints.last().unwrap_or(&0)))?;
-        Ok(Self { path, rules, source, rows, fingerprints })
+        let lineage = lineage(&blocks, imported, rules.may_differ).with_context(|| path.display().to_string())?;
+        imported.extend(lineage.last());
+        Ok(Self { path, rules, family, rows: blocks.last().map_or(0, |whole| whole.rows), lineage, blocks })
     }
 
     pub fn read_again(&self, mut deliver: impl FnMut(Block) -> Result<()>) -> Result<()> {
-        let (mut first_row, mut expected) = (0, self.fingerprints.iter());
-        read_blocks(&self.path, self.rules, &ProgressBar::hidden(), |edges, fingerprint| {
-            ensure!(expected.next() == Some(&fingerprint), "it changed while it was being imported");
-            let block = Block { source: self.source.clone(), first_row, edges };
-            first_row += block.edges.len() as u64;
-            deliver(block)
+        let (mut first_row, mut expected) = (0, self.blocks.iter());
+        read_blocks(&self.path, self.rules, &self.blocks, &ProgressBar::hidden(), |edges, version| {
+            ensure!(expected.next() == Some(&version), "it changed while it was being imported");
+            let source = self
+                .family
+                .source(self.lineage[self.lineage.partition_point(|earlier| earlier.rows < version.rows)])?;
+            deliver(Block { source, first_row: std::mem::replace(&mut first_row, version.rows), edges })
         })?;
         ensure!(first_row == self.rows, "{} shrank while it was being imported", self.path.display());
         Ok(())
     }
 }
 
-/// Delivers each block with the fingerprint of all rows up to its end.
+/// Delivers each block with the version of the file that ends with it. Blocks end where `ends` do, too.
 fn read_blocks(
     path: &Path,
     rules: Rules,
+    ends: &[Version],
     progress: &ProgressBar,
-    mut deliver: impl FnMut(Vec<Edge>, u128) -> Result<()>,
+    mut deliver: impl FnMut(Vec<Edge>, Version) -> Result<()>,
 ) -> Result<()> {
     let block_rows = if rules.bulk { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX };
-    let (mut block, mut hasher) = (Vec::new(), Xxh3Default::new());
-    let mut finish = |block: Vec<Edge>| {
-        for Edge { src, dst, weight, time } in &block {
-            hasher
-                .update([*src, *dst, u64::from(*weight) << 32 | u64::from(*time)].map(u64::to_le_bytes).as_flattened());
-        }
-        if block.is_empty() { Ok(()) } else { deliver(block, hasher.digest128()) }
+    let mut ends = ends.iter().map(|version| version.rows).sorted().dedup().filter(|&rows| rows > 0).peekable();
+    let (mut block, mut rows, mut hasher) = (Vec::new(), 0, Xxh3Default::new());
+    let mut finish = |block: Vec<Edge>, rows| {
+        block.iter().for_each(|&edge| hasher.update(bytes_of(edge).as_flattened()));
+        if block.is_empty() { Ok(()) } else { deliver(block, Version::new(rows, hasher.digest128())) }
     };
     let read = read_edges(path, rules, progress, &mut |edge| {
         block.push(edge);
-        if block.len() == block_rows { finish(std::mem::take(&mut block)) } else { Ok(()) }
+        rows += 1;
+        let is_last = ends.next_if_eq(&rows).is_some() || block.len() == block_rows;
+        if is_last { finish(std::mem::take(&mut block), rows) } else { Ok(()) }
     });
-    read.and_then(|()| finish(block)).with_context(|| path.display().to_string())
+    read.and_then(|()| finish(block, rows)).with_context(|| path.display().to_string())
 }
 
 /// The format is told by the first bytes, not by the name.

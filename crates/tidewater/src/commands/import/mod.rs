@@ -2,14 +2,17 @@
 //!
 //! Every file is read twice. The first pass checks every row, so that a bad line stops the import before anything is
 //! applied, and takes a fingerprint of the rows. The second sends them in order under ids made from that fingerprint,
-//! so that importing the same rows again, from any file name or format, changes nothing.
+//! so that importing the same rows again, from any file name or format, changes nothing, and a file that has
+//! grown adds only its new rows.
 
 mod csv;
 mod file;
 mod parquet;
 #[cfg(test)]
 mod tests;
+mod versions;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
@@ -22,9 +25,10 @@ use tidewater_client::{Client, Wanted};
 use tidewater_model::clock_lead_max;
 use tidewater_model::{Batch, BulkChunk, Change, Position};
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
-use self::file::{Block, CheckedFile, Rules};
+use self::file::{Block, CheckedFile, Rules, family_of};
+use self::versions::{Family, Version};
 use crate::connection::Connection;
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
@@ -45,19 +49,23 @@ pub struct Arguments {
     /// nothing under imports/ may be deleted. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
+    /// Take a file that begins like one imported before and then differs. Rows that they share may count twice
+    #[arg(long)]
+    anyway: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Arguments { files, ignore_weights, bulk, connection }: Arguments) -> Result<()> {
+pub async fn run(Arguments { files, ignore_weights, bulk, anyway, connection }: Arguments) -> Result<()> {
     let began = Instant::now();
     let client = connection.client()?;
     let status = client.status(Wanted::LATEST).await?.value;
     let own_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
     let time_max =
         status.window_s.map(|window| status.present.map_or(own_time, u64::from) + u64::from(clock_lead_max(window)));
-    let rules = Rules { ignore_weights, time_max, bulk };
-    let files = spawn_blocking(move || check(files, rules)).await?.context("nothing was imported")?;
+    let rules = Rules { ignore_weights, time_max, bulk, may_differ: anyway };
+    let client = client.with_patience(PATIENCE);
+    let files = check(&client, files, rules).await.context("nothing was imported")?;
 
     if bulk {
         eprintln!(
@@ -66,7 +74,7 @@ pub async fn run(Arguments { files, ignore_weights, bulk, connection }: Argument
     }
     let rows = files.iter().map(|file| file.rows).sum();
     let progress = progress_bar(rows, "Importing {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
-    let (client, blocks) = (client.with_patience(PATIENCE), blocks(files));
+    let blocks = blocks(files);
     let sent = if bulk {
         send_chunks(&client, blocks, &progress).await
     } else {
@@ -79,10 +87,27 @@ pub async fn run(Arguments { files, ignore_weights, bulk, connection }: Argument
     Ok(())
 }
 
-fn check(files: Vec<PathBuf>, rules: Rules) -> Result<Vec<CheckedFile>> {
+/// Files are checked side by side, but the versions of one file in turn, since each must know of those before.
+async fn check(client: &Client, files: Vec<PathBuf>, rules: Rules) -> Result<Vec<CheckedFile>> {
     let bytes = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
-    let progress = progress_bar(bytes, "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    files.into_par_iter().map(|path| CheckedFile::check(path, rules, &progress)).collect()
+    let mut families = BTreeMap::<Family, Vec<_>>::new();
+    for (number, path) in files.into_iter().enumerate() {
+        if let Some(family) = block_in_place(|| family_of(&path, rules))? {
+            families.entry(family).or_default().push((number, path));
+        }
+    }
+    let mut work = Vec::new();
+    for (family, files) in families {
+        let sources = client.sources(Some(family.prefix()?), 0).await?;
+        work.push((family, files, Vec::from_iter(sources.iter().filter_map(|known| Version::of(&known.source)))));
+    }
+    let progress = &progress_bar(bytes, "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
+    let checks = work.into_par_iter().flat_map_iter(|(family, files, mut imported)| {
+        files
+            .into_iter()
+            .map(move |(number, path)| Ok((number, CheckedFile::check(path, rules, family, &mut imported, progress)?)))
+    });
+    Ok(block_in_place(|| checks.collect::<Result<BTreeMap<_, _>>>())?.into_values().collect())
 }
 
 fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {

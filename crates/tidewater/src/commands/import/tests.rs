@@ -12,7 +12,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Edge, Source};
 
 use super::*;
 
-const RULES: Rules = Rules { ignore_weights: false, time_max: None, bulk: false };
+const RULES: Rules = Rules { ignore_weights: false, time_max: None, bulk: false, may_differ: false };
 
 fn file_of(bytes: &[u8]) -> NamedTempFile {
     let mut file = NamedTempFile::new().unwrap();
@@ -21,8 +21,17 @@ fn file_of(bytes: &[u8]) -> NamedTempFile {
 }
 
 fn read(bytes: &[u8], rules: Rules) -> Result<Vec<(Source, Vec<Edge>)>, String> {
+    read_after(&mut Vec::new(), bytes, rules)
+}
+
+fn checked(file: &NamedTempFile, rules: Rules, imported: &mut Vec<Version>) -> Result<CheckedFile> {
+    let family = family_of(file.path(), rules)?.unwrap();
+    CheckedFile::check(file.path().into(), rules, family, imported, &ProgressBar::hidden())
+}
+
+fn read_after(imported: &mut Vec<Version>, bytes: &[u8], rules: Rules) -> Result<Vec<(Source, Vec<Edge>)>, String> {
     let file = file_of(bytes);
-    let checked = CheckedFile::check(file.path().into(), rules, &ProgressBar::hidden());
+    let checked = checked(&file, rules, imported);
     let mut blocks = Vec::new();
     let deliver = |block: Block| {
         blocks.push((block.source, block.edges));
@@ -71,6 +80,22 @@ fn the_same_rows_get_the_same_ids_in_any_format() {
 }
 
 #[test]
+fn a_grown_file_keeps_the_ids_of_its_old_rows_and_a_changed_one_is_refused() {
+    let mut imported = Vec::new();
+    let mut import = |more: &str, rules| read_after(&mut imported, &[CSV, more.as_bytes()].concat(), rules);
+    let first = import("", RULES).unwrap();
+    let second = import("1,2,3,4\n5,6,7,8\n", Rules { bulk: true, ..RULES }).unwrap();
+    let third = import("1,2,3,4\n5,6,7,8\n1,2,3,4\n", RULES).unwrap();
+    assert_eq!((&second[..1], &third[..2], third.len()), (&first[..], &second[..], 3));
+    assert_eq!(Version::of(&third[2].0).unwrap().rows, 5);
+    assert_eq!(import("", RULES).unwrap(), first);
+    for changed in ["1,2,3,4\n", "1,2,3,4\n5,6,7,9\n1,2,3,4\n1,1,1,1\n"] {
+        assert!(import(changed, RULES).unwrap_err().contains("begins like a file of 4 rows"));
+    }
+    assert_eq!(import("9,9,9,9\n", Rules { may_differ: true, ..RULES }).unwrap()[..1], first);
+}
+
+#[test]
 fn a_bad_file_is_refused_with_the_place_and_the_remedy() {
     let with_line = |line: &str| [CSV, line.as_bytes()].concat();
     for (bytes, expected) in [
@@ -96,7 +121,7 @@ fn a_bad_file_is_refused_with_the_place_and_the_remedy() {
 fn nothing_is_sent_from_a_part_that_changed_after_the_check() {
     let text = format!("src,dst,weight,time\n{}", "1,2,3,4\n".repeat(BATCH_UPDATES_MAX + 1));
     let mut file = file_of(text.as_bytes());
-    let checked = CheckedFile::check(file.path().into(), RULES, &ProgressBar::hidden()).unwrap();
+    let checked = checked(&file, RULES, &mut Vec::new()).unwrap();
     file.write_all(b"5,6,7,8\n").unwrap();
     let mut sent = 0;
     let outcome = checked.read_again(|block| {

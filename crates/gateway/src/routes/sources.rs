@@ -1,0 +1,112 @@
+//! Sources: listing them, closing their gaps, reserving ids, and handing them over.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
+use tidewater_api::{
+    Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
+};
+use tidewater_engine::{Intent, SourcePage, SourceReport};
+use tidewater_model::{RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
+
+use super::writes::change_source;
+use crate::http::{Query, Upload};
+use crate::permits::{LEAD_LIMIT, reserved_source};
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::security::audit::Deed;
+use crate::state::Shared;
+
+const PAGE_SOURCES: usize = 1_000;
+
+/// The sources, with their owners, gaps and repeats
+#[utoipa::path(get, path = "/v1/sources", tag = "Writes", params(SourceQuery),
+    responses((status = OK, description = "A page of the list", body = SourceList)),
+)]
+pub async fn list(
+    State(shared): State<Arc<Shared>>,
+    Query(SourceQuery { prefix, after, min_cutoff }): Query<SourceQuery>,
+) -> Result<Json<SourceList>, Refusal> {
+    let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, shared.host.updates.end().await?);
+    let (position, reports) = shared.reader(LEAD_LIMIT).await?.sources(page, min_cutoff.max(end), LEAD_LIMIT).await?;
+    let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
+    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats }| SourceStatus {
+        source,
+        owner: owner.as_deref().map(Into::into),
+        lowest_open,
+        highest,
+        gaps,
+        repeats,
+    };
+    Ok(Json(SourceList { position, sources: reports.into_iter().map(describe).collect(), next }))
+}
+
+/// Close a source's gaps
+///
+/// This cannot be undone. Close only below the lowest id that has yet to be acknowledged.
+#[utoipa::path(post, path = "/v1/sources/close", tag = "Writes", request_body = Closing,
+    responses((status = OK, description = "Durable", body = Acknowledgement)),
+)]
+pub async fn close(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let Closing { source, below } = body.json(&headers).await?;
+    let intent = Intent::without_ids(caller.name.as_deref(), source.clone());
+    change_source(&shared, intent, SourceChange::Close { source, below }).await
+}
+
+/// Get ids that nothing else has had
+///
+/// For a writer that keeps no count of its own. However often it asks, it uses up one source, and no gaps.
+#[utoipa::path(post, path = "/v1/sources/reserve", tag = "Writes", request_body = IdsWanted,
+    responses((status = OK, description = "The ids", body = ReservedIds)),
+)]
+pub async fn reserve(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<ReservedIds>, Refusal> {
+    let IdsWanted { count } = body.json(&headers).await?;
+    if !(1..=RESERVED_IDS_MAX).contains(&count) {
+        let detail = format!("`count` must be from 1 to {RESERVED_IDS_MAX}");
+        return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+    }
+    let source = reserved_source(caller.name.as_deref());
+    // A reservation opens one gap, as an id above all others does.
+    let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
+    let logged = change_source(&shared, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
+    Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))
+}
+
+/// Give a source to a token
+///
+/// The new owner may write it at once. Each gateway refuses the old one from the superstep that has this position.
+#[utoipa::path(post, path = "/v1/admin/hand-over", tag = "Administration", request_body = HandOver,
+    responses((status = OK, description = "Durable", body = Acknowledgement)),
+)]
+pub async fn hand_over(
+    State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let HandOver { source, token } = body.json(&headers).await?;
+    // A token would end up in the log, and in every list of sources.
+    if token.trim().is_empty() || token.starts_with("tw_") {
+        return Err(Refusal::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "`token` must be the name that a token was made with",
+        ));
+    }
+    shared.ensure_running()?;
+    shared.audit.record(&caller, vec![Deed::HandOver { source: &source, token: &token }]).await?;
+    let position =
+        shared.host.updates.append(Record::Source(SourceChange::HandOver { source, token }).encode()).await?;
+    Ok(Json(Acknowledgement { position }))
+}

@@ -1,0 +1,55 @@
+# Sources: bounded ids, budgets and owners
+
+Ids with gaps grew for ever, and the lead encoded all of them inside a superstep at every cut. Any writer could use up another's
+future ids, and nothing counted what was skipped. The audits missed it because they ran for minutes, under one token.
+
+## What the lead keeps
+
+The Roaring bitmaps of [ids](ids.md) were small for dense ids, but could not say how many gaps they held, and so had nothing
+to put a budget on. A map of runs costs memory exactly by its gaps, and a source with one run needs no map at all.
+A batch is cut into runs of consecutive ids first, so the usual batch is one lookup. The table is copied on write: a cut takes a pointer, and
+the background task encodes it. If the next superstep comes first, it copies the table's entries and the runs of the sources that it changes.
+
+Forgetting old ids would have been simpler, and would apply a late retry twice. Closing gaps by age would drop a late new id.
+Only the sender knows which ids will never come, so it says so, and is refused if it does not.
+
+## Refusing before acknowledging
+
+The fold refuses nothing, since whatever is in the log may have been acknowledged. So owners and budgets are a matter for gateways,
+which see the lead's state late. These were weighed, and only the last was built.
+
+| Option | |
+|---|---|
+| Ask the lead about every write | Exact, but every write gains a round trip, and none is taken during a recovery |
+| Every gateway folds the log itself | Each reads the whole stream, needs a checkpoint to start from, and still has to read its own write back to be exact |
+| Owners in the control log | Quick, and independent of workers. But a backup holds only the update log, and every snapshot would carry every source |
+| Gateways borrow an allowance of gaps | The tightest bound, but an honest writer that shuffles its ids would keep waiting for a new one |
+| **A permit for each source, until a superstep casts doubt on it** | Chosen |
+
+Each superstep's summary lists the sources that are over budget, as a rule none, and counts handovers. A gateway with no doubt
+appends at once. With any, it asks the lead, and unless that says yes, it logs a claim and asks again as of that position.
+So a yes may be a superstep old, but a no is never stale: a writer that has just closed its gaps through one gateway is not refused by another.
+The order of the log settles a race for a source, and the budget of sources is exact for tokens.
+
+A token's first write of a source therefore needs the lead, and so does its first through a restarted gateway.
+Without tokens there is no owner to settle, so a gateway takes new sources unasked while a tenth of the budget is not yet used.
+
+## Writers that keep no count
+
+`tidewater flag` and the Python client made up a source for every run, which a budget of sources turns into a date of failure.
+Random ids under one source would use up its gaps instead, and ids from the clock would need closing by age. Now they reserve ids.
+The block follows from the position of the reservation, so the gateway need not wait for the lead, and the fold marks
+everything between two blocks as seen. It costs such a write one more append. **Positions must never start again** for this to hold, in a restore too.
+
+Imports are the exception. To know a file again however late, something must be kept for each file, so each takes one source of
+the 100,000. Its name holds the hash of the first row, the number of rows and the hash of them all, so the list of sources shows whether a
+file is an earlier one that has grown, with no other state.
+
+## The feed
+
+It closes below the first call that it is about to write, when it meets a partition and after each 1,000 gaps. That gives up
+a convenience: a new consumer group used to pick up what a wrong mapping had turned away, and now the dead letters must be fed instead.
+
+The least budget was 1,000 at first, and the feed's test stopped with a 422. A feed had been killed with 1,099 gaps above its last
+committed offset. Its successor could close only below that offset, and its first batch opened more. One feed leaves at most its own
+1,000 and a batch's 10,000, so the least budget is now two batches.
