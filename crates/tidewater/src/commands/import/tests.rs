@@ -120,14 +120,17 @@ fn a_bad_file_is_refused_with_the_place_and_the_remedy() {
 #[test]
 fn nothing_is_sent_from_a_part_that_changed_after_the_check() {
     let text = format!("src,dst,weight,time\n{}", "1,2,3,4\n".repeat(BATCH_UPDATES_MAX + 1));
-    let mut file = file_of(text.as_bytes());
-    let checked = checked(&file, RULES, &mut Vec::new()).unwrap();
-    file.write_all(b"5,6,7,8\n").unwrap();
-    let mut sent = 0;
-    let outcome = checked.read_again(|block| {
-        sent += block.edges.len();
-        Ok(())
-    });
-    assert!(outcome.is_err());
-    assert_eq!(sent, BATCH_UPDATES_MAX);
+    let (grown, edited) = (format!("{text}5,6,7,8\n"), format!("{}5\n", text.strip_suffix("4\n").unwrap()));
+    for (changed, unchanged_rows) in [(grown, BATCH_UPDATES_MAX + 1), (edited, BATCH_UPDATES_MAX)] {
+        let file = file_of(text.as_bytes());
+        let checked = checked(&file, RULES, &mut Vec::new()).unwrap();
+        std::fs::write(file.path(), changed).unwrap();
+        let mut sent = 0;
+        let outcome = checked.read_again(|block| {
+            sent += block.edges.len();
+            Ok(())
+        });
+        assert!(outcome.is_err());
+        assert_eq!(sent, unchanged_rows);
+    }
 }
