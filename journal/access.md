@@ -46,7 +46,7 @@ Checking `Origin` is not enough: an image or a plain `GET` has none, and after D
 among the addresses to which browsers send `Sec-Fetch-Site`, so they are refused as hosts.
 A list of allowed names would have been one more setting for every proxy. With tokens no check is needed, since a page has no token.
 
-From a hostile page, headless Chromium tried nine kinds of request under six names for loopback. All 60 that the gateway counted got 403. The console
+From a hostile page, headless Chromium tried nine kinds of request under six names for loopback. All 54 got 403. The console
 worked from a link on that page, and with an analyst's token through two proxies, of which one rewrote `Host`.
 
 ## Files and listeners
