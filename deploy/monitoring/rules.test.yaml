@@ -54,6 +54,7 @@ tests:
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
       - { series: 'tidewater_edges', values: 3e9x60 }
       - { series: 'tidewater_workers', values: 600x60 }
+      - { series: 'tidewater_workers_sick', values: 1x60 }
       - { series: 'tidewater_imbalance_ratio', values: 3x60 }
       - { series: 'tidewater_cut_ratio', values: 0.99x60 }
     promql_expr_test:
@@ -71,6 +72,7 @@ tests:
           - { labels: '{alertname="TidewaterMemoryFull"}', value: 1 }
           - { labels: '{alertname="TidewaterClockWrong"}', value: 1 }
           - { labels: '{alertname="TidewaterRecoveringOften"}', value: 1 }
+          - { labels: '{alertname="TidewaterWorkerSick"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsOld"}', value: 1 }
           - { labels: '{alertname="TidewaterTokensFaulty"}', value: 1 }

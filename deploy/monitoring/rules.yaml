@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: There have been over five recoveries in fifteen minutes.
 
+      - alert: TidewaterWorkerSick
+        expr: max(tidewater_workers_sick) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A worker is slow or partly cut off. The status says which, and whether it has been left out.
+
       - alert: TidewaterCheckpointsFailing
         expr: max(tidewater_checkpoints_failing) == 1
         for: 2m

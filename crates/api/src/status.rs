@@ -60,6 +60,11 @@ pub struct Status {
     pub halted: Option<String>,
     /// The positions of the log that operators have skipped.
     pub skipped: Vec<Skipped>,
+    /// By name, the workers that are not at work, and why: `standby`, `retired`, `silent`, `quarantined`, or one of
+    /// the sicknesses `slow_processor`, `slow_network`, `unreachable`, `no_store` and `no_logs`.
+    pub left_out: BTreeMap<String, String>,
+    /// By name, the workers that are sick but at work, because the others could not do without them.
+    pub sick_at_work: BTreeMap<String, String>,
     /// What operators have asked for.
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.

@@ -26,6 +26,7 @@ mod reader;
 mod results;
 mod settings;
 mod shared_store;
+mod sickness;
 mod sources;
 mod tasks;
 mod turns;
@@ -34,7 +35,8 @@ mod worker;
 
 pub use computation::{Catalog, CatalogError};
 pub use control::{
-    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, SkipError,
+    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, Roster,
+    SkipError, WorkerState,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
@@ -47,5 +49,6 @@ pub use results::{
 };
 pub use settings::{Limits, Settings};
 pub use shared_store::SharedStore;
+pub use sickness::Sickness;
 pub use sources::{Intent, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
 pub use worker::{PolicyMaker, Worker, WorkerConfig};

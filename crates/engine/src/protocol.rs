@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 
+use crate::control::Summons;
 use crate::results::{PinId, PinnedQuery, Proof, Threshold};
 use crate::shared_store::Search;
+use crate::sickness::CheckResults;
 use crate::{Halt, Intent, Member, SourceBudgets, SourcePage};
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
@@ -21,7 +23,7 @@ pub(crate) struct Hop {
 /// What can be asked of a coordinator. Each variant names its response.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToCoordinator {
-    /// A `Summons`, as soon as there is a newer epoch than the worker knows; `None` after a short wait.
+    /// A `HeartbeatReply`, as soon as there is a newer epoch than the worker knows, or else after a short wait.
     Heartbeat(Heartbeat),
     /// How many workers it hears from, as a `usize`.
     Audience,
@@ -44,6 +46,14 @@ pub(crate) struct Heartbeat {
     pub trouble: Option<Trouble>,
     /// How long its supersteps are taking just now.
     pub pace: Duration,
+    pub checks: CheckResults,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    pub summons: Option<Summons>,
+    /// Whether members should try their processors. All do or none, or their results could not be compared.
+    pub is_trial_wanted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,4 +96,8 @@ pub(crate) enum ToWorker {
     UnixTime,
     /// The `Finding` in its store, or `None`.
     Search(Search),
+    /// Whether that run of a worker answers it at that address, as a `bool`.
+    CallBack { asker: Address, incarnation: u64 },
+    /// Its own incarnation, as a `u64`.
+    Incarnation,
 }

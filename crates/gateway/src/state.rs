@@ -159,6 +159,11 @@ impl Shared {
         self.reader.get().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
     }
 
+    /// The reader, if it has connected yet.
+    pub fn connected(&self) -> Option<&Reader> {
+        self.reader.get()
+    }
+
     pub fn ensure_running(&self) -> Result<(), Refusal> {
         match self.health() {
             halted @ Health::Halted(_) => Err(Refusal::unavailable(halted)),

@@ -23,6 +23,9 @@ pub trait Runtime: Send + Sync {
     /// Runs a long computation where it holds up neither supersteps nor reads.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Keeps a processor busy for `work`, at the priority of supersteps. Returns how much longer than that it took.
+    fn wait_while_computing(&self, work: Duration) -> BoxFuture<'static, Duration>;
+
     /// The memory that this node uses, in bytes.
     fn resident_bytes(&self) -> u64;
 }

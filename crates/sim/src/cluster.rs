@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub role: Role,
     pub machine: usize,
     pub disk: Arc<Shelves>,
+    /// Whether a worker advertises an address other than the one at which it listens.
+    pub is_misaddressed: bool,
     pub process: Option<Arc<Process>>,
     /// A gateway's, once it has connected.
     pub reader: Option<Reader>,
@@ -68,7 +70,7 @@ impl Cluster {
     pub(crate) fn add(&self, role: Role) -> usize {
         let mut nodes = self.nodes.lock();
         let machine = nodes.len() % self.setup.lock().machines;
-        nodes.push(Node { role, machine, disk: Arc::default(), process: None, reader: None });
+        nodes.push(Node { role, machine, disk: Arc::default(), is_misaddressed: false, process: None, reader: None });
         nodes.len() - 1
     }
 
@@ -88,6 +90,11 @@ impl Cluster {
     /// Makes sure that a node which is down never starts again.
     pub(crate) fn remove(&self, number: usize) {
         self.nodes.lock()[number].role = Role::Removed;
+    }
+
+    /// It takes effect when the node next starts.
+    pub(crate) fn set_misaddressed(&self, number: usize, is_misaddressed: bool) {
+        self.nodes.lock()[number].is_misaddressed = is_misaddressed;
     }
 
     /// Starts a node, unless it is running.
@@ -181,7 +188,8 @@ impl Cluster {
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
         };
         let worker = Worker::new(host, config);
-        process.listen(&member.address, worker.service());
+        let address = if node.is_misaddressed { self::address(number, 2) } else { member.address };
+        process.listen(&address, worker.service());
         process.compute(async move { match worker.run().await {} });
     }
 }

@@ -1,18 +1,24 @@
 //! Everything that can be done to a cluster. Each fault lasts for as long as it is told to, and then heals itself.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use futures::future::select;
 use tidewater_engine::{Epoch, Route};
 
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::pick;
-use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Shelves};
+use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Process, Shelves};
 
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
 pub(crate) const PRIVATE_STORE: &str = "fault: private store";
+/// How long a process that is being hampered runs at a time.
+const MOMENT_MS: u64 = 2;
+const RIVALS: u32 = 300;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Fault {
@@ -20,6 +26,10 @@ pub(crate) enum Fault {
     Freeze(Vec<usize>),
     /// Only the computing threads stop, as they seem to in a long superstep.
     Stall(Vec<usize>),
+    /// They run for a moment after each stop of so many milliseconds, and so are never silent for long.
+    Stutter(Vec<usize>, u64),
+    /// Their computing threads get a small share of a crowded processor. Threads that mostly sleep do not notice.
+    Starve(Vec<usize>),
     Network(Vec<Condition>),
     DeadStore,
     /// These nodes use another store, and are not told. It is empty, or else a copy of the real one as it is now.
@@ -58,7 +68,7 @@ impl Fault {
         let others =
             pick(dice, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
         let (slow, lossy) = (Effect::Delay(1 << dice.u32(2..12)), Effect::Lose(pick(dice, [2, 20, 60])));
-        match dice.u8(..28) {
+        match dice.u8(..32) {
             0..7 => Self::Crash(victims, pick(dice, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
             7..10 => Self::Freeze(victims),
             10 => Self::Stall(victims),
@@ -74,6 +84,10 @@ impl Fault {
             23 => Self::MigrationCap(pick(dice, [0, 1000])),
             24 => Self::NewWorker,
             25 | 26 => Self::PrivateStore { nodes: victims.into_iter().take(1).collect(), is_copy: dice.bool() },
+            27 => Self::Stutter(victims, pick(dice, [200, 1500])),
+            28 => Self::Starve(victims),
+            29 => Self::between(side, !side, Effect::Delay(200)),
+            30 => Self::between(Parties::node(worker), Parties::STORE, cut),
             _ => Self::Resize(dice.usize(1..=6)),
         }
     }
@@ -100,6 +114,14 @@ impl Fault {
                 let is_total = matches!(self, Self::Freeze(_));
                 let _frosts: Vec<_> = processes(&nodes).iter().map(|process| process.freeze(is_total)).collect();
                 meanwhile.await
+            }
+            Self::Stutter(nodes, stop) => hamper(cluster, &processes(&nodes), true, stop, meanwhile).await,
+            Self::Starve(nodes) => {
+                let processes = processes(&nodes);
+                processes.iter().for_each(|process| _ = process.rivals.fetch_add(RIVALS, Ordering::Relaxed));
+                let output = hamper(cluster, &processes, false, MOMENT_MS * u64::from(RIVALS), meanwhile).await;
+                processes.iter().for_each(|process| _ = process.rivals.fetch_sub(RIVALS, Ordering::Relaxed));
+                output
             }
             Self::Network(conditions) => {
                 let weather = &cluster.world.weather;
@@ -169,6 +191,8 @@ impl Fault {
             Self::Crash(_, Disk::Corrupt) => "fault: crash, disk corrupt",
             Self::Freeze(_) => "fault: freeze",
             Self::Stall(_) => "fault: computing stalled",
+            Self::Stutter(..) => "fault: stopped most of the time",
+            Self::Starve(_) => "fault: starved of processor time",
             Self::Network(conditions) => match conditions[0].effect {
                 Effect::Hold | Effect::Lose(100) if conditions.len() == 1 => "fault: partition, one way",
                 Effect::Hold | Effect::Lose(100) => "fault: partition",
@@ -244,6 +268,25 @@ fn damage_one(shelves: &Shelves, dice: &mut Rng) {
         _ => bytes = objects[other].to_vec(),
     }
     objects.insert(key.clone(), Bytes::from(bytes));
+}
+
+/// Stops the processes again and again, with only a moment in between.
+async fn hamper<T>(
+    cluster: &Cluster,
+    processes: &[Arc<Process>],
+    is_total: bool,
+    stop_ms: u64,
+    meanwhile: impl Future<Output = T>,
+) -> T {
+    let hampering = async {
+        loop {
+            let frosts: Vec<_> = processes.iter().map(|process| process.freeze(is_total)).collect();
+            cluster.world.sleep(Duration::from_millis(stop_ms)).await;
+            drop(frosts);
+            cluster.world.sleep(Duration::from_millis(MOMENT_MS)).await;
+        }
+    };
+    select(pin!(meanwhile), pin!(hampering)).await.factor_first().0
 }
 
 async fn outage<T>(shelves: &Shelves, meanwhile: impl Future<Output = T>) -> T {

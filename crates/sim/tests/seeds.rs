@@ -58,6 +58,21 @@ fn a_lead_that_alone_cannot_reach_the_logs_makes_way() {
 }
 
 #[test]
+fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
+    passes(Scenario::SickWorker, 100, &["sick leads", "sick machines", "sick workers replaced by spares"]);
+}
+
+#[test]
+fn a_sick_newcomer_is_never_let_in() {
+    passes(Scenario::SickNewcomer, 20, &[]);
+}
+
+#[test]
+fn nobody_is_left_out_for_being_busy_for_a_shared_slowness_or_for_one_bad_link() {
+    passes(Scenario::NobodySick, 100, &[]);
+}
+
+#[test]
 fn the_two_sides_of_a_partition_do_not_take_turns() {
     passes(Scenario::SplitCluster, 20, &[]);
 }

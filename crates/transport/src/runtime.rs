@@ -4,6 +4,7 @@ use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
 use tidewater_host::Runtime;
 use tokio::runtime::{Builder, Handle};
 
@@ -53,6 +54,18 @@ impl Runtime for TokioRuntime {
         if let Some(background) = &self.background {
             background.spawn_blocking(work);
         }
+    }
+
+    fn wait_while_computing(&self, work: Duration) -> BoxFuture<'static, Duration> {
+        let began = Instant::now();
+        let computing = self.io.spawn_blocking(move || {
+            let computed = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
+            let until = computed() + work;
+            while computed() < until {}
+            began.elapsed().saturating_sub(work)
+        });
+        // It fails only when the node is shutting down.
+        Box::pin(async { computing.await.unwrap_or_default() })
     }
 
     fn resident_bytes(&self) -> u64 {

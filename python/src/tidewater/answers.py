@@ -44,6 +44,8 @@ class Status(Stamp, frozen=True):
     memory_full: bool
     checkpoints_failing: bool
     halted: str | None
+    left_out: dict[str, str]
+    sick_at_work: dict[str, str]
     window_s: int | None
     stream_time: int
     stream_time_advanced: bool

@@ -12,7 +12,9 @@ use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub use self::retention::Retention;
-pub use self::state::{Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, SkipError};
+pub use self::state::{
+    Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, Roster, SkipError, WorkerState,
+};
 pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;

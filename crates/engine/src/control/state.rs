@@ -13,7 +13,7 @@ use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{Omission, Position, Superstep};
 
-use crate::{Epoch, Retention};
+use crate::{Epoch, Retention, Sickness};
 
 const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 3 };
 
@@ -44,6 +44,8 @@ pub enum ControlRecord {
     Marker,
     /// How long the update log has waited to be trimmed. The first record of a revision wins.
     Retention(Retention),
+    /// What the active coordinator knows of the workers. It is for operators: no decision rests on it.
+    Roster { term: u64, roster: Roster },
 }
 
 /// Why an epoch has stopped for good.
@@ -102,6 +104,37 @@ pub struct Orders {
     pub migration_bytes_per_s: Option<u64>,
 }
 
+/// By name, every worker that a coordinator knows, but for those that are well and at work.
+pub type Roster = BTreeMap<String, WorkerState>;
+
+/// Why a worker is in the [`Roster`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerState {
+    /// An operator has taken it out.
+    Retired,
+    /// It is not being heard from.
+    Silent,
+    /// It is left out, unless the others could not do without it.
+    Sick(Sickness),
+    /// It ended several epochs, and is left out for a while.
+    Quarantined,
+    /// It is well, and waits until it is needed: a spare, or a worker whose place a spare has taken.
+    Standby,
+}
+
+impl WorkerState {
+    /// Its name in the status and the metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Retired => "retired",
+            Self::Silent => "silent",
+            Self::Sick(sickness) => sickness.name(),
+            Self::Quarantined => "quarantined",
+            Self::Standby => "standby",
+        }
+    }
+}
+
 /// Everything that the control log says, up to a position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
@@ -127,6 +160,8 @@ pub struct ControlState {
     pub orders: Orders,
     /// How far the update log may be trimmed.
     pub retention: Retention,
+    /// The workers that are not at work, or not well.
+    pub roster: Roster,
 }
 
 impl ControlRecord {
@@ -169,12 +204,29 @@ impl ControlState {
         self.halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped))
     }
 
+    /// The roster's workers that are not in the newest epoch.
+    pub fn left_out(&self) -> impl Iterator<Item = (&String, WorkerState)> {
+        self.roster.iter().filter(|(name, _)| !self.is_at_work(name)).map(|(name, state)| (name, *state))
+    }
+
+    /// The members of the newest epoch that are sick.
+    pub fn sick_at_work(&self) -> impl Iterator<Item = (&String, WorkerState)> {
+        let sick = self.roster.iter().filter(|(_, state)| matches!(state, WorkerState::Sick(_)));
+        sick.filter(|(name, _)| self.is_at_work(name)).map(|(name, state)| (name, *state))
+    }
+
+    fn is_at_work(&self, name: &str) -> bool {
+        self.epoch.iter().flat_map(|epoch| &epoch.members).any(|member| member.name == name)
+    }
+
     /// Takes the next record into account.
     pub fn apply(&mut self, position: Position, record: ControlRecord) {
         self.position = position;
         let current = self.epoch_number();
         match record {
             ControlRecord::Claim(epoch) if epoch.number == current + 1 && !epoch.members.is_empty() => {
+                // What was said of a worker before it was taken in no longer holds.
+                self.roster.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
                 self.epoch = Some(epoch);
                 self.halted = None;
             }
@@ -206,6 +258,7 @@ impl ControlState {
             ControlRecord::Retention(retention) if retention.revision() == self.retention.revision() + 1 => {
                 self.retention = retention;
             }
+            ControlRecord::Roster { term, roster } if term == self.term => self.roster = roster,
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             _ => {}
         }

@@ -6,15 +6,18 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_model::Superstep;
 use tidewater_model::hash::Map;
 
+use super::diagnosis::{Diagnoses, Report};
 use super::quarantine::{Offence, Quarantine};
 use super::roll::Roll;
 use crate::protocol::{Heartbeat, Trouble};
-use crate::{ControlState, Halt, Member};
+use crate::worker::MEMORY_FULL_PERCENT;
+use crate::{ControlState, Halt, Member, Roster, Sickness, WorkerState};
 
 /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
 const GATHERING: Duration = Duration::from_secs(1);
@@ -35,6 +38,7 @@ pub(super) struct Membership {
     pub roll: Roll,
     expected_workers: usize,
     quarantine: Quarantine,
+    diagnoses: Diagnoses,
     /// Since when this coordinator has had a reason for a new epoch, and been the active one without a break.
     waiting_since: Duration,
     last_decision: Duration,
@@ -55,6 +59,7 @@ impl Membership {
             roll,
             expected_workers,
             quarantine,
+            diagnoses: Diagnoses::default(),
             waiting_since: now,
             last_decision: now,
             recovery: Recovery::default(),
@@ -65,13 +70,16 @@ impl Membership {
     pub(super) fn decide(&mut self, state: &ControlState, now: Duration) -> Decision {
         self.roll.note_running(now);
         let elapsed = now - std::mem::replace(&mut self.last_decision, now);
-        if elapsed > self.roll.failure_timeout / 4 {
+        let was_paused = elapsed > self.roll.failure_timeout / 4;
+        if was_paused {
             self.waiting_since = now;
         }
         // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
-        if state.declared.superstep < self.recovery.superstep && now < self.recovery.deadline {
+        let is_recovering = state.declared.superstep < self.recovery.superstep && now < self.recovery.deadline;
+        if is_recovering {
             self.quarantine.disregard(elapsed);
         }
+        self.examine(state, is_recovering, if was_paused { Duration::ZERO } else { elapsed }, now);
         if state.halted.is_none()
             && let Some(halt) = self.troubles(state).find_map(|(_, trouble)| trouble.halt.clone())
         {
@@ -81,9 +89,10 @@ impl Membership {
         let is_held =
             state.halt_in_force().is_some() && !current(state).iter().any(|member| self.roll.has_restarted(member));
         let fault = self.fault(state, now);
-        let members = self.choose(state, now);
+        // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
+        let members = self.choose(state, fault.is_some() || state.epoch.is_none(), now);
         let growth = || (members.len() > current(state).len()).then(|| format!("{} workers are ready", members.len()));
-        let decision = match fault.or_else(growth).filter(|_| !is_held) {
+        let decision = match fault.or_else(|| self.eviction(state, &members)).or_else(growth).filter(|_| !is_held) {
             Some(_) if self.should_wait(state, &members, now) => return Decision::Wait,
             Some(reason) => {
                 // An epoch's second declaration is the log's first sign that it has completed a superstep.
@@ -94,6 +103,51 @@ impl Membership {
         };
         self.waiting_since = now;
         decision
+    }
+
+    /// What to tell operators. `None` until this coordinator has listened for long enough to know.
+    pub(super) fn roster(&self, state: &ControlState, now: Duration) -> Option<Roster> {
+        let at_work = names(current(state));
+        let describe = |Heartbeat { member, .. }: &Heartbeat| {
+            let name = &member.name;
+            let worker_state = match self.sickness(member) {
+                _ if state.orders.retired.contains(name) => WorkerState::Retired,
+                _ if self.roll.is_silent(name, now) => WorkerState::Silent,
+                Some(sickness) => WorkerState::Sick(sickness),
+                None if at_work.contains(&**name) => return None,
+                None if self.quarantine.holds(name, now) => WorkerState::Quarantined,
+                None => WorkerState::Standby,
+            };
+            Some((name.clone(), worker_state))
+        };
+        (now - self.roll.listening_since >= GATHERING).then(|| self.roll.known().filter_map(describe).collect())
+    }
+
+    fn examine(&mut self, state: &ControlState, is_recovering: bool, elapsed: Duration, now: Duration) {
+        // Workers check the network against members, so the results mean little while some of those are gone.
+        if current(state).iter().any(|member| self.roll.is_silent(&member.name, now)) {
+            return;
+        }
+        let at_work = names(current(state));
+        let reports = self.roll.lively(now).map(|Heartbeat { member, checks, .. }| Report {
+            name: &member.name,
+            incarnation: member.incarnation,
+            is_member: at_work.contains(&*member.name),
+            checks: *checks,
+        });
+        self.diagnoses.examine(&reports.collect::<Vec<_>>(), is_recovering, elapsed, now);
+        self.diagnoses.forget_all_but(|name| self.roll.latest(name).is_some());
+    }
+
+    fn sickness(&self, member: &Member) -> Option<Sickness> {
+        self.diagnoses.sickness(&member.name, member.incarnation)
+    }
+
+    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker.
+    fn eviction(&self, state: &ControlState, chosen: &[Member]) -> Option<String> {
+        let mut sick = current(state).iter().filter_map(|member| Some((member, self.sickness(member)?)));
+        let (member, sickness) = sick.find(|(member, _)| !chosen.contains(member))?;
+        Some(format!("{} is sick ({})", member.name, sickness.name()))
     }
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
@@ -129,13 +183,37 @@ impl Membership {
         })
     }
 
+    /// The well workers. Slow ones too if those could not carry the graph, and any at all rather than none.
+    fn choose(&self, state: &ControlState, takes_unexamined: bool, now: Duration) -> Vec<Member> {
+        let at_work = names(current(state));
+        let is_willing = |Member { name, incarnation, .. }: &Member| {
+            !state.orders.retired.contains(name)
+                && (takes_unexamined || at_work.contains(&**name) || self.diagnoses.is_examined(name, *incarnation))
+        };
+        let staff = |is_eligible: &dyn Fn(&Member) -> bool| {
+            self.staff(state, self.roll.lively(now).filter(|it| is_willing(&it.member) && is_eligible(&it.member)))
+        };
+        let is_free = |member: &Member| !self.quarantine.holds(&member.name, now);
+        let well = staff(&|member| is_free(member) && self.sickness(member).is_none());
+        let able = staff(&|member| is_free(member) && self.sickness(member).is_none_or(Sickness::is_slowness));
+        match (well.len(), able.len()) {
+            (_, 0) => staff(&|_| true),
+            (count, most) if count < most && (count * 2 < most || !self.has_memory(state, count)) => able,
+            _ => well,
+        }
+    }
+
+    /// Whether so many workers could hold what the present ones do, and still take inserts.
+    fn has_memory(&self, state: &ControlState, count: usize) -> bool {
+        let heartbeats = current(state).iter().filter_map(|member| self.roll.latest(&member.name));
+        let fullest = heartbeats.map(|heartbeat| heartbeat.checks.memory_percent).max().unwrap_or(0);
+        let (present, count) = (current(state).len() as u64, count as u64);
+        count >= present || fullest.saturating_mul(present) < MEMORY_FULL_PERCENT * count
+    }
+
     /// Every regular worker, and as many spares as make up the number: first those that are at work already.
-    fn choose(&self, state: &ControlState, now: Duration) -> Vec<Member> {
-        let willing = self.roll.lively(now).filter(|heartbeat| !state.orders.retired.contains(&heartbeat.member.name));
-        let (suspects, sound): (Vec<&Heartbeat>, Vec<_>) =
-            willing.partition(|heartbeat| self.quarantine.holds(&heartbeat.member.name, now));
-        let eligible = if sound.is_empty() { suspects } else { sound };
-        let (mut spares, mut chosen): (Vec<_>, Vec<_>) = eligible.into_iter().partition(|heartbeat| heartbeat.is_spare);
+    fn staff<'a>(&self, state: &ControlState, eligible: impl Iterator<Item = &'a Heartbeat>) -> Vec<Member> {
+        let (mut spares, mut chosen): (Vec<_>, Vec<_>) = eligible.partition(|heartbeat| heartbeat.is_spare);
         // Each has a partition to fetch, so they are drawn from as many machines as there are.
         let mut counts: Map<&str, usize> = Map::default();
         spares.sort_by_cached_key(|&spare| {
@@ -173,6 +251,10 @@ impl Membership {
     fn wanted(&self, state: &ControlState) -> usize {
         self.expected_workers.saturating_sub(state.orders.retired.len())
     }
+}
+
+fn names(members: &[Member]) -> BTreeSet<&str> {
+    members.iter().map(|member| &*member.name).collect()
 }
 
 fn current(state: &ControlState) -> &[Member] {

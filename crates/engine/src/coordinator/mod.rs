@@ -3,6 +3,7 @@
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
 //! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
 
+mod diagnosis;
 mod janitor;
 mod membership;
 mod quarantine;
@@ -24,7 +25,7 @@ use self::membership::{Decision, Membership};
 use self::roll::Roll;
 use crate::calls::{ask, respond, serve};
 use crate::control::Summons;
-use crate::protocol::{Heartbeat, ToCoordinator};
+use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
 use crate::shared_store::{Panel, SharedStore};
 use crate::tasks::race;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
@@ -33,6 +34,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 /// Epochs and takeovers that follow each other quickly are spaced out, up to this.
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 
@@ -106,7 +108,8 @@ impl Coordinator {
         check_control_log(&shared.host, &control, shared.config.failure_timeout).await?;
         let control = shared.control.get_or_init(|| control);
         let deciding = race(shared.decide_epochs(control), shared.notice_own_pauses());
-        let assisting = race(shared.stand_by(control), shared.keep_house(control));
+        let assisting =
+            race(shared.stand_by(control), race(shared.keep_house(control), shared.publish_roster(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
 }
@@ -214,7 +217,20 @@ impl Shared {
         }
     }
 
-    async fn hear(&self, heartbeat: Heartbeat) -> Option<Summons> {
+    async fn publish_roster(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        loop {
+            self.host.runtime.sleep(ROSTER_INTERVAL).await;
+            let change = control.read(|state| {
+                let roster = self.membership.lock().roster(state, self.host.runtime.now())?;
+                (roster != state.roster).then_some(ControlRecord::Roster { term: state.term, roster })
+            });
+            if let Some(record) = change.filter(|_| self.is_active(control)) {
+                control.propose(&record).await?;
+            }
+        }
+    }
+
+    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
         let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
         self.roll().hear(heartbeat, runtime.now());
         let newer = async {
@@ -222,7 +238,8 @@ impl Shared {
             control.epoch_after(known).await;
             control.read(|state| self.summons(state))
         };
-        runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await
+        let summons = runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await;
+        HeartbeatReply { summons, is_trial_wanted: self.roll().are_supersteps_slow(runtime.now()) }
     }
 
     /// Made once for each epoch, since any state from its claim onwards will do.

@@ -7,8 +7,9 @@ use std::time::Duration;
 const STRIKES_MAX: u32 = 3;
 /// An epoch that lasts this long has been of some use, so the strikes before it are forgiven.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
-/// How long a worker is left out before it gets another chance.
+/// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
 const TERM: Duration = Duration::from_secs(30);
+const TERM_MAX: Duration = Duration::from_secs(3600);
 
 /// How a worker ended an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,7 @@ pub(super) struct Quarantine {
 #[derive(Debug, Default)]
 struct Record {
     strikes: u32,
+    term: Duration,
     free_from: Duration,
 }
 
@@ -40,7 +42,10 @@ impl Quarantine {
         self.records.retain(|_, record| now < record.free_from + FORGIVEN_AFTER);
         let record = self.records.entry(name.into()).or_default();
         record.strikes += if offence == Offence::Estrangement { STRIKES_MAX } else { 1 };
-        record.free_from = if record.strikes >= STRIKES_MAX { now + TERM } else { now };
+        if record.strikes >= STRIKES_MAX {
+            record.term = (record.term * 2).clamp(TERM, TERM_MAX);
+        }
+        record.free_from = now + record.term;
     }
 
     /// Makes some time that has just passed count towards neither a term nor forgiveness.

@@ -10,6 +10,9 @@ use crate::protocol::Heartbeat;
 const MEMORY: Duration = Duration::from_secs(600);
 /// The longest grace, in failure timeouts.
 const GRACE_TIMEOUTS_MAX: u32 = 3;
+/// Supersteps count as slow for [`SLOW_SPELL`] after any worker has told of one that took this long.
+const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
+const SLOW_SPELL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Roll {
@@ -19,6 +22,7 @@ pub(super) struct Roll {
     /// When a worker last turned up that was new, or had been silent.
     pub last_arrival: Duration,
     last_running: Duration,
+    slow_until: Duration,
     heard: BTreeMap<String, Heard>,
 }
 
@@ -32,7 +36,14 @@ struct Heard {
 
 impl Roll {
     pub(super) fn new(failure_timeout: Duration, now: Duration) -> Self {
-        Self { failure_timeout, listening_since: now, last_arrival: now, last_running: now, heard: BTreeMap::new() }
+        Self {
+            failure_timeout,
+            listening_since: now,
+            last_arrival: now,
+            last_running: now,
+            slow_until: now,
+            heard: BTreeMap::new(),
+        }
     }
 
     pub(super) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
@@ -46,6 +57,9 @@ impl Roll {
                 None
             }
         };
+        if heartbeat.pace >= SLOW_SUPERSTEP {
+            self.slow_until = now + SLOW_SPELL;
+        }
         self.heard.insert(name, Heard { heartbeat, at: now, predecessor });
     }
 
@@ -62,6 +76,16 @@ impl Roll {
     /// and the epoch that the first of them ends should not count on the rest.
     pub(super) fn lively(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
         self.heard.values().filter(move |heard| self.is_recent(heard, now)).map(|heard| &heard.heartbeat)
+    }
+
+    /// A trial of the processors takes time from supersteps, so it is made only while they are slow anyway.
+    pub(super) fn are_supersteps_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
+    /// Every worker that is remembered, however long it has been silent.
+    pub(super) fn known(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.heard.values().map(|heard| &heard.heartbeat)
     }
 
     pub(super) fn is_lively(&self, name: &str, now: Duration) -> bool {

@@ -10,7 +10,7 @@ use crate::{Stamp, Summary, Traffic, WorkerReport};
 
 /// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
 /// for a recovery.
-const MEMORY_FULL_PERCENT: u64 = 80;
+pub(crate) const MEMORY_FULL_PERCENT: u64 = 80;
 
 impl Run {
     pub(super) fn report(&mut self, outbox: &mut Outbox) {

@@ -2,10 +2,10 @@
 
 mod apply;
 mod books;
+mod checks;
 mod compute;
 mod directory;
 mod laps;
-mod lookout;
 mod migrate;
 mod publish;
 mod recovery;
@@ -23,6 +23,7 @@ use tidewater_host::{Address, Host, Service};
 use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
+pub(crate) use self::books::MEMORY_FULL_PERCENT;
 use self::laps::Pace;
 use self::run::Run;
 use crate::calls::ask;
@@ -30,9 +31,10 @@ use crate::control::Summons;
 use crate::error::EpochError;
 use crate::exchange::Mailbox;
 use crate::lead::Desk;
-use crate::protocol::{Heartbeat, ToCoordinator, Trouble};
+use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator, Trouble};
 use crate::results::{Pinned, Pins, Shelf};
 use crate::shared_store::SharedStore;
+use crate::sickness::CheckResults;
 use crate::tasks::{RETRY_PAUSE, Task, race};
 use crate::turns::Turns;
 use crate::watched::Watched;
@@ -91,8 +93,9 @@ struct Status {
     /// Why this worker has given up that epoch, if it has.
     trouble: Option<Trouble>,
     pace: Pace,
-    /// Whether it is withholding its heartbeats, so as to be left out.
-    is_away: bool,
+    checks: CheckResults,
+    /// Whether a coordinator has asked for a trial of the processor since the last one.
+    is_trial_wanted: bool,
 }
 
 impl Worker {
@@ -118,7 +121,7 @@ impl Worker {
         let mut tasks: Vec<Task> =
             heartbeats.map(|heartbeats| Task::spawn(&*shared.host.runtime, heartbeats)).collect();
         tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).let_pins_lapse()));
-        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).keep_lookout()));
+        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).keep_checking()));
         let mut control = ControlState::default();
         loop {
             let number = control.epoch_number();
@@ -176,8 +179,7 @@ impl Shared {
     /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
     async fn send_heartbeats(self: Arc<Self>, coordinator: Address) {
         loop {
-            self.status.until(|status| (!status.is_away).then_some(())).await;
-            // A worker with a foreign store falls silent too, so that the cluster goes on without it.
+            // A worker with a foreign store falls silent, so that the cluster goes on without it.
             while self.store.is_foreign() && self.store.check().await.is_err() {
                 self.host.runtime.sleep(STORE_RECHECK_PAUSE).await;
             }
@@ -187,13 +189,15 @@ impl Shared {
                 epoch: status.control.epoch_number(),
                 trouble: status.trouble.clone(),
                 pace: status.pace.at(self.host.runtime.now()),
+                checks: status.checks,
             });
             let request = ToCoordinator::Heartbeat(heartbeat);
-            let answer = ask::<Option<Summons>>(&self.host, &coordinator, &request, HEARTBEAT_LIMIT).await;
-            match answer.map(|summons| summons.as_ref().map(Summons::open)) {
+            let reply = ask::<HeartbeatReply>(&self.host, &coordinator, &request, HEARTBEAT_LIMIT).await;
+            self.status.with(|status| status.is_trial_wanted |= reply.as_ref().is_some_and(|it| it.is_trial_wanted));
+            match reply.map(|reply| reply.summons.as_ref().map(Summons::open)) {
                 Some(Some(Ok(control))) => self.status.update(|status| {
                     if control.epoch_number() > status.control.epoch_number() {
-                        *status = Status { control, is_away: status.is_away, ..Status::default() };
+                        *status = Status { control, checks: status.checks, ..Status::default() };
                     }
                 }),
                 Some(None) => {}

@@ -9,6 +9,7 @@ use tidewater_host::Service;
 use tidewater_model::Superstep;
 
 use super::Shared;
+use super::checks::{call_back, reaches_logs};
 use crate::calls::{respond, serve};
 use crate::protocol::ToWorker;
 use crate::results::{News, PinId, PinnedQuery, Proof};
@@ -42,10 +43,12 @@ impl Shared {
                 self.mailbox.kept(hop, asker_rank).into_iter().for_each(|frame| self.host.network.send(&asker, frame));
                 respond(&())
             }
-            ToWorker::ReachesLogs => respond(&self.reaches_logs().await),
             ToWorker::IsAtWork => respond(&self.is_at_work()),
             ToWorker::UnixTime => respond(&self.host.runtime.unix_time()),
             ToWorker::Search(search) => respond(&search.run(&*self.host.store).await),
+            ToWorker::ReachesLogs => respond(&reaches_logs(&self.host).await),
+            ToWorker::CallBack { asker, incarnation } => respond(&call_back(&self.host, &asker, incarnation).await),
+            ToWorker::Incarnation => respond(&self.config.member.incarnation),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
             ToWorker::Vertex { proof, id } => {
                 respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))

@@ -25,7 +25,8 @@ pub fn describe(orders: &engine::Orders) -> Orders {
 
 /// Retire a worker, or let it back in
 ///
-/// The others take over its vertices. It may be switched off once `/v1/status?workers=true` no longer lists it.
+/// The others take over its vertices. It may be switched off once `/v1/status?workers=true` no longer lists it among
+/// `workers`. One that is listed as `left_out` can be retired too.
 #[utoipa::path(post, path = "/v1/admin/retire", tag = "Administration", request_body = Retirement,
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]
@@ -54,10 +55,10 @@ fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     let names = state.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
     let working: Vec<_> = names.filter(|name| !state.orders.retired.contains(*name)).collect();
-    if state.orders.retired.contains(worker) {
+    if state.orders.retired.contains(worker) || state.left_out().any(|(name, _)| name == worker) {
         Ok(())
     } else if !working.contains(&worker) {
-        refuse(format!("no worker called {worker} is at work; `tidewater status --workers` lists those that are"))
+        refuse(format!("no worker called {worker} is known; `tidewater status --workers` lists those that are"))
     } else if working.len() == 1 {
         refuse(format!("{worker} is the last worker; add another first"))
     } else {

@@ -13,7 +13,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidewater_engine::{Answer, Summary, Traffic};
+use tidewater_engine::{Answer, ControlState, Summary, Traffic, WorkerState};
 
 use crate::health;
 use crate::refusal::Refusal;
@@ -68,6 +68,9 @@ fn render(shared: &Shared) -> Result<String, fmt::Error> {
     if let Some(latest) = shared.latest() {
         describe_cluster(&mut registry, &latest);
     }
+    if let Some(reader) = shared.connected() {
+        reader.control().read(|state| describe_roster(&mut registry, state));
+    }
     let mut text = String::new();
     encode_registry(&mut text, &registry)?;
     shared.metrics.conclude(text)
@@ -104,4 +107,21 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         sent.get_or_create(&[("kind", kind.name())]).inc_by(bytes);
     }
     registry.register("sent_bytes", "What workers have sent to workers in this epoch", sent);
+}
+
+fn describe_roster(registry: &mut Registry, state: &ControlState) {
+    let sick = state.roster.values().filter(|worker| matches!(worker, WorkerState::Sick(_))).count();
+    registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
+    for (name, help, workers) in [
+        ("worker_left_out", "1 for each worker that is not at work", Vec::from_iter(state.left_out())),
+        ("worker_sick_at_work", "1 for each sick worker that is needed", Vec::from_iter(state.sick_at_work())),
+    ] {
+        let family = Family::<[(&str, String); 2], Gauge>::default();
+        for (worker, why) in workers {
+            // The encoder escapes nothing, and a worker may have any name.
+            let worker = worker.replace(['"', '\\', '\n'], "_");
+            family.get_or_create(&[("worker", worker), ("reason", why.name().into())]).set(1);
+        }
+        registry.register(name, help, family);
+    }
 }

@@ -101,6 +101,8 @@ fn describe(
         checkpoints_failing: summary.are_checkpoints_failing,
         halted: control.halt_in_force().map(|halt| halt.reason.clone()),
         skipped: super::admin::skipped(control),
+        left_out: control.left_out().map(|(name, state)| (name.clone(), state.name().into())).collect(),
+        sick_at_work: control.sick_at_work().map(|(name, state)| (name.clone(), state.name().into())).collect(),
         orders: super::admin::describe(&control.orders),
         window_s: layout.epoch.settings.window,
         stream_time: summary.stream_time.time,

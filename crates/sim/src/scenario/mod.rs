@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::drills::{health, nodes, programs, readers, storage, time};
+use self::drills::{health, nodes, programs, readers, sickness, storage, time};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -36,6 +36,12 @@ pub enum Scenario {
     EstrangedWorker,
     /// A lead that cannot reach the logs is left out, unless nobody can
     StrandedLead,
+    /// A worker or a machine that is slow, or cut off from the store, is replaced once, and is back when it is well
+    SickWorker,
+    /// A new worker that cannot be reached, or cannot reach the store, is never let in
+    SickNewcomer,
+    /// Nobody is left out for being busy, for what everyone shares, or for one bad link
+    NobodySick,
     /// Two sides that cannot reach each other do not take turns
     SplitCluster,
     /// Workers that were given up for dead carry on, and show nothing
@@ -93,6 +99,9 @@ impl Scenario {
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::EstrangedWorker => nodes::estranged_worker(load).await,
             Self::StrandedLead => nodes::stranded_lead(load).await,
+            Self::SickWorker => sickness::sick_worker(load).await,
+            Self::SickNewcomer => sickness::sick_newcomer(load).await,
+            Self::NobodySick => sickness::nobody_sick(load).await,
             Self::SplitCluster => nodes::split_cluster(load).await,
             Self::ZombieEpoch => nodes::zombie_epoch(load).await,
             Self::Sleeper => nodes::sleeper(load).await,
@@ -128,6 +137,7 @@ impl Scenario {
             Self::Calm => dice.usize(1..=8),
             Self::Storm => pick(dice, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
             Self::WrongClock | Self::FullWindow => pick(dice, [1, 1, 2, 3, 12]),
+            Self::SickWorker | Self::NobodySick => dice.usize(4..=7),
             _ => dice.usize(2..=6),
         };
         if self == Self::Hubs {
@@ -145,6 +155,8 @@ impl Scenario {
         match self {
             Self::WrongClock | Self::FullWindow => settings.window = Some(pick(dice, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
+            // Of two machines, nothing could tell which is the slow one.
+            Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}
         }
         setup

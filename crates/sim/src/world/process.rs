@@ -1,7 +1,7 @@
 //! One run of one node: a [`Host`], and the means to freeze and kill what runs on it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -26,6 +26,8 @@ pub(crate) struct Process {
     /// No two processes' clocks agree.
     clock_offset: Duration,
     pub resident_bytes: AtomicU64,
+    /// How many other programs share its processor.
+    pub rivals: AtomicU32,
 }
 
 impl Process {
@@ -37,6 +39,7 @@ impl Process {
             networking: world.scheduler.new_thread(),
             clock_offset: Duration::from_millis(world.dice().u64(..10_000_000) * u64::from(world.dice().bool())),
             resident_bytes: AtomicU64::new(0),
+            rivals: AtomicU32::new(0),
         })
     }
 
@@ -101,6 +104,12 @@ impl Runtime for Process {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.world.witness.count(BACKGROUND_JOBS, 1_u64);
         self.spawn(self.world.sleep_between(BLOCKING_TIMES.0, BLOCKING_TIMES.1).map(|()| work()).boxed());
+    }
+
+    fn wait_while_computing(&self, work: Duration) -> BoxFuture<'static, Duration> {
+        let (world, began) = (Arc::clone(&self.world), self.world.now());
+        let computing = world.sleep(work * (1 + self.rivals.load(Ordering::Relaxed)));
+        computing.map(move |()| world.now() - began - work).boxed()
     }
 
     fn resident_bytes(&self) -> u64 {

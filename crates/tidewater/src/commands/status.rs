@@ -39,7 +39,11 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         _ if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
         _ => "running".into(),
     };
-    let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired")).join("");
+    let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired"));
+    let left_out = status.left_out.iter().filter(|(name, _)| !status.orders.retired.contains(name));
+    let left_out = left_out.map(|(name, why)| format!("; {name} is left out ({why})"));
+    let sick = status.sick_at_work.iter().map(|(name, why)| format!("; {name} is sick ({why}), but needed"));
+    let others = retired.chain(left_out).chain(sick).join("");
     let window = |seconds: u32| humantime::format_duration(Duration::from_secs(seconds.into())).to_string();
     let skipped = status.skipped.iter().map(|skipped| {
         let loss = if skipped.may_lose_updates { " (updates may be lost)" } else { "" };
@@ -54,7 +58,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
-        ("workers", format!("{} in epoch {}{retired}", status.worker_count, status.epoch)),
+        ("workers", format!("{} in epoch {}{others}", status.worker_count, status.epoch)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),

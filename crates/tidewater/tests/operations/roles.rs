@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_client::Client;
+use tidewater_client::{Client, Wanted};
 use tidewater_harness::{Node, PATIENCE, Ports, Process, wait_for};
 
 use crate::{assert_refused, extend_and_check, tidewater};
@@ -75,6 +76,29 @@ async fn roles_started_in_any_order_make_a_cluster_that_survives_losing_a_worker
     let _second = site.start(&["worker", "--advertise", "localhost", "--dir", elsewhere.to_str().unwrap()]);
     assert!(first.stop().success());
     extend_and_check(&site.client(), 1).await;
+}
+
+#[tokio::test]
+async fn a_worker_with_a_wrong_address_is_never_let_in_and_can_be_retired() {
+    let site = Site::new("");
+    let _cluster = [site.start(&["gateway"]), site.start(&["coordinator"]), site.start(&["worker"])];
+    let client = site.client();
+    extend_and_check(&client, 0).await;
+    let status = async || client.status(Wanted::LATEST).await.unwrap().value;
+    let epoch = status().await.epoch;
+
+    let dir = site.folder.path().join("walled");
+    let _walled =
+        site.start(&["worker", "--name", "walled", "--advertise", "127.0.0.1:1", "--dir", dir.to_str().unwrap()]);
+    let found_out = async {
+        while status().await.left_out.get("walled").is_none_or(|why| why != "unreachable") {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, found_out).await.unwrap();
+    assert_eq!(client.retire("walled", true).await.unwrap().retired, ["walled"]);
+    extend_and_check(&client, 1).await;
+    assert_eq!(status().await.epoch, epoch);
 }
 
 #[tokio::test]

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
+use crate::sickness::{CheckResults, FAILED};
 use crate::{ControlRecord, Epoch, Settings};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(100);
+const QUICK: Option<Duration> = Some(Duration::from_millis(1));
+const SLOW: Option<Duration> = Some(Duration::from_millis(200));
 
 /// A coordinator, and workers with one-letter names. Capitals are spares.
 struct Scene {
@@ -40,6 +43,7 @@ impl Scene {
             epoch: 0,
             trouble: None,
             pace: Duration::ZERO,
+            checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, memory_percent: 0 },
         })
     }
 
@@ -228,4 +232,113 @@ fn a_worker_whose_supersteps_were_slow_may_be_silent_for_longer_but_not_for_ever
     assert!(scene.run("abc", 1).is_empty());
     assert!(scene.run("ab", 7).is_empty());
     assert_eq!(scene.run("ab", 2), ["ab"]);
+}
+
+#[test]
+fn a_sick_worker_is_replaced_and_the_roster_says_why() {
+    let harms: [(fn(&mut CheckResults), Sickness); 5] = [
+        (|checks| checks.processor = SLOW, Sickness::SlowProcessor),
+        (|checks| checks.network = SLOW, Sickness::SlowNetwork),
+        (|checks| checks.network = Some(FAILED), Sickness::Unreachable),
+        (|checks| checks.store = Some(FAILED), Sickness::NoStore),
+        (|checks| checks.logs = Some(FAILED), Sickness::NoLogs),
+    ];
+    for (harm, sickness) in harms {
+        let mut scene = Scene::running(3, "abcST");
+        harm(&mut scene.worker('a').checks);
+        assert!(scene.run("abcST", 9).is_empty());
+        assert_eq!(scene.run("abcST", 600), ["Sbc"]);
+        let roster = [("T".into(), WorkerState::Standby), ("a".into(), WorkerState::Sick(sickness))];
+        assert_eq!(scene.membership.roster(&scene.state, scene.now), Some(roster.into()));
+    }
+}
+
+#[test]
+fn nobody_is_left_out_for_what_most_share_or_for_what_comes_and_goes() {
+    let mut scene = Scene::running(4, "abcdST");
+    "abc".chars().for_each(|name| scene.worker(name).checks.processor = SLOW);
+    "abcd".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+    for second in 0..300 {
+        scene.worker('d').checks.network = if second % 3 == 0 { QUICK } else { SLOW };
+        assert!(scene.run("abcdST", 1).is_empty());
+    }
+}
+
+#[test]
+fn the_workers_of_a_slow_machine_leave_in_one_epoch() {
+    let mut scene = Scene::running(6, "abcdef");
+    scene.worker('a').checks.network = SLOW;
+    assert!(scene.run("abcdef", 3).is_empty());
+    scene.worker('b').checks.network = SLOW;
+    assert_eq!(scene.run("abcdef", 60), ["cdef"]);
+}
+
+#[test]
+fn a_newcomer_is_let_in_only_once_it_has_passed_its_checks() {
+    let mut scene = Scene::running(3, "abc");
+    for network in [None, Some(FAILED)] {
+        scene.worker('d').checks.network = network;
+        assert!(scene.run("abcd", 60).is_empty());
+    }
+    assert_eq!(scene.run("abd", 5), ["ab"]);
+    scene.worker('d').member.incarnation += 1;
+    scene.worker('d').checks.network = QUICK;
+    assert_eq!(scene.run("abd", 2), ["abd"]);
+}
+
+#[test]
+fn a_worker_that_is_sick_whenever_it_works_is_tried_ever_more_seldom() {
+    let (mut scene, mut epochs) = (Scene::running(3, "abc"), 0);
+    for _ in 0..3600 {
+        scene.worker('c').checks.processor = if current(&scene.state).len() == 3 { SLOW } else { QUICK };
+        epochs += scene.run("abc", 1).len();
+    }
+    assert_eq!(epochs, 17);
+}
+
+#[test]
+fn a_slow_worker_is_kept_while_the_others_lack_the_memory_for_its_share() {
+    let mut scene = Scene::running(3, "abc");
+    scene.worker('a').checks.memory_percent = 60;
+    scene.worker('c').checks.network = SLOW;
+    assert!(scene.run("abc", 60).is_empty());
+    assert_eq!(scene.run("abcS", 60), ["Sab"]);
+    assert_eq!(scene.run("abc", 60), ["abc"]);
+    scene.worker('a').checks.memory_percent = 50;
+    assert_eq!(scene.run("abc", 60), ["ab"]);
+    scene.worker('a').checks.memory_percent = 90;
+    assert!(scene.run("abc", 60).is_empty());
+}
+
+#[test]
+fn slowness_alone_never_takes_more_than_half_of_the_workers() {
+    let mut scene = Scene::running(6, "abcdef");
+    for name in "fedc".chars() {
+        scene.worker(name).checks.network = SLOW;
+        scene.run("abcdef", 20);
+        assert!(current(&scene.state).len() >= 3);
+    }
+}
+
+#[test]
+fn a_recovery_is_ended_for_a_worker_that_cannot_reach_the_store_but_not_for_a_slow_one() {
+    let mut scene = Scene::new(4);
+    scene.is_serving = false;
+    scene.worker('c').checks.network = SLOW;
+    scene.worker('d').checks.store = Some(FAILED);
+    scene.worker('c').checks.logs = None;
+    scene.worker('d').checks.logs = None;
+    assert_eq!(scene.run("abcd", 1), ["abcd"]);
+    "cd".chars().for_each(|name| scene.worker(name).checks.logs = QUICK);
+    assert_eq!(scene.run("abcd", 200), ["abc"]);
+}
+
+#[test]
+fn a_worker_that_is_blamed_as_soon_as_it_is_back_stays_out_for_twice_as_long() {
+    let mut scene = Scene::running(3, "abc");
+    for term in [30, 60, 120] {
+        scene.give_up('a', Some('b'), false);
+        assert_eq!(scene.run("abc", term - 1), ["ac"]);
+        assert_eq!(scene.run("abc", 3), ["abc"]);
+    }
 }

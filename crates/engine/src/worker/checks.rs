@@ -1,0 +1,189 @@
+//! The checks that a worker makes of itself, over and over, for its heartbeats. It draws no conclusion from them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all, join4};
+use futures::stream::FuturesUnordered;
+use tidewater_host::{Address, Host};
+use tidewater_model::hash::{below, checksum};
+
+use super::{Shared, Status};
+use crate::calls::ask;
+use crate::protocol::ToWorker;
+use crate::sickness::{CheckResults, FAILED, SLOW_CHECK};
+use crate::{Epoch, Member};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// Longer, because a store may charge for each request.
+const STORE_PAUSE: Duration = Duration::from_secs(3);
+const LIMIT: Duration = Duration::from_secs(3);
+/// Nothing is stored under this name. To be told so is an answer.
+const STORE_PROBE: &str = "probe";
+const PEERS_ASKED: usize = 4;
+const CALLS_MAX: u32 = 4;
+
+/// Together they are one [`PAUSE`]. They are uneven so that no regular stopping of the process keeps step with them.
+const NAPS_MS: [u64; 4] = [130, 190, 290, 390];
+/// Long enough to use up the head start that a scheduler gives to a thread that has been asleep.
+const TRIAL_WORK: Duration = Duration::from_millis(20);
+/// Where a machine has more workers than this, they space out their trials so as to take no more of it than these do.
+const TRIALS_AT_FULL_RATE: usize = 32;
+
+impl Shared {
+    pub(super) async fn keep_checking(self: Arc<Self>) {
+        match join4(self.check_processor(), self.check_network(), self.check_store(), self.check_logs()).await.0 {}
+    }
+
+    fn note_check(&self, note: impl FnOnce(&mut CheckResults)) {
+        self.status.with(|status| note(&mut status.checks));
+    }
+
+    /// Waking late shows a process that is being stopped. A sleeper is woken promptly on a crowded processor, so that
+    /// shows only in a trial, which is the same work on every worker.
+    async fn check_processor(&self) -> Infallible {
+        let (runtime, me) = (&self.host.runtime, &self.config.member);
+        let (mut late, mut waited) = (Duration::ZERO, Duration::ZERO);
+        let mut next_trial = Duration::ZERO;
+        loop {
+            let memory_percent =
+                self.config.memory_limit.map_or(0, |limit| runtime.resident_bytes() * 100 / limit.max(1));
+            self.note_check(|checks| (checks.processor, checks.memory_percent) = (Some(late + waited), memory_percent));
+            late = Duration::ZERO;
+            for nap in NAPS_MS.map(Duration::from_millis) {
+                let due = runtime.now() + nap;
+                runtime.sleep(nap).await;
+                late += runtime.now().saturating_sub(due);
+            }
+            let (epoch, is_asked) =
+                self.status.with(|status| (status.control.epoch.clone(), std::mem::take(&mut status.is_trial_wanted)));
+            let members = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
+            // One that has been left out has no supersteps to go by, and tries until it does well.
+            let is_due = if members.contains(me) { is_asked } else { waited >= SLOW_CHECK / 2 };
+            if !is_due {
+                waited = Duration::ZERO;
+            } else if runtime.now() >= next_trial {
+                waited = runtime.wait_while_computing(TRIAL_WORK).await;
+                let neighbours = members.iter().filter(|member| member.machine == me.machine).count();
+                next_trial = runtime.now() + PAUSE * (neighbours / TRIALS_AT_FULL_RATE) as u32;
+            }
+        }
+    }
+
+    /// Only the quickest peer counts, so a fault at the other end is not taken for one here.
+    async fn check_network(&self) -> Infallible {
+        loop {
+            let epoch = self.status.until(|status| status.control.epoch.clone()).await;
+            let peers = peers_to_ask(&self.config.member, &epoch.members);
+            let timings: FuturesUnordered<_> = peers.iter().map(|peer| self.time_calls(&peer.address)).collect();
+            let quickest = timings.filter_map(std::future::ready).next().await;
+            self.note_check(|checks| checks.network = quickest.or(Some(result(!peers.is_empty()))));
+            self.host.runtime.sleep(PAUSE).await;
+        }
+    }
+
+    /// How long it takes to call a peer and be called back. Delays vary, so unless that is quick it is a mean of several.
+    async fn time_calls(&self, peer: &Address) -> Option<Duration> {
+        let (me, began) = (&self.config.member, self.host.runtime.now());
+        let request = ToWorker::CallBack { asker: me.address.clone(), incarnation: me.incarnation };
+        let mut mean = Duration::ZERO;
+        for count in 1..=CALLS_MAX {
+            ask::<bool>(&self.host, peer, &request, LIMIT).await?.then_some(())?;
+            mean = (self.host.runtime.now() - began) / count;
+            if mean < SLOW_CHECK / 8 {
+                break;
+            }
+        }
+        Some(mean)
+    }
+
+    async fn check_store(&self) -> Infallible {
+        loop {
+            let answer = self.host.runtime.within(LIMIT * 2, self.host.store.contains(STORE_PROBE)).await;
+            let has_failed = !matches!(answer, Some(Ok(_)));
+            self.note_check(|checks| checks.store = Some(result(has_failed)));
+            self.host.runtime.sleep(STORE_PAUSE).await;
+        }
+    }
+
+    /// Other workers do not connect to the logs, so a lead that fails has a few of them try, to compare itself with.
+    async fn check_logs(&self) -> Infallible {
+        let mut has_failed = false;
+        let led = |status: &mut Status| {
+            status.control.epoch.clone().filter(|epoch| epoch.members.get(Epoch::LEAD) == Some(&self.config.member))
+        };
+        loop {
+            self.note_check(|checks| checks.logs = Some(result(has_failed)));
+            let (cutoff, had_failed) = (self.shelf.cutoff(), has_failed);
+            self.host.runtime.sleep(PAUSE * 2).await;
+            has_failed = match self.status.with(led) {
+                // A cutoff that moves shows that both logs work, so a busy lead asks nothing.
+                Some(_) if self.shelf.cutoff() != cutoff => false,
+                Some(epoch) => !reaches_logs(&self.host).await && self.has_peer_with_logs(&epoch).await,
+                None => had_failed && !reaches_logs(&self.host).await,
+            };
+            if has_failed && !had_failed {
+                tracing::warn!("this lead cannot reach the logs, though its peers can");
+            }
+        }
+    }
+
+    async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
+        let question = |peer: usize| ask(&self.host, &epoch.members[peer].address, &ToWorker::ReachesLogs, LIMIT);
+        join_all(epoch.witnesses(&[Epoch::LEAD]).map(question)).await.contains(&Some(true))
+    }
+}
+
+fn result(has_failed: bool) -> Duration {
+    if has_failed { FAILED } else { Duration::ZERO }
+}
+
+pub(super) async fn reaches_logs(host: &Host) -> bool {
+    matches!(host.runtime.within(LIMIT, join(host.updates.end(), host.control.end())).await, Some((Ok(_), Ok(_))))
+}
+
+/// Whether that run of a worker answers at the address. A wrong address may well be some other worker's.
+pub(super) async fn call_back(host: &Host, asker: &Address, incarnation: u64) -> bool {
+    ask(host, asker, &ToWorker::Incarnation, LIMIT).await == Some(incarnation)
+}
+
+/// A few members on other machines, since a slow machine's workers still reach each other quickly. If there is only one
+/// other machine its fault could not be told from this one's, so then this machine's members count too.
+fn peers_to_ask<'a>(me: &Member, members: &'a [Member]) -> Vec<&'a Member> {
+    let others: Vec<&Member> = members.iter().filter(|member| member.name != me.name).collect();
+    let mut machines: Vec<&[&Member]> = others.chunk_by(|one, next| one.machine == next.machine).collect();
+    let is_elsewhere = |machine: &&[&Member]| machine[0].machine != me.machine;
+    if machines.iter().copied().filter(is_elsewhere).count() >= 2 {
+        machines.retain(is_elsewhere);
+    }
+    let (start, count) = (below(checksum(0, me.name.as_bytes()), 1 << 16), machines.len());
+    let turns = (start..start + PEERS_ASKED).filter(|_| count > 0);
+    let mut peers: Vec<&Member> =
+        turns.map(|turn| machines[turn % count][turn / count % machines[turn % count].len()]).collect();
+    peers.sort_by_key(|peer| &peer.name);
+    peers.dedup();
+    peers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The machines of the peers that the first worker asks, given each worker's machine.
+    fn asked(machines: &str) -> String {
+        let mut members = Epoch::on_machines(machines.chars()).members;
+        members.iter_mut().enumerate().for_each(|(rank, member)| member.name = rank.to_string());
+        peers_to_ask(&members[0], &members).iter().map(|peer| &*peer.machine).collect()
+    }
+
+    #[test]
+    fn the_peers_that_are_asked_are_on_two_machines_or_more_if_there_are_that_many() {
+        assert_eq!(asked("aabbbbbbc"), "bbc");
+        assert_eq!(asked("aabbccddee"), "bcde");
+        assert_eq!(asked("aab"), "ab");
+        assert_eq!(asked("aaaaaaa"), "aaaa");
+        assert_eq!(asked("a"), "");
+    }
+}

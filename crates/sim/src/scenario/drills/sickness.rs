@@ -1,0 +1,123 @@
+//! Drills in which workers are alive, but slow or partly cut off.
+
+use std::collections::BTreeSet;
+
+use futures::future::join;
+use tidewater_engine::{Epoch, Sickness, WorkerState};
+
+use super::{A_WHILE, undisturbed, warm_up};
+use crate::checks::{Verdict, progress, recovery, require};
+use crate::cluster::{Cluster, GATEWAYS, Role, name};
+use crate::faults::{Disk, Fault, any};
+use crate::load::Load;
+use crate::setup::pick;
+use crate::world::{Condition, Effect, Parties};
+
+/// A worker, or all of a machine's, falls sick. One epoch leaves out those and no others, and the roster says why.
+pub(crate) async fn sick_worker(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let before = warm_up(load).await?.layout.epoch.clone();
+    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut dice));
+    let machine = Some(cluster.node(worker).machine).filter(|_| dice.bool());
+    let sick: Vec<usize> =
+        workers.iter().copied().filter(|&node| node == worker || Some(cluster.node(node).machine) == machine).collect();
+    let (side, cut) = (Parties::nodes(sick.clone()), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
+    let (fault, sickness) = match dice.u8(..4) {
+        0 => (Fault::Stutter(sick.clone(), pick(&mut dice, [200, 500, 1000])), Sickness::SlowProcessor),
+        1 => (Fault::Starve(sick.clone()), Sickness::SlowProcessor),
+        // It averages 100 ms on what they send.
+        2 => (
+            Fault::Network(vec![Condition { from: side, to: !side, effect: Effect::Delay(200) }]),
+            Sickness::SlowNetwork,
+        ),
+        _ => (Fault::between(side, Parties::STORE, cut), Sickness::NoStore),
+    };
+    let spares = cluster.setup.lock().spares;
+    let replacing = async {
+        let mut epoch = before.number + 1;
+        // A recovery needs the store too, and one that waits for it must not be waited for.
+        if sickness == Sickness::NoStore && dice.bool() {
+            Fault::Crash(sick.clone(), Disk::Lost).during(cluster, async {}).await;
+            world.sleep(A_WHILE / 4).await;
+            epoch = cluster.control().epoch_number() + 1;
+        }
+        load.during(world.sleep(A_WHILE * 8)).await;
+        let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        let (members, roster) = (names(&after), cluster.control().roster);
+        let is_fair = workers.iter().all(|node| members.contains(&name(*node)) != sick.contains(node));
+        require!("replaced", is_fair, "{sick:?} were sick ({sickness:?}), and {members:?} went on");
+        let due = workers.len() - sick.len().saturating_sub(spares);
+        require!("spares", members.len() == due, "{} workers went on, not {due}", members.len());
+        let is_told = sick.iter().all(|&node| roster.get(&name(node)) == Some(&WorkerState::Sick(sickness)));
+        require!("roster", is_told, "{sick:?} were sick ({sickness:?}), and it says {roster:?}");
+        require!("one epoch", after.number <= epoch, "epoch {} was followed by {}", before.number, after.number);
+        undisturbed(load, after.number).await
+    };
+    fault.during(cluster, replacing).await?;
+    world.witness.count("sick leads", sick.iter().any(|&node| name(node) == before.members[Epoch::LEAD].name));
+    world.witness.count("sick machines", sick.len() > 1);
+    world.witness.count("sick workers replaced by spares", spares > 0);
+    recovery(load).await
+}
+
+/// A new worker that could do no work costs no epoch, and is taken in once that is mended.
+pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
+    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (epoch, peers) = (warm_up(load).await?.layout.epoch.number, Parties::nodes(all_workers(cluster)));
+    let (newcomer, effect) = (cluster.add(Role::Worker), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
+    let (condition, sickness) = match dice.u8(..3) {
+        0 => (Condition { from: Parties::node(newcomer), to: Parties::STORE, effect }, Sickness::NoStore),
+        1 => (Condition { from: peers, to: Parties::node(newcomer), effect }, Sickness::Unreachable),
+        _ => (Condition { from: Parties::NONE, to: Parties::NONE, effect }, Sickness::Unreachable),
+    };
+    let knocking = async {
+        cluster.set_misaddressed(newcomer, condition.to == Parties::NONE);
+        cluster.boot(newcomer);
+        load.during(cluster.world.sleep(A_WHILE * 4)).await;
+        let state = cluster.control().roster.get(&name(newcomer)).copied();
+        require!("roster", state == Some(WorkerState::Sick(sickness)), "it says {state:?}, not {sickness:?}");
+        undisturbed(load, epoch).await
+    };
+    Fault::Network(vec![condition]).during(cluster, knocking).await?;
+    if cluster.node(newcomer).is_misaddressed {
+        Fault::Crash(vec![newcomer], Disk::Intact)
+            .during(cluster, async { cluster.set_misaddressed(newcomer, false) })
+            .await;
+    }
+    recovery(load).await
+}
+
+/// Supersteps are slow, or some links are, but no worker is sicker than the rest. That costs no epoch.
+pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (epoch, mut workers) = (warm_up(load).await?.layout.epoch.number, cluster.workers());
+    dice.shuffle(&mut workers);
+    // The spares stay well, so there is somebody better to be had.
+    let (everyone, one, other) =
+        (Parties::nodes(workers.clone()), Parties::node(workers[0]), Parties::node(workers[1]));
+    let fault = match dice.u8(..6) {
+        0 => Fault::Starve(workers.clone()),
+        1 => Fault::Stutter(workers.clone(), 200),
+        2 => Fault::between(everyone, everyone, Effect::Delay(200)),
+        3 => Fault::between(everyone, Parties::STORE, Effect::Lose(100)),
+        4 => Fault::between(one, other, Effect::Delay(200)),
+        _ => Fault::between(one, Parties::nodes(GATEWAYS), Effect::Lose(100)),
+    };
+    // Whatever else happens, one worker holds everyone up for seconds at a time, as one with a hub would.
+    let busy = async {
+        for _ in 0..20 {
+            Fault::Stall(vec![workers[2]]).during(cluster, world.sleep(A_WHILE / 4)).await;
+            world.sleep(A_WHILE / 1000).await;
+        }
+    };
+    fault.during(cluster, load.during(join(busy, world.sleep(A_WHILE * 6)))).await;
+    undisturbed(load, epoch).await
+}
+
+fn all_workers(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare))
+}
+
+fn names(epoch: &Epoch) -> BTreeSet<String> {
+    epoch.members.iter().map(|member| member.name.clone()).collect()
+}
