@@ -64,7 +64,7 @@ fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
 
 #[test]
 fn a_sick_newcomer_is_never_let_in() {
-    passes(Scenario::SickNewcomer, 20, &[]);
+    passes(Scenario::SickNewcomer, 100, &[]);
 }
 
 #[test]

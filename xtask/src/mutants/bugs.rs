@@ -156,6 +156,48 @@ pub const BUGS: &[Bug] = &[
         replace: "votes[votes.len() - 1]",
     },
     Bug {
+        name: "A worker is left out for a slowness that everyone shares",
+        file: "crates/engine/src/coordinator/diagnosis.rs",
+        find: "better * 2 > results.len() - usize::from(is_among_them)",
+        replace: "better > 0 || is_among_them",
+    },
+    Bug {
+        name: "One slow peer makes a worker look slow",
+        file: "crates/engine/src/worker/checks.rs",
+        find: "timings.filter_map(std::future::ready).next().await",
+        replace: "timings.filter_map(std::future::ready).collect::<Vec<_>>().await.into_iter().max()",
+    },
+    Bug {
+        name: "A slow machine's workers vouch for each other",
+        file: "crates/engine/src/worker/checks.rs",
+        find: "machines.retain(is_elsewhere);",
+        replace: "",
+    },
+    Bug {
+        name: "Nobody is asked for a trial of the processor",
+        file: "crates/engine/src/coordinator/roll.rs",
+        find: "now < self.slow_until",
+        replace: "false",
+    },
+    Bug {
+        name: "A store that does not answer passes its check",
+        file: "crates/engine/src/worker/checks.rs",
+        find: "!matches!(answer, Some(Ok(_)))",
+        replace: "false",
+    },
+    Bug {
+        name: "A starved worker looks well as soon as it is idle",
+        file: "crates/engine/src/worker/checks.rs",
+        find: "waited >= SLOW_CHECK / 2",
+        replace: "false",
+    },
+    Bug {
+        name: "A newcomer is let in before its checks are done",
+        file: "crates/engine/src/coordinator/membership.rs",
+        find: "fault.is_some() || state.epoch.is_none()",
+        replace: "true",
+    },
+    Bug {
         name: "An export leaves out the item after each page",
         file: "crates/engine/src/results/pins.rs",
         find: "items.next().map(",

@@ -12,8 +12,17 @@ use self::bugs::{BUGS, Bug};
 const COPY: &str = "target/mutants/source";
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 6] =
-    [("calm", 400), ("hubs", 100), ("lost-machine", 100), ("zombie-epoch", 100), ("late-frames", 100), ("storm", 1000)];
+const SCENARIOS: [(&str, u64); 9] = [
+    ("calm", 400),
+    ("hubs", 100),
+    ("lost-machine", 100),
+    ("zombie-epoch", 100),
+    ("late-frames", 100),
+    ("sick-worker", 100),
+    ("sick-newcomer", 100),
+    ("nobody-sick", 100),
+    ("storm", 1000),
+];
 
 /// Checks that every bug still has its one place in the code.
 pub fn check(shell: &Shell) -> Result<()> {

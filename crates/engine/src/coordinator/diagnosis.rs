@@ -33,6 +33,7 @@ struct Diagnosis {
     /// The run that was examined. A restart may have mended anything, so only `probation` outlasts one.
     incarnation: Option<u64>,
     sickness: Option<Sickness>,
+    last_symptom: Option<Sickness>,
     /// Rises towards [`PATIENCE`] while a well worker's results are bad, and falls to zero as a sick one's are good.
     evidence: Duration,
     /// What it was last given. Zero if it has never been found sick at work, or not for a long time.
@@ -48,7 +49,7 @@ impl Diagnoses {
     pub(super) fn examine(&mut self, reports: &[Report], is_recovering: bool, elapsed: Duration, now: Duration) {
         let (members, everyone) = (Results::of(reports.iter().filter(|it| it.is_member)), Results::of(reports.iter()));
         let is_lone = reports.iter().filter(|report| report.is_member).count() == 1;
-        let mut suspects = Vec::new();
+        let mut proven = Vec::new();
         for report in reports.iter().filter(|report| report.checks.is_complete()) {
             let peers = if report.is_member && is_lone { &everyone } else { &members };
             let symptom = peers.symptom(&report.checks, report.is_member);
@@ -59,14 +60,17 @@ impl Diagnoses {
             }
             if !(report.is_member && is_recovering && symptom.is_some_and(Sickness::is_slowness)) {
                 diagnosis.weigh(symptom, elapsed, now);
-                suspects.extend(symptom.filter(|_| diagnosis.sickness.is_none()).map(|symptom| (report, symptom)));
+                proven.extend(symptom.filter(|_| diagnosis.sickness.is_none() && diagnosis.evidence >= PATIENCE));
             }
         }
-        // A machine's workers fall sick a check apart, and should cost one epoch between them.
-        if suspects.iter().any(|(report, _)| self.0[report.name].evidence >= PATIENCE) {
-            for (report, symptom) in suspects {
-                let diagnosis = self.0.get_mut(report.name).filter(|diagnosis| diagnosis.evidence >= PATIENCE / 2);
-                diagnosis.into_iter().for_each(|diagnosis| diagnosis.confirm(symptom, report.is_member, now));
+        // A machine's workers fall sick a check or two apart, and should cost one epoch between them.
+        for report in reports.iter().filter(|_| !proven.is_empty()) {
+            if let Some(diagnosis) = self.0.get_mut(report.name)
+                && let Some(symptom) = diagnosis.last_symptom.filter(|symptom| proven.contains(symptom))
+                && diagnosis.sickness.is_none()
+                && diagnosis.evidence >= PATIENCE / 4
+            {
+                diagnosis.confirm(symptom, report.is_member, now);
             }
         }
     }
@@ -86,6 +90,7 @@ impl Diagnoses {
 
 impl Diagnosis {
     fn weigh(&mut self, symptom: Option<Sickness>, elapsed: Duration, now: Duration) {
+        self.last_symptom = symptom.or(self.last_symptom);
         let contrary = elapsed * CONTRARY_WEIGHT;
         self.evidence = match (self.sickness, symptom) {
             (None, Some(_)) => self.evidence + elapsed,

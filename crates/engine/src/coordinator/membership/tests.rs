@@ -236,7 +236,8 @@ fn a_worker_whose_supersteps_were_slow_may_be_silent_for_longer_but_not_for_ever
 
 #[test]
 fn a_sick_worker_is_replaced_and_the_roster_says_why() {
-    let harms: [(fn(&mut CheckResults), Sickness); 5] = [
+    type Harm = fn(&mut CheckResults);
+    let harms: [(Harm, Sickness); 5] = [
         (|checks| checks.processor = SLOW, Sickness::SlowProcessor),
         (|checks| checks.network = SLOW, Sickness::SlowNetwork),
         (|checks| checks.network = Some(FAILED), Sickness::Unreachable),
