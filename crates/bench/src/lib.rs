@@ -10,6 +10,7 @@
 mod disturb;
 mod expected;
 mod fingerprint;
+mod greed;
 mod latency;
 mod load;
 mod plan;
@@ -26,6 +27,7 @@ mod writers;
 
 pub use expected::Expected;
 pub use fingerprint::Fingerprint;
+pub use greed::{Abuse, Greed, Statuses};
 pub use latency::Latency;
 pub use plan::{EarlierRun, Fault, Plan};
 pub use recorder::Second;

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidewater_client::{Stamped, Status};
 
 use crate::recorder::Recorder;
-use crate::{Latency, Plan, Second};
+use crate::{Latency, Plan, Second, Statuses};
 
 /// The figures of one run. Counts cover the run alone, and states are as of its end. It displays as a table.
 #[derive(Clone, Debug, Serialize)]
@@ -49,6 +49,8 @@ pub struct Report {
     pub worker_bytes_per_edge: f64,
     pub faults: Vec<Recovery>,
     pub export: Option<Exported>,
+    /// How a greedy reader was answered, if there was one.
+    pub greedy_reader: Statuses,
     pub timeline: Vec<Second>,
 }
 
@@ -136,6 +138,7 @@ impl Report {
             workers: last.worker_count,
             faults: Vec::new(),
             export: None,
+            greedy_reader: Statuses::new(),
             timeline: recorder.timeline.iter().map(from_start).collect(),
         }
     }

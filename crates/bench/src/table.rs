@@ -52,6 +52,13 @@ impl Display for Report {
             let failure = error.as_ref().map(|error| format!(", then failed: {error}")).unwrap_or_default();
             row(out, "export", format!("{} in {seconds:.1} s{failure}", ByteSize(*bytes)))?;
         }
+        if !self.greedy_reader.is_empty() {
+            let counts = self.greedy_reader.iter().map(|(status, count)| match status {
+                0 => format!("{count} unanswered"),
+                _ => format!("{count} times {status}"),
+            });
+            row(out, "greedy reader", Vec::from_iter(counts).join(", "))?;
+        }
         if self.generator_late_s > GENERATOR_LATE_LIMIT_S {
             row(
                 out,

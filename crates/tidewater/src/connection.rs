@@ -30,11 +30,17 @@ impl Connection {
         !self.url.is_empty()
     }
 
+    pub fn urls(&self) -> &[String] {
+        &self.url
+    }
+
+    pub fn credentials(&self) -> Result<Credentials> {
+        let read = |file: &PathBuf| std::fs::read(file).with_context(|| format!("cannot read {}", file.display()));
+        Ok(Credentials { token: self.token.clone(), authorities: self.ca.as_ref().map(read).transpose()? })
+    }
+
     /// A client for these gateways.
     pub fn client(&self) -> Result<Client> {
-        let read = |file: &PathBuf| std::fs::read(file).with_context(|| format!("cannot read {}", file.display()));
-        let credentials =
-            Credentials { token: self.token.clone(), authorities: self.ca.as_ref().map(read).transpose()? };
-        Ok(Client::with_credentials(&self.url, &credentials)?.with_patience(PATIENCE))
+        Ok(Client::with_credentials(&self.url, &self.credentials()?)?.with_patience(PATIENCE))
     }
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tidewater_bench::{EarlierRun, Expected, Fault, Fingerprint, Plan, Report, Session};
-use tidewater_client::{Client, Error as ClientError, MAIN_PROGRAM, Stamped, Wanted};
+use tidewater_bench::{Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session};
+use tidewater_client::{Client, Credentials, Error as ClientError, MAIN_PROGRAM, Stamped, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
@@ -65,6 +65,12 @@ pub struct Arguments {
     /// Harm a node on this machine, by role or name: kill:worker@20, freeze:gateway-0@30+8
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Set a greedy reader on the cluster during the stream. A cluster that is started for this has tokens
+    #[arg(long, value_name = "ABUSE,...", value_delimiter = ',')]
+    greedy: Vec<Abuse>,
+    /// The greedy reader's own token, on a running cluster
+    #[arg(long, env = "BENCH_GREEDY_TOKEN", hide_env_values = true, value_name = "TOKEN")]
+    greedy_token: Option<String>,
     /// How to check the answers at the end
     #[arg(long, value_name = "HOW", default_value = "full")]
     verify: Verification,
@@ -129,11 +135,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 "--url names a cluster that is running, so options for starting one do not apply"
             );
             let listing = arguments.cluster.dir.as_ref().map(|dir| dir.join(up::REPORT_FILE));
-            return measure(&arguments, arguments.connection.client()?, listing).await;
+            let connection = &arguments.connection;
+            let greedy = Credentials { token: arguments.greedy_token.clone(), ..connection.credentials()? };
+            return measure(&arguments, connection.client()?, listing, (connection.urls(), &greedy)).await;
         }
-        let scratch = scratch.insert(Scratch::start(&arguments.cluster)?);
-        let ((_, client), listing) = (scratch.ready().await?, scratch.listing());
-        scratch.during(measure(&arguments, client, Some(listing))).await
+        let (started, greedy) = if arguments.greedy.is_empty() {
+            (Scratch::start(&arguments.cluster)?, Credentials::default())
+        } else {
+            Scratch::start_with_tokens(&arguments.cluster)?
+        };
+        let scratch = scratch.insert(started);
+        let ((urls, client), listing) = (scratch.ready().await?, scratch.listing());
+        scratch.during(measure(&arguments, client, Some(listing), (&urls, &greedy))).await
     };
     let outcome = tokio::select! {
         biased;
@@ -166,7 +179,12 @@ impl Arguments {
     }
 }
 
-async fn measure(arguments: &Arguments, client: Client, listing: Option<PathBuf>) -> Result<()> {
+async fn measure(
+    arguments: &Arguments,
+    client: Client,
+    listing: Option<PathBuf>,
+    (urls, greedy): (&[String], &Credentials),
+) -> Result<()> {
     // A cluster that refuses is at least there, which one at a mistyped address never will be.
     if let Err(error @ ClientError::Unreachable { .. }) = client.status(Wanted::LATEST).await {
         return Err(error.into());
@@ -199,7 +217,10 @@ async fn measure(arguments: &Arguments, client: Client, listing: Option<PathBuf>
         );
     }
     eprintln!("Streaming for {} s.", arguments.duration);
+    let greed = (!arguments.greedy.is_empty()).then(|| Greed::start(&arguments.greedy, urls, greedy, &plan.world));
+    let greed = greed.transpose()?;
     let report = session.run(plan).await?;
+    let report = Report { greedy_reader: greed.map(Greed::stop).unwrap_or_default(), ..report };
     drop(session);
 
     let mut outcome = Outcome { load_s, settled_s, verified: Vec::new(), failure: None, report };

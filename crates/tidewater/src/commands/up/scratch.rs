@@ -8,11 +8,12 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use tempfile::TempDir;
-use tidewater_client::{Client, Wanted};
+use tidewater_client::{Client, Credentials, Wanted};
+use tidewater_gateway::{Role, issue_token};
 use tokio::process::Child;
 
 use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
@@ -77,12 +78,33 @@ pub struct Scratch {
     dir: PathBuf,
     /// Has the supervisor's output, and by default the cluster too.
     temporary: TempDir,
+    /// An admin's, if it has tokens.
+    credentials: Credentials,
 }
 
 impl Scratch {
     /// Starts the processes. Call it on the main thread: they are tied to the thread that starts them.
     pub fn start(options: &Options) -> Result<Self> {
-        let temporary = TempDir::with_prefix("tidewater-").context("cannot make a temporary folder")?;
+        Self::start_in(temporary_folder()?, options, Credentials::default())
+    }
+
+    /// The same with tokens, so that its clients can be told apart. It also gives a reader's.
+    pub fn start_with_tokens(options: &Options) -> Result<(Self, Credentials)> {
+        let has_config = options.flags.iter().any(|flag| flag.as_encoded_bytes().starts_with(b"--config"));
+        ensure!(!has_config, "this cluster gets tokens of its own, so it takes no --config; start it yourself");
+        let (temporary, mut options) = (temporary_folder()?, options.clone());
+        let [tokens, settings] = ["tokens", "settings.toml"].map(|name| temporary.path().join(name));
+        let issue = |role: Role| {
+            issue_token(&tokens, &role.to_string(), role)
+                .map(|token| Credentials { token: Some(token), authorities: None })
+        };
+        fs::write(&settings, format!("[gateway]\ntokens = {tokens:?}\n"))?;
+        options.flags.extend(["--config".into(), settings.into()]);
+        let (admin, reader) = (issue(Role::Admin)?, issue(Role::Reader)?);
+        Ok((Self::start_in(temporary, &options, admin)?, reader))
+    }
+
+    fn start_in(temporary: TempDir, options: &Options, credentials: Credentials) -> Result<Self> {
         let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("cluster"));
         let output = File::create(temporary.path().join("up.log"))?;
         let mut command = Ourselves::find()?.command();
@@ -91,7 +113,12 @@ impl Scratch {
             command.arg(format!("--port={}", free_ports()?));
         }
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-        Ok(Self { supervisor: supervisor::spawn(command).context("cannot start a cluster")?, dir, temporary })
+        Ok(Self {
+            supervisor: supervisor::spawn(command).context("cannot start a cluster")?,
+            dir,
+            temporary,
+            credentials,
+        })
     }
 
     /// The path of its `cluster.json`.
@@ -106,13 +133,14 @@ impl Scratch {
             gateways: Vec<String>,
         }
         let (listing, started) = (self.listing(), fs::metadata(self.temporary.path())?.modified()?);
+        let credentials = self.credentials.clone();
         let answering = async {
             // A folder that was used before may still have its last listing.
             while !fs::metadata(&listing).and_then(|it| it.modified()).is_ok_and(|written| written >= started) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let Listing { gateways } = serde_json::from_slice(&fs::read(&listing)?)?;
-            let client = Client::new(&gateways)?;
+            let client = Client::with_credentials(&gateways, &credentials)?;
             client.with_patience(START_PATIENCE).status(Wanted::LATEST).await?;
             Ok((gateways, client))
         };
@@ -136,6 +164,10 @@ impl Scratch {
     pub async fn stop(self) {
         supervisor::stop(self.supervisor).await;
     }
+}
+
+fn temporary_folder() -> Result<TempDir> {
+    TempDir::with_prefix("tidewater-").context("cannot make a temporary folder")
 }
 
 fn free_ports() -> Result<u16> {
