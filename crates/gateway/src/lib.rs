@@ -31,6 +31,7 @@ mod table;
 mod timeline;
 mod view;
 
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -41,6 +42,7 @@ use tidewater_model::Time;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
+use crate::budget::Budgets;
 use crate::security::audit::Audit;
 use crate::security::browsers::Hosts;
 pub use crate::security::tls::TlsFiles;
@@ -55,6 +57,8 @@ pub struct GatewayConfig {
     pub tls: Option<TlsFiles>,
     /// Require the tokens that [`issue_token`] put in this file. Without it, anyone who can connect may do anything.
     pub tokens_file: Option<PathBuf>,
+    /// The requests that one token may make in a second, if not the default.
+    pub token_request_rate: Option<NonZero<u32>>,
     /// Where reads, flags and acts of administration are recorded.
     pub audit_file: PathBuf,
     /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.
@@ -86,10 +90,11 @@ impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
     pub fn new(host: Host, config: &GatewayConfig) -> Result<Self, FileError> {
         let tokens = config.tokens_file.as_deref().map(TokenFile::open).transpose()?;
+        let budgets = Budgets::new(config.token_request_rate.unwrap_or(limits::TOKEN_REQUEST_RATE));
         Ok(Self {
             tls: config.tls.as_ref().map(TlsFiles::acceptor).transpose()?,
             insecure: config.insecure,
-            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?)),
+            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?, budgets)),
         })
     }
 

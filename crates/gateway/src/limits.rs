@@ -2,6 +2,7 @@
 //!
 //! Each kind of request has a budget of its own, so that none can starve another, and each token a share of it.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use tidewater_api::CHUNK_ROWS_MAX;
@@ -67,10 +68,17 @@ impl Resource {
     }
 }
 
-/// What a request costs of its token's time, which makes 10,000 requests a second.
-pub const REQUEST_COST: Duration = Duration::from_micros(100);
-/// What each KiB of a large answer adds to that, which makes 100 MB a second.
-pub const ANSWER_KIB_COST: Duration = Duration::from_micros(10);
+/// The requests that one token may make in a second, unless the settings say otherwise.
+pub const TOKEN_REQUEST_RATE: NonZero<u32> = NonZero::new(20_000).unwrap();
+/// Each so many bytes of an answer count as one more request.
+pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
+/// A request that is refused for its budget or its rights counts as this many. It does nobody any good, and a client
+/// that ignores refusals would otherwise keep a core busy with them.
+pub const REQUESTS_PER_REFUSAL: u32 = 20;
+/// What a request costs of the time of an address that shows no token, which makes 2,000 a second.
+pub const STRANGER_REQUEST_COST: Duration = Duration::from_micros(500);
+/// What opening a feed of alerts costs: every worker may have to search all the changes that it remembers.
+pub const FEED_COST: Duration = Duration::from_millis(50);
 /// What a new pin costs besides the work that is done with it: supersteps must copy each page that they change.
 pub const PIN_COST: Duration = Duration::from_millis(20);
 /// How far a token's costs may run ahead of the clock before its requests wait.

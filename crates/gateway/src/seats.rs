@@ -136,6 +136,7 @@ mod tests {
 
     use super::*;
     use crate::budget::Budgets;
+    use crate::limits::TOKEN_REQUEST_RATE;
 
     fn is_closed(seat: &Seat) -> bool {
         seat.closed().now_or_never().is_some()
@@ -144,7 +145,7 @@ mod tests {
     #[test]
     fn strangers_take_only_each_others_seats_and_the_greediest_address_makes_way() {
         let (greedy, other) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
-        let (seats, budgets) = (Seats::default(), Budgets::default());
+        let (seats, budgets) = (Seats::default(), Budgets::new(TOKEN_REQUEST_RATE));
         let (known, elsewhere) = (seats.admit(greedy), seats.admit(other));
         known.assign(&budgets.account(Holder::Token("feed".into()))).unwrap();
         let flood = Vec::from_iter((0..3 * STRANGERS_MAX).map(|_| seats.admit(greedy)));
@@ -170,7 +171,8 @@ mod tests {
 
     #[test]
     fn one_token_cannot_take_every_connection() {
-        let (seats, budgets, address) = (Seats::default(), Budgets::default(), IpAddr::from([10, 0, 0, 1]));
+        let (seats, budgets, address) =
+            (Seats::default(), Budgets::new(TOKEN_REQUEST_RATE), IpAddr::from([10, 0, 0, 1]));
         let connect = |name: &str| {
             let seat = seats.admit(address);
             seat.assign(&budgets.account(Holder::Token(name.into()))).ok().map(|()| seat)

@@ -53,13 +53,13 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(host: Host, tokens: Option<TokenFile>, audit: Audit) -> Self {
+    pub fn new(host: Host, tokens: Option<TokenFile>, audit: Audit, budgets: Budgets) -> Self {
         let metrics = Metrics::new();
         Self {
             host,
             tokens,
             audit,
-            budgets: Budgets::default(),
+            budgets,
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             unapplied: tokio::sync::Mutex::default(),

@@ -57,13 +57,13 @@ impl Outlet {
 mod tests {
     use super::*;
     use crate::budget::{Budgets, Holder};
-    use crate::limits::Resource;
+    use crate::limits::{Resource, TOKEN_REQUEST_RATE};
 
     #[tokio::test]
     async fn only_a_finished_export_ends_well() {
         for outcome in [Ok(()), Err(Refusal::unavailable("a worker died"))] {
             let finished = outcome.is_ok();
-            let lease = Budgets::default().account(Holder::Everyone).take(Resource::Exports, 1).unwrap();
+            let lease = Budgets::new(TOKEN_REQUEST_RATE).account(Holder::Everyone).take(Resource::Exports, 1).unwrap();
             let body = stream(lease, async move |outlet| {
                 outlet.send("id\n".into()).await?;
                 outcome

@@ -43,6 +43,16 @@ fn a_run_on_its_own_cluster_accounts_for_everything_through_a_fault() {
 }
 
 #[test]
+fn beside_the_greediest_reader_every_update_is_taken_and_the_answers_are_right() {
+    let ports = Ports::reserve();
+    let abuses = "waits,pins,exports,inquiries,abandoned,unread,feeds";
+    let report = bench(&format!("--port {} --workers 2 --duration 2 --greedy {abuses}", ports.at(0))).unwrap();
+    assert!(report["greedy_reader"]["200"].is_u64() && report["greedy_reader"]["429"].is_u64(), "{report}");
+    assert_eq!(report["refused_writes"], 0);
+    assert_eq!(report["verified"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
     let cluster = Cluster::start(BINARY, &["--workers", "2"]);
     let on_it = |arguments: &str| bench(&format!("--url {} --duration 1 {arguments}", cluster.gateways().join(",")));

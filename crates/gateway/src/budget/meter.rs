@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{Query, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -13,7 +14,7 @@ use tidewater_api::Wanted;
 use tokio::task::JoinSet;
 
 use super::{Account, Holder, Lease};
-use crate::limits::{ANSWER_KIB_COST, ANSWER_LIMIT, REQUEST_COST, Resource, SMALL_ANSWER_BYTES_MAX};
+use crate::limits::{ANSWER_BYTES_PER_REQUEST, ANSWER_LIMIT, REQUESTS_PER_REFUSAL, Resource, SMALL_ANSWER_BYTES_MAX};
 use crate::refusal::Refusal;
 use crate::seats::Seat;
 use crate::security;
@@ -28,19 +29,26 @@ pub async fn meter(
     Extension(seat): Extension<Arc<Seat>>,
     mut request: Request,
     next: Next,
-) -> Result<Response, Refusal> {
+) -> Response {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let account = shared.budgets.account(match &shared.tokens {
         Some(tokens) => security::find(tokens, header).map_or(Holder::Stranger(address), |it| Holder::Token(it.name)),
         None => Holder::Everyone,
     });
     if let Err(refusal) = seat.assign(&account) {
-        return Ok(([(CONNECTION, "close")], refusal).into_response());
+        return ([(CONNECTION, "close")], refusal).into_response();
     }
-    account.requests.admit(REQUEST_COST).await;
-    let _waiting = will_wait(&shared, &request).then(|| account.take(Resource::Waits, 1)).transpose()?;
+    account.requests.admit(account.request_cost).await;
     request.extensions_mut().insert(account.clone());
-    hold_until_read(next.run(request).await, &account, seat).await
+    let waiting = will_wait(&shared, &request).then(|| account.take(Resource::Waits, 1)).transpose();
+    let response = match waiting {
+        Ok(_lease) => hold_until_read(next.run(request).await, &account, seat).await.into_response(),
+        Err(refusal) => refusal.into_response(),
+    };
+    if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
+        account.requests.charge(account.request_cost * (REQUESTS_PER_REFUSAL - 1));
+    }
+    response
 }
 
 /// Whether it asks for a superstep that is still to come. Every superstep wakes all such requests.
@@ -57,7 +65,7 @@ async fn hold_until_read(response: Response, account: &Account, seat: Arc<Seat>)
     }
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.map_err(Refusal::unavailable)?;
-    account.requests.charge(ANSWER_KIB_COST.mul_f64(bytes.len() as f64 / 1024.0));
+    account.requests.charge(account.request_cost * (bytes.len() / ANSWER_BYTES_PER_REQUEST) as u32);
     // An answer that is larger than the whole share takes all of it, and is not refused for ever.
     let lease = account.take(Resource::AnswerBytes, bytes.len().min(Resource::AnswerBytes.budget().share))?;
     let mut deadline = JoinSet::new();

@@ -9,14 +9,16 @@ mod pace;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::meter::meter;
 pub use self::pace::Pace;
-use crate::limits::Resource;
+use crate::limits::{Resource, STRANGER_REQUEST_COST};
 use crate::refusal::Refusal;
 
 /// Whom a request is charged to.
@@ -35,6 +37,7 @@ type Room = [Arc<Semaphore>; Resource::ALL.len()];
 
 /// A gateway's totals, and the accounts that are in use.
 pub struct Budgets {
+    token_request_cost: Duration,
     total: Arc<Room>,
     accounts: Mutex<HashMap<Holder, Arc<Account>>>,
 }
@@ -44,8 +47,9 @@ pub struct Account {
     holder: Holder,
     share: Room,
     total: Arc<Room>,
+    request_cost: Duration,
     /// Every request is charged to this,
-    pub requests: Pace,
+    requests: Pace,
     /// and inquiries and exports to this as well, so that a long one does not hold up the token's other requests.
     pub scans: Pace,
 }
@@ -56,14 +60,14 @@ pub struct Lease {
     total: OwnedSemaphorePermit,
 }
 
-impl Default for Budgets {
-    fn default() -> Self {
-        let total = Resource::ALL.map(|resource| Arc::new(Semaphore::new(resource.budget().total)));
-        Self { total: Arc::new(total), accounts: Mutex::default() }
-    }
-}
-
 impl Budgets {
+    /// Budgets that allow each token so many requests a second.
+    pub fn new(token_request_rate: NonZero<u32>) -> Self {
+        let token_request_cost = Duration::from_secs(1) / token_request_rate.get();
+        let total = Resource::ALL.map(|resource| Arc::new(Semaphore::new(resource.budget().total)));
+        Self { token_request_cost, total: Arc::new(total), accounts: Mutex::default() }
+    }
+
     pub fn account(&self, holder: Holder) -> Arc<Account> {
         let open = |holder: &Holder| {
             let is_trusted = *holder == Holder::Everyone;
@@ -72,6 +76,10 @@ impl Budgets {
                 holder: holder.clone(),
                 share: budgets.map(|it| Arc::new(Semaphore::new(if is_trusted { it.total } else { it.share }))),
                 total: self.total.clone(),
+                request_cost: match holder {
+                    Holder::Stranger(_) => STRANGER_REQUEST_COST,
+                    _ => self.token_request_cost,
+                },
                 requests: Pace::new(!is_trusted),
                 scans: Pace::new(!is_trusted),
             })
@@ -141,7 +149,7 @@ mod tests {
     #[test]
     fn no_token_can_take_all_of_anything_and_all_together_take_no_more_than_the_total() {
         for resource in Resource::ALL {
-            let (budgets, budget) = (Budgets::default(), resource.budget());
+            let (budgets, budget) = (Budgets::new(NonZero::<u32>::MIN), resource.budget());
             let account = |number: usize| budgets.account(Holder::Token(number.to_string().into()));
             let first = all_it_can(&account(0), resource);
             budgets.forget_idle();

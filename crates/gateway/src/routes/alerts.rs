@@ -23,7 +23,7 @@ use crate::budget::{Account, Lease};
 use crate::health::describe;
 use crate::http::Query;
 use crate::inquiry::{SCORE, fraud_program, profile};
-use crate::limits::{FEED_LIFE, FEED_PAUSE, Resource};
+use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::refusal::Refusal;
 use crate::state::Shared;
 
@@ -68,8 +68,10 @@ pub async fn alerts(
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
     }
+    let lease = account.take(Resource::Feeds, 1)?;
+    account.scans.admit(FEED_COST).await;
     let feed = Feed {
-        _lease: account.take(Resource::Feeds, 1)?,
+        _lease: lease,
         reader: shared.reader(wanted.wait()).await?.clone(),
         shared: Arc::clone(&shared),
         threshold,

@@ -49,5 +49,11 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         _ => return Err(fatal(anyhow!("HTTPS needs both --certificate and --key"))),
     };
     let audit_file = settings.audit.unwrap_or("tidewater-audit.log".into());
-    Ok(GatewayConfig { tls, tokens_file: settings.tokens, audit_file, insecure })
+    Ok(GatewayConfig {
+        tls,
+        tokens_file: settings.tokens,
+        token_request_rate: settings.token_request_rate,
+        audit_file,
+        insecure,
+    })
 }

@@ -3,6 +3,7 @@
 
 mod alerts;
 mod backup;
+mod budgets;
 mod commands;
 mod feeds;
 mod halts;
