@@ -22,6 +22,8 @@ pub(crate) enum EpochError {
     Inconsistent(&'static str),
     #[error("no checkpoint can be read, and the log no longer holds position {0}")]
     Trimmed(Position),
+    #[error("loading the newest checkpoint is now the better way to recover, since {0}")]
+    FallbackEnded(&'static str),
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]

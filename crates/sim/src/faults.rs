@@ -1,5 +1,6 @@
 //! Everything that can be done to a cluster. Each fault lasts for as long as it is told to, and then heals itself.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use futures::future::select;
+use futures::future::{Either, select};
 use tidewater_engine::{Epoch, Route};
 
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
@@ -32,6 +33,8 @@ pub(crate) enum Fault {
     Starve(Vec<usize>),
     Network(Vec<Condition>),
     DeadStore,
+    /// The store comes and goes, for anything from a moment to longer than a recovery waits for it.
+    BlinkingStore,
     /// These nodes use another store, and are not told. It is empty, or else a copy of the real one as it is now.
     PrivateStore {
         nodes: Vec<usize>,
@@ -77,7 +80,7 @@ impl Fault {
             14 => Self::Network(vec![Condition { from: others, to: side, effect: cut }]),
             15 | 16 => Self::between(side, others, pick(dice, [slow, lossy])),
             17 | 18 => Self::between(!service, service, pick(dice, [slow, lossy, cut])),
-            19 => pick(dice, [|_| Self::DeadStore, Self::FullDisk])(worker),
+            19 => pick(dice, [|_| Self::DeadStore, |_| Self::BlinkingStore, Self::FullDisk])(worker),
             20 | 21 => Self::DamagedCheckpoints,
             22 => Self::Retirement(worker),
             23 if dice.bool() => Self::FullMemory(worker),
@@ -131,6 +134,10 @@ impl Fault {
                 output
             }
             Self::DeadStore => outage(&cluster.world.store, meanwhile).await,
+            Self::BlinkingStore => match select(pin!(meanwhile), pin!(blink(cluster))).await {
+                Either::Left((output, _)) => output,
+                Either::Right((never, _)) => match never {},
+            },
             // With several at once, most witnesses could be wrong.
             Self::PrivateStore { .. } if cluster.world.private_store.lock().is_some() => meanwhile.await,
             Self::PrivateStore { nodes, is_copy } => {
@@ -200,6 +207,7 @@ impl Fault {
                 Effect::Delay(_) => "fault: delays",
             },
             Self::DeadStore => "fault: dead store",
+            Self::BlinkingStore => "fault: blinking store",
             Self::PrivateStore { .. } => PRIVATE_STORE,
             Self::FullDisk(_) => "fault: full disk",
             Self::DamagedCheckpoints => DAMAGED_CHECKPOINTS,
@@ -291,9 +299,25 @@ async fn hamper<T>(
 
 async fn outage<T>(shelves: &Shelves, meanwhile: impl Future<Output = T>) -> T {
     shelves.outages.fetch_add(1, Ordering::Relaxed);
-    let output = meanwhile.await;
-    shelves.outages.fetch_sub(1, Ordering::Relaxed);
-    output
+    let _outage = Outage(shelves);
+    meanwhile.await
+}
+
+/// Ends an outage, even one that is cut short.
+struct Outage<'a>(&'a Shelves);
+
+impl Drop for Outage<'_> {
+    fn drop(&mut self) {
+        self.0.outages.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+async fn blink(cluster: &Cluster) -> Infallible {
+    let spell = || cluster.world.sleep_between(Duration::from_millis(50), Duration::from_secs(15));
+    loop {
+        outage(&cluster.world.store, spell()).await;
+        spell().await;
+    }
 }
 
 /// Stops everything, and starts again with another number of workers and other settings.

@@ -118,6 +118,11 @@ fn a_node_with_a_store_of_its_own_is_found_out_and_left_out() {
 }
 
 #[test]
+fn a_long_log_is_replayed_only_if_the_store_stays_away() {
+    passes(Scenario::StoreOutage, 100, &["replays given up for a checkpoint"]);
+}
+
+#[test]
 fn full_memory_is_reported_and_operators_are_obeyed() {
     passes(Scenario::Operations, 20, &[]);
 }

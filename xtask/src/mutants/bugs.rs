@@ -80,8 +80,20 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A checkpoint is committed before its bases are saved",
         file: "crates/engine/src/checkpoint/plan.rs",
-        find: "inbox.sum(Sum::UnsavedBases) == 0",
+        find: "sum(Sum::UnsavedBases) == 0",
         replace: "true",
+    },
+    Bug {
+        name: "A checkpoint reaches across a journal that overflowed",
+        file: "crates/engine/src/checkpoint/plan.rs",
+        find: "(base, self.reach)",
+        replace: "(base, (self.head, self.head_cutoff))",
+    },
+    Bug {
+        name: "A replay goes on though the store is back",
+        file: "crates/engine/src/checkpoint/fallback.rs",
+        find: "shared.store(false, Ordering::Relaxed);",
+        replace: "drop(shared);",
     },
     Bug {
         name: "A node takes its own store's word that an object is saved",

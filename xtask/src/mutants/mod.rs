@@ -12,7 +12,7 @@ use self::bugs::{BUGS, Bug};
 const COPY: &str = "target/mutants/source";
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 9] = [
+const SCENARIOS: [(&str, u64); 10] = [
     ("calm", 400),
     ("hubs", 100),
     ("lost-machine", 100),
@@ -21,6 +21,7 @@ const SCENARIOS: [(&str, u64); 9] = [
     ("sick-worker", 100),
     ("sick-newcomer", 100),
     ("nobody-sick", 100),
+    ("store-outage", 100),
     ("storm", 1000),
 ];
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -19,6 +18,7 @@ use crate::tasks::RETRY_PAUSE;
 
 /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
+const LOG_LIMIT: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 32;
 
 /// One worker's share of a checkpoint, as it was stored.
@@ -48,16 +48,16 @@ fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
-    patience: Duration,
+    may_be_trimmed: bool,
     /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
     down_since: Mutex<Option<Duration>>,
+    awaited: Mutex<Option<String>>,
 }
 
 impl<'a> Loader<'a> {
-    /// If the log may have been trimmed, nothing can stand in for the store, so it is waited for however long it takes.
     pub(crate) fn new(host: &'a Host, checkpoints: &[Checkpoint]) -> Self {
-        let is_only_copy = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-        Self { host, patience: if is_only_copy { Duration::MAX } else { STORE_PATIENCE }, down_since: Mutex::default() }
+        let may_be_trimmed = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+        Self { host, may_be_trimmed, down_since: Mutex::default(), awaited: Mutex::default() }
     }
 
     pub(crate) async fn share(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
@@ -91,17 +91,39 @@ impl<'a> Loader<'a> {
             return Ok(contents);
         }
         loop {
-            let outcome = self.host.store.get(&key).await;
-            if !self.is_worth_retrying(&outcome) {
-                return Ok(open(&key, &outcome?)?);
+            match self.host.store.get(&key).await {
+                Err(error @ StoreError::Unavailable(_)) => {
+                    if self.is_out_of_patience().await {
+                        *self.awaited.lock() = Some(key);
+                        return Err(error.into());
+                    }
+                }
+                outcome => {
+                    *self.down_since.lock() = None;
+                    return Ok(open(&key, &outcome?)?);
+                }
             }
             self.host.runtime.sleep(RETRY_PAUSE).await;
         }
     }
 
-    fn is_worth_retrying(&self, outcome: &Result<Bytes, StoreError>) -> bool {
-        let (mut down_since, now) = (self.down_since.lock(), self.host.runtime.now());
-        *down_since = matches!(outcome, Err(StoreError::Unavailable(_))).then(|| down_since.unwrap_or(now));
-        down_since.is_some_and(|since| now - since < self.patience)
+    /// Once the log has been trimmed, nothing can stand in for the store, so it is waited for however long it takes.
+    async fn is_out_of_patience(&self) -> bool {
+        let now = self.host.runtime.now();
+        let down_since = *self.down_since.lock().get_or_insert(now);
+        if now < down_since + STORE_PATIENCE {
+            return false;
+        }
+        let first_record = async { self.host.updates.read_after(0).next().await };
+        if !self.may_be_trimmed || matches!(self.host.runtime.within(LOG_LIMIT, first_record).await, Some(Ok(_))) {
+            return true;
+        }
+        *self.down_since.lock() = None;
+        false
+    }
+
+    /// The object for which it last gave up waiting, if it has since this was last called.
+    pub(crate) fn take_awaited(&self) -> Option<String> {
+        self.awaited.lock().take()
     }
 }

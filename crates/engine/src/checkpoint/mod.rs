@@ -5,6 +5,7 @@
 //! which counts only once the control log says so.
 //! Deltas go on being added to the old base while a new one is on its way.
 
+mod fallback;
 mod load;
 mod plan;
 mod save;
@@ -13,7 +14,9 @@ use bytes::Bytes;
 use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
+pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
+use self::plan::Urgency;
 pub(crate) use self::plan::{Cut, Planner};
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use crate::exchange::{Inbox, Sum};
+use crate::exchange::Sum;
 use crate::{ControlRecord, Epoch};
 
 /// A cut that every worker is to make at the end of a superstep.
@@ -13,7 +13,16 @@ use crate::{ControlRecord, Epoch};
 pub(crate) struct Cut {
     /// Counted from 1 in each epoch.
     pub number: u64,
-    pub with_base: bool,
+    pub base: Option<Urgency>,
+}
+
+/// How a base is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Urgency {
+    /// With rests, which leave the links and cores to supersteps.
+    Paced,
+    /// Without, because until it is saved a failure would replay an import.
+    Urgent,
 }
 
 /// At most one delta and one base are on their way at a time, so a slow store makes cuts rarer and queues nothing.
@@ -30,8 +39,13 @@ pub(crate) struct Planner {
     /// The last cut with a base, and the last whose base is saved.
     base: u64,
     saved_base: u64,
-    /// The last cut for which some worker had no delta. Only a base from then or later is any use.
+    /// The last cut for which some worker had no delta. No later cut can be reached from an earlier base.
     last_gap: u64,
+    /// The number and cutoff of the last cut that can be reached from the newest base, without crossing a gap.
+    reach: (u64, Position),
+    /// Whether an import awaits its base, and whether the newest base is an import's.
+    has_import: bool,
+    is_base_urgent: bool,
     are_bases_worn: bool,
     has_moves: bool,
     committed: (u64, u64),
@@ -51,6 +65,9 @@ impl Planner {
             saved_base: 0,
             // No journal is kept until the first cut.
             last_gap: 1,
+            reach: (0, 0),
+            has_import: false,
+            is_base_urgent: false,
             are_bases_worn: false,
             has_moves: false,
             committed: (0, 0),
@@ -64,7 +81,19 @@ impl Planner {
 
     pub(crate) fn is_due(&self, cutoff: Position, now: Duration) -> bool {
         let has_news = cutoff > self.head_cutoff || self.has_moves || self.last_gap > self.base;
-        has_news && self.is_head_saved && self.head_time.is_none_or(|time| now >= time + self.interval)
+        let is_time = has_news && self.head_time.is_none_or(|time| now >= time + self.interval);
+        self.is_head_saved && (is_time || self.is_urgent())
+    }
+
+    /// Whether an import's base can be begun. It takes the place of a paced one that is on its way, but not of another
+    /// import's, or a series of them would never finish any.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.has_import && (self.saved_base == self.base || !self.is_base_urgent)
+    }
+
+    /// Notes that this superstep has applied so much that its journals are unlikely to hold it, or to be worth replaying.
+    pub(crate) fn note_import(&mut self) {
+        self.has_import = true;
     }
 
     /// The cut to make in the superstep with this cutoff, if one is due.
@@ -75,11 +104,12 @@ impl Planner {
         self.head += 1;
         (self.head_cutoff, self.head_time, self.has_moves) = (cutoff, Some(now), false);
         let wants_base = self.last_gap > self.base || self.are_bases_worn || self.head - self.base > self.deltas_max;
-        let with_base = wants_base && self.saved_base == self.base;
-        if with_base {
-            self.base = self.head;
+        let paced = (wants_base && self.saved_base == self.base).then_some(Urgency::Paced);
+        let base = self.is_urgent().then_some(Urgency::Urgent).or(paced);
+        if let Some(urgency) = base {
+            (self.base, self.is_base_urgent, self.has_import) = (self.head, urgency == Urgency::Urgent, false);
         }
-        Some(Cut { number: self.head, with_base })
+        Some(Cut { number: self.head, base })
     }
 
     pub(crate) fn note_moves(&mut self) {
@@ -87,19 +117,71 @@ impl Planner {
     }
 
     /// Takes in the workers' progress. Returns the record that commits a checkpoint, if a new one is whole.
-    pub(crate) fn observe(&mut self, inbox: &Inbox) -> Option<ControlRecord> {
-        self.is_head_saved = inbox.sum(Sum::UnsavedDeltas) == 0;
-        self.are_bases_worn = inbox.sum(Sum::WornBases) > 0;
-        if inbox.sum(Sum::UnsavedBases) == 0 {
+    pub(crate) fn observe(&mut self, sum: impl Fn(Sum) -> u64) -> Option<ControlRecord> {
+        self.is_head_saved = sum(Sum::UnsavedDeltas) == 0;
+        self.are_bases_worn = sum(Sum::WornBases) > 0;
+        if sum(Sum::UnsavedBases) == 0 {
             self.saved_base = self.base;
         }
-        if inbox.sum(Sum::Gaps) > 0 {
+        if sum(Sum::Gaps) > 0 {
             self.last_gap = self.head;
         }
-        let (base, head) = (self.saved_base, self.head);
-        (self.is_head_saved && base >= self.last_gap && (base, head) != self.committed).then(|| {
+        if self.base >= self.last_gap {
+            self.reach = (self.head, self.head_cutoff);
+        }
+        // Journals overflow again and again while placement is built. A base that such a gap has overtaken still counts,
+        // as far as it reaches, or none might until the building is over.
+        let (base, (head, cutoff)) = match self.saved_base {
+            base if base >= self.last_gap => (base, (self.head, self.head_cutoff)),
+            base if base == self.base => (base, self.reach),
+            _ => return None,
+        };
+        (self.is_head_saved && (base, head) != self.committed).then(|| {
             self.committed = (base, head);
-            ControlRecord::Checkpoint { epoch: self.epoch, base, head, cutoff: self.head_cutoff }
+            ControlRecord::Checkpoint { epoch: self.epoch, base, head, cutoff }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A superstep at so many seconds, whose cutoff is the same number, after which some workers report `trouble`.
+    /// Returns the base that it begins, and the base and cutoff of the checkpoint that it commits.
+    fn superstep(planner: &mut Planner, second: u64, trouble: &[Sum]) -> (Option<Urgency>, Option<(u64, Position)>) {
+        let cut = planner.cut(second, Duration::from_secs(second));
+        let committed = planner.observe(|sum| trouble.contains(&sum).into()).map(|record| match record {
+            ControlRecord::Checkpoint { base, cutoff, .. } => (base, cutoff),
+            other => panic!("{other:?} commits nothing"),
+        });
+        (cut.and_then(|cut| cut.base), committed)
+    }
+
+    fn planner() -> Planner {
+        Planner::new(&Epoch::on_machines(["m"]))
+    }
+
+    #[test]
+    fn a_base_counts_as_far_as_the_first_gap_after_it() {
+        let planner = &mut planner();
+        assert_eq!(superstep(planner, 10, &[Sum::UnsavedBases, Sum::Gaps]), (Some(Urgency::Paced), None));
+        assert_eq!(superstep(planner, 20, &[Sum::UnsavedBases]), (None, None));
+        assert_eq!(superstep(planner, 30, &[Sum::UnsavedBases, Sum::Gaps]), (None, None));
+        assert_eq!(superstep(planner, 40, &[]), (None, Some((1, 20))));
+        assert_eq!(superstep(planner, 50, &[Sum::UnsavedBases]), (Some(Urgency::Paced), None));
+        assert_eq!(superstep(planner, 60, &[]), (None, Some((5, 60))));
+    }
+
+    #[test]
+    fn an_import_gets_a_base_in_its_own_superstep_unless_another_import_is_being_saved() {
+        let planner = &mut planner();
+        superstep(planner, 10, &[Sum::UnsavedBases, Sum::Gaps]);
+        planner.note_import();
+        assert_eq!(superstep(planner, 11, &[Sum::UnsavedBases, Sum::Gaps]), (Some(Urgency::Urgent), None));
+        planner.note_import();
+        assert_eq!(superstep(planner, 20, &[Sum::UnsavedBases, Sum::Gaps]), (None, None));
+        assert_eq!(superstep(planner, 21, &[Sum::Gaps]), (None, Some((2, 11))));
+        assert_eq!(superstep(planner, 22, &[]), (Some(Urgency::Urgent), Some((4, 22))));
     }
 }

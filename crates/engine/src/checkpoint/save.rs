@@ -10,7 +10,7 @@ use tidewater_graph::{Graph, Journal, Partition};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::append;
 
-use super::{Cut, FOLDER, Kind, Origin, key, seal};
+use super::{Cut, FOLDER, Kind, Origin, Urgency, key, seal};
 use crate::Epoch;
 use crate::exchange::{Outbox, Sum};
 use crate::tasks::{RETRY_PAUSE, Task};
@@ -25,6 +25,8 @@ const TIME_PER_STORING: u32 = 4;
 const TIME_PER_ENCODING: u32 = 6;
 /// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
 const REST_MAX: Duration = Duration::from_secs(4);
+/// Roughly what a base takes for each vertex and each end of an edge, before it is compressed.
+const BYTES_PER_LOAD: usize = 8;
 
 pub(crate) struct Saver {
     host: Host,
@@ -71,8 +73,10 @@ impl Saver {
         partition: &mut Partition,
         sequencer: Option<impl Serialize + Send + 'static>,
     ) {
+        // From the graph, since the last base may be from before an import, or not yet encoded.
+        let graph_bytes = partition.counts().load() as usize * BYTES_PER_LOAD;
         let (rank, journal_bytes_max) =
-            (partition.rank(), self.epoch.settings.limits.journal_bytes_min.max(self.base_bytes()));
+            (partition.rank(), self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
         let journal = partition.journal().restart(journal_bytes_max);
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
@@ -90,7 +94,7 @@ impl Saver {
             let objects = small.into_iter().filter_map(|(kind, contents)| Some((kind, contents?)));
             join_all(objects.map(|(kind, contents)| depot.save(kind, contents, &progress))).await;
         }));
-        if cut.with_base {
+        if cut.base.is_some() {
             let (depot, graph) = (self.depot(cut), Graph::clone(partition));
             self.base = Some(self.upload(async move |progress| depot.save_base(graph, &progress).await));
             self.delta_bytes_since_base = 0;
@@ -136,7 +140,12 @@ impl Saver {
     }
 
     fn depot(&self, cut: Cut) -> Depot {
-        Depot { host: self.host.clone(), epoch: Arc::clone(&self.epoch), cut: cut.number }
+        Depot {
+            host: self.host.clone(),
+            epoch: Arc::clone(&self.epoch),
+            cut: cut.number,
+            is_urgent: cut.base == Some(Urgency::Urgent),
+        }
     }
 
     fn upload<Work: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Progress>) -> Work) -> Upload {
@@ -155,6 +164,7 @@ struct Depot {
     host: Host,
     epoch: Arc<Epoch>,
     cut: u64,
+    is_urgent: bool,
 }
 
 impl Depot {
@@ -190,13 +200,16 @@ impl Depot {
     }
 
     /// Even in a lull, which may end at any moment: bases at full speed fill every link, and stall the next superstep.
+    /// Only after an import is that the lesser evil.
     async fn rest(&self, duration: Duration) {
-        self.host.runtime.sleep(duration.min(REST_MAX)).await;
+        if !self.is_urgent {
+            self.host.runtime.sleep(duration.min(REST_MAX)).await;
+        }
     }
 
     /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.
     async fn save(&self, kind: Kind, pieces: Vec<Vec<u8>>, progress: &Progress) -> Duration {
-        let (Self { host, epoch, cut }, name) = (self, key(&self.epoch, self.cut, kind));
+        let (Self { host, epoch, cut, .. }, name) = (self, key(&self.epoch, self.cut, kind));
         let (key, object) = (&key(epoch, *cut, kind), host.runtime.offload(move || seal(&name, pieces)).await);
         if let Err(error) = host.cache.put(key, object.clone()).await {
             tracing::warn!("could not cache a checkpoint: {error}");

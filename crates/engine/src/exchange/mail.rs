@@ -86,6 +86,8 @@ pub(crate) enum Sum {
     Totals(u8, u8),
     Granted,
     FailedLoads,
+    /// Of those, the ones that failed only because the store did not answer; later, the ones that it still fails.
+    AwaitingStore,
     EdgesOut,
     EdgesIn,
     OwnersByOwners,

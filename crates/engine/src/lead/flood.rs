@@ -9,6 +9,8 @@ use crate::Epoch;
 
 /// A backlog of one update for every so many edges is quicker to compute from scratch.
 const AFRESH_EDGES_PER_UPDATE: u64 = 16;
+/// With one update for every so many edges, replaying it would take about as long as loading the whole graph.
+const LARGE_EDGES_PER_UPDATE: u64 = 4;
 /// An import is taken to be over once it has paused for this long for each edge of a worker. That is about what
 /// computing would take, which is the price of being wrong.
 const PAUSE_PER_EDGE: Duration = Duration::from_micros(1);
@@ -27,6 +29,7 @@ pub(super) fn is_flood(updates: u64, edges: u64, epoch: &Epoch) -> bool {
 pub(super) struct Flood {
     began: Duration,
     edges_before: u64,
+    updates: u64,
     imported_rows: u64,
     last_import_time: Duration,
     /// How often it has gone back for more with no import to wait for.
@@ -35,11 +38,20 @@ pub(super) struct Flood {
 
 impl Flood {
     pub(super) fn new(edges_before: u64, now: Duration) -> Self {
-        Self { began: now, edges_before, imported_rows: 0, last_import_time: now, helpings: 0 }
+        Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: now, helpings: 0 }
     }
 
     pub(super) fn has_import(&self) -> bool {
         self.imported_rows > 0
+    }
+
+    pub(super) fn note_updates(&mut self, updates: u64) {
+        self.updates += updates;
+    }
+
+    /// Whether it is an import in effect, be it of chunks or of batches, and whether new or replayed.
+    pub(super) fn is_large(&self, epoch: &Epoch) -> bool {
+        self.updates > epoch.settings.limits.afresh_updates_min.max(self.edges_before / LARGE_EDGES_PER_UPDATE)
     }
 
     pub(super) fn note_import(&mut self, rows: u64, now: Duration) {

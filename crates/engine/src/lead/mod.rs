@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_host::Host;
+use tidewater_model::Position;
 
 pub(crate) use self::agenda::{Agenda, Wave};
 use self::catch_up::CatchUp;
@@ -105,6 +106,11 @@ impl Lead {
         self.waited
     }
 
+    /// The last record that has been sent to the workers.
+    pub(crate) fn position(&self) -> Position {
+        self.sequencer.position
+    }
+
     /// The sequencer's state as of the last cutoff.
     pub(crate) fn sequencer(&self) -> Sequencer {
         self.sequencer.clone()
@@ -133,7 +139,7 @@ impl Lead {
                     .send((PinId { epoch: self.epoch.number, number: self.pins_granted }, Arc::clone(summary))),
             );
         }
-        if let Some(record) = self.planner.observe(reports) {
+        if let Some(record) = self.planner.observe(|sum| reports.sum(sum)) {
             self.committing = Some(self.propose_in_background(record));
         }
         self.catch_up.note_superstep(summary.duration);
@@ -159,10 +165,13 @@ impl Lead {
         if self.flood.is_some() {
             self.catch_up = CatchUp::BEGUN;
         }
-        // Placement and checkpoints wait for the catching up,
-        // but floods without end must not put off a checkpoint for ever.
+        if self.flood.as_ref().is_some_and(|flood| flood.is_large(&self.epoch)) {
+            self.planner.note_import();
+        }
+        // Placement and checkpoints wait for the catching up. An import's does not,
+        // and floods without end must not put one off for ever.
         let is_behind = self.catch_up.is_under_way();
-        let may_cut = !is_behind || (self.flood.is_some() && self.previous.is_some());
+        let may_cut = !is_behind || self.planner.is_urgent() || (self.flood.is_some() && self.previous.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =

@@ -139,6 +139,7 @@ impl Lead {
             if logged.position == self.declared.cutoff && self.sequencer.log_checksum != self.declared.log_checksum {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
             }
+            self.flood.iter_mut().for_each(|flood| flood.note_updates(logged.record.updates()));
             match logged.record {
                 Record::Batch(batch) => {
                     self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));

@@ -16,8 +16,8 @@ use super::laps::{Laps, Pace};
 use super::run::Run;
 use crate::epoch::home;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{AdmittedChunk, Agenda, Wave, address};
+use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::lead::{AdmittedChunk, Agenda, Lead, Wave, address};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
@@ -25,11 +25,7 @@ impl Run {
     pub(super) async fn apply_updates(&mut self) -> Result<Agenda, EpochError> {
         let mut is_first = true;
         loop {
-            let outbox = match &mut self.lead {
-                Some(lead) => lead.next_wave().await?,
-                None => Outbox::default(),
-            };
-            let mut inbox = self.exchange.exchange(outbox).await?;
+            let mut inbox = self.await_wave().await?;
             let wave = inbox.items::<Wave>(Lane::Agenda).next();
             let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no agenda"))??;
             if std::mem::take(&mut is_first) {
@@ -63,11 +59,33 @@ impl Run {
 
             if let Some(agenda) = wave.agenda {
                 if wave.is_afresh {
+                    self.fallback = None;
                     self.review_all_hubs().await?;
                 }
                 return Ok(agenda);
             }
         }
+    }
+
+    /// The next wave. A replay that stands in for a checkpoint ends the epoch here, once that is quicker to load.
+    async fn await_wave(&mut self) -> Result<Inbox, EpochError> {
+        let reached = self.lead.as_ref().map(Lead::position);
+        let wave = match &mut self.lead {
+            Some(lead) => lead.next_wave().await,
+            None => Ok(Outbox::default()),
+        };
+        let Some(fallback) = &self.fallback else { return self.exchange.exchange(wave?).await };
+        let mut outbox = wave.map_err(|error| match error {
+            EpochError::Trimmed(_) => EpochError::FallbackEnded("the log has been trimmed"),
+            error => error,
+        })?;
+        outbox.add(Sum::AwaitingStore, fallback.is_waiting());
+        let inbox = self.exchange.exchange(outbox).await?;
+        let is_slower = |reached| fallback.is_slower_than_loading(reached, self.shared.host.runtime.now());
+        if inbox.sum(Sum::AwaitingStore) == 0 && reached.is_some_and(is_slower) {
+            return Err(EpochError::FallbackEnded("the store is back"));
+        }
+        Ok(inbox)
     }
 
     async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<Drafts, EpochError> {

@@ -16,7 +16,7 @@ use super::directory::Directory;
 use super::laps::Laps;
 use super::migrate::receive_parcels;
 use super::run::Run;
-use crate::checkpoint::{Loader, Saver};
+use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Exchange, Lane, Outbox, Sum};
@@ -46,7 +46,7 @@ impl Run {
         let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
         let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
 
-        let (partition, lead) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
+        let (partition, lead, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.members.len());
@@ -62,6 +62,7 @@ impl Run {
             partition,
             computations: Vec::new(),
             saver: Saver::new(host, epoch),
+            fallback,
             directory,
             table: Table::new(&Arc::new(layout), rank),
             published: None,
@@ -94,7 +95,7 @@ async fn inherit(
     control: &ControlState,
     exchange: &mut Exchange,
     laps: &mut Laps,
-) -> Result<(Partition, Option<Lead>), EpochError> {
+) -> Result<(Partition, Option<Lead>, Option<Fallback>), EpochError> {
     let take_charge = |graph, sequencer| {
         let partition = Partition::new(graph, epoch.settings.window.map(Window::new));
         let edges = partition.counts().edges_out * epoch.members.len() as u64;
@@ -102,6 +103,11 @@ async fn inherit(
         (partition, (rank == Epoch::LEAD).then(lead))
     };
     let loader = Loader::new(&shared.host, &control.checkpoints);
+    // The newest checkpoint that may well be sound, and what this worker lacked of it.
+    let mut passed_over = None;
+    let fall_back = |from, passed_over: Option<_>| {
+        passed_over.map(|(to, awaited)| Fallback::begin(&shared.host, from, to, awaited))
+    };
     for checkpoint in &control.checkpoints {
         let (mut outbox, mut prepared) = (Outbox::default(), None);
         match read_share(&loader, checkpoint, epoch, rank, laps).await {
@@ -119,16 +125,22 @@ async fn inherit(
                 outbox.add(Sum::FailedLoads, true);
             }
         }
+        let awaited = loader.take_awaited();
+        outbox.add(Sum::AwaitingStore, awaited.is_some());
         let inbox = exchange.exchange(outbox).await?;
         laps.end("agree");
         if let Some((mut partition, lead)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
             receive_parcels(&mut partition, &inbox)?;
             laps.end("parcels");
-            return Ok((partition, lead));
+            return Ok((partition, lead, fall_back(checkpoint.cutoff, passed_over)));
+        }
+        if inbox.sum(Sum::AwaitingStore) == inbox.sum(Sum::FailedLoads) {
+            passed_over.get_or_insert((checkpoint.cutoff, awaited));
         }
     }
     let Inheritance { graph, sequencer, .. } = Inheritance::nothing(rank);
-    Ok(take_charge(graph, sequencer))
+    let (partition, lead) = take_charge(graph, sequencer);
+    Ok((partition, lead, fall_back(0, passed_over)))
 }
 
 async fn read_share(

@@ -12,7 +12,7 @@ use super::directory::Directory;
 use super::laps::Laps;
 use super::renumber::Renumbering;
 use crate::Epoch;
-use crate::checkpoint::Saver;
+use crate::checkpoint::{Fallback, Saver};
 use crate::computation::Computation;
 use crate::exchange::Exchange;
 use crate::lead::Lead;
@@ -30,6 +30,8 @@ pub(super) struct Run {
     pub partition: Partition,
     pub computations: Vec<Box<dyn Computation>>,
     pub saver: Saver,
+    /// Only in the first superstep, and only if a newer checkpoint was passed over for want of the store.
+    pub fallback: Option<Fallback>,
     pub renumbering: Option<Renumbering>,
 
     /// As a home: who owns each vertex, the published results, and where each home's second copy goes.

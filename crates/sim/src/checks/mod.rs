@@ -19,7 +19,7 @@ pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 13] = [
+const EXCUSES: [(&str, &str); 14] = [
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
@@ -27,6 +27,7 @@ const EXCUSES: [(&str, &str); 13] = [
     ("this lead cannot reach the logs", "leads that made way"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
+    ("is now the better way to recover", "replays given up for a checkpoint"),
     ("the control log is unavailable", "control appends retried"),
     ("could not save a checkpoint", "checkpoint writes retried"),
     ("could not cache a checkpoint", "checkpoints not cached"),

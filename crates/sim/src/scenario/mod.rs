@@ -60,6 +60,8 @@ pub enum Scenario {
     DeadStore,
     /// A node with a store of its own says so, and checkpoints go on without it
     PrivateStore,
+    /// A recovery replays a long log only if the store does not come back
+    StoreOutage,
     /// Full memory is reported, migration pauses, and a worker retires
     Operations,
     /// What a reader abandons is dropped, and its pins give way when memory is short
@@ -111,6 +113,7 @@ impl Scenario {
             Self::HonestGateways => health::honest_gateways(load).await,
             Self::DeadStore => storage::dead_store(load).await,
             Self::PrivateStore => storage::private_store(load).await,
+            Self::StoreOutage => storage::store_outage(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::ChangedLog => storage::changed_log(load).await,

@@ -13,6 +13,7 @@ use tidewater_model::Position;
 use super::{Parties, World};
 
 /// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
+pub(crate) const RECORDS_READ: &str = "records read from the update log";
 const FETCH_TIME: Duration = Duration::from_millis(2);
 const LATE_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
 
@@ -162,6 +163,7 @@ impl LogReader for Cursor {
                 world.sleep(FETCH_TIME * 50).await;
             }
         }
+        world.witness.count(RECORDS_READ, ledger.party == Parties::UPDATES);
         self.position = position;
         Ok(Entry { position, payload })
     }

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 use self::garbler::Garbler;
 pub use self::garbler::{Channel, Fuzz, Garble};
-pub(crate) use self::log::{Ledger, Logged};
+pub(crate) use self::log::{Ledger, Logged, RECORDS_READ};
 use self::network::Switchboard;
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 use self::scheduler::{Scheduler, Thread};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tidewater_engine::{ControlRecord, SkipError, Wanted};
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
@@ -15,7 +16,7 @@ use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::world::{Condition, Effect, Ledger, Logged, Parties};
+use crate::world::{Condition, Effect, Ledger, Logged, Parties, RECORDS_READ};
 
 use super::{A_WHILE, undisturbed, warm_up};
 
@@ -183,6 +184,39 @@ pub(crate) async fn long_recovery(load: &Load) -> Verdict {
     slow_store().during(cluster, flickering).await;
     let has_fallen_back = world.witness.warnings.lock().iter().any(|warning| warning.contains("falling back"));
     require!("patient", !has_fallen_back, "a sound checkpoint was given up");
+    recovery(load).await
+}
+
+/// The store is down when a recovery needs it, and the log is whole but slow to apply. If the store stays away, the log is
+/// replayed. If it comes back, the replay is given up.
+pub(crate) async fn store_outage(load: &Load) -> Verdict {
+    const RECORDS: u64 = 200;
+    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    load.stream.lock().has_imports = false;
+    cluster.setup.lock().settings.trim_after = pick(&mut dice, [None, Some(Duration::from_secs(86_400))]);
+    cluster.setup.lock().settings.limits.wave_updates_max = 1;
+    Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
+    for _ in 0..RECORDS {
+        let write = load.stream.lock().next();
+        cluster.write(&GATEWAYS, &write).await;
+    }
+    recovery(load).await?;
+
+    let wipe = || Fault::Crash(cluster.workers(), Disk::Lost).during(cluster, async {});
+    if dice.bool() {
+        Fault::DeadStore.during(cluster, wipe().then(|()| progress(load, GATEWAYS[0]))).await?;
+        return recovery(load).await;
+    }
+    let workers = Parties::nodes(cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare)));
+    let records_read = || world.witness.coverage.lock()[RECORDS_READ];
+    let before = records_read();
+    let blinking = async {
+        Fault::DeadStore.during(cluster, wipe().then(|()| world.sleep(A_WHILE * 2))).await;
+        progress(load, GATEWAYS[0]).await
+    };
+    Fault::between(workers, workers, Effect::Delay(100)).during(cluster, blinking).await?;
+    let read = records_read() - before;
+    require!("patient", read < RECORDS / 2, "{read} records were replayed, though the store came back");
     recovery(load).await
 }
 
