@@ -5,13 +5,12 @@
 //! so one that touches an edge or a flag again waits for the batch that touched it before.
 
 use std::collections::{HashSet, VecDeque};
-use std::hash::BuildHasherDefault;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::RemoteHandle;
-use tidewater_model::hash::Repeatable;
+use tidewater_model::hash::TableKey;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Source, Update, VertexId};
 use tidewater_workload::{Sent, Share};
 use tokio::sync::mpsc;
@@ -128,7 +127,7 @@ impl Writer {
 #[derive(Default)]
 struct UnderWay {
     batches: VecDeque<RemoteHandle<Result<Batch, Error>>>,
-    touched: HashSet<(VertexId, VertexId), BuildHasherDefault<Repeatable>>,
+    touched: HashSet<(VertexId, VertexId), TableKey>,
 }
 
 impl UnderWay {

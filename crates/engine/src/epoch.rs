@@ -30,6 +30,8 @@ pub struct Epoch {
     pub number: u64,
     /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart from any other cluster's.
     pub nonce: u64,
+    /// A secret that the first epoch draws and the others inherit. With it, nobody can choose numbers that all have one home.
+    pub home_key: u64,
     /// By rank, with the workers of a machine side by side. Never empty.
     pub members: Vec<Member>,
     /// The settings in force.
@@ -41,6 +43,11 @@ pub struct Epoch {
 impl Epoch {
     /// The worker that reads the update log and declares supersteps.
     pub const LEAD: Rank = 0;
+
+    #[inline]
+    pub(crate) fn homes(&self) -> Homes {
+        Homes { key: self.home_key, count: self.members.len() }
+    }
 
     /// The worker that keeps the rankings. The lead has enough to do.
     pub(crate) fn ranking_home(&self) -> Rank {
@@ -74,17 +81,33 @@ impl Epoch {
     }
 }
 
-/// The worker that records a vertex's owner and serves its results.
-#[inline]
-pub(crate) fn home(id: VertexId, worker_count: usize) -> Rank {
-    below(mix(id), worker_count)
+/// Which worker is the home of what.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Homes {
+    key: u64,
+    count: usize,
 }
 
-/// The worker that gathers the group with this key. It is not the key's [`home`], because a program may well choose
-/// keys by that same hash: communities are named after the member whose hash is least.
-#[inline]
-pub(crate) fn group_home(key: u64, worker_count: usize) -> Rank {
-    home(mix(key), worker_count)
+impl Homes {
+    /// Those of a cluster with one worker.
+    pub(crate) const SINGLE: Self = Self { key: 0, count: 1 };
+
+    pub(crate) fn count(self) -> usize {
+        self.count
+    }
+
+    /// The worker that records a vertex's owner and serves its results.
+    #[inline]
+    pub(crate) fn of(self, id: VertexId) -> Rank {
+        below(mix(id ^ self.key), self.count)
+    }
+
+    /// The worker that gathers the group with this key. Programs may choose keys by the published hash, as communities
+    /// are named after the member whose hash is least, so it is mixed once more.
+    #[inline]
+    pub(crate) fn of_group(self, key: u64) -> Rank {
+        self.of(mix(key))
+    }
 }
 
 #[cfg(test)]
@@ -93,7 +116,7 @@ impl Epoch {
     pub(crate) fn on_machines(machines: impl IntoIterator<Item = impl ToString>) -> Self {
         let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
         let members = machines.into_iter().map(|machine| member(machine.to_string())).collect();
-        Self { number: 1, nonce: 0, members, settings: Settings::default(), reason: String::new() }
+        Self { number: 1, nonce: 0, home_key: 0, members, settings: Settings::default(), reason: String::new() }
     }
 }
 
@@ -103,11 +126,25 @@ mod tests {
 
     #[test]
     fn groups_named_after_their_least_hash_spread_evenly() {
-        let mut counts = [0; 10];
+        let (mut counts, homes) = ([0; 10], Epoch::on_machines(0..10).homes());
         for first in (0..200_000).step_by(20) {
-            counts[group_home((first..first + 20).min_by_key(|&id| mix(id)).unwrap(), counts.len())] += 1;
+            counts[homes.of_group((first..first + 20).min_by_key(|&id| mix(id)).unwrap())] += 1;
         }
         assert!(counts.iter().all(|count| (850..1_150).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn numbers_chosen_to_share_a_home_do_not() {
+        let [guessed, real] =
+            [0, 0x1234_5678_9ABC_DEF1].map(|home_key| Epoch { home_key, ..Epoch::on_machines(0..10) }.homes());
+        for home in [Homes::of, Homes::of_group] {
+            let mut counts = [0; 10];
+            (447_000_000_000..)
+                .filter(|&id| home(guessed, id) == 0)
+                .take(10_000)
+                .for_each(|id| counts[home(real, id)] += 1);
+            assert!(counts.iter().all(|count| (850..1_150).contains(count)), "{counts:?}");
+        }
     }
 
     fn backups(machines: &str) -> Vec<Option<Rank>> {

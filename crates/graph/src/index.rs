@@ -1,11 +1,12 @@
 //! Dense slots for sparse ids.
 //!
 //! A library's hash map would store each id a second time, and could not be cloned cheaply for a pinned view. This is
-//! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash.
+//! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash. The hash is keyed, since
+//! outsiders choose the ids.
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::VertexId;
-use tidewater_model::hash::mix;
+use tidewater_model::hash::TableKey;
 
 use crate::column::Column;
 use crate::{PREFETCH_BATCH, Slot, prefetch};
@@ -21,6 +22,7 @@ pub struct IdIndex {
     ids: Column<VertexId>,
     buckets: Column<u32>,
     bucket_mask: usize,
+    key: TableKey,
     used: FixedBitSet,
     length: usize,
     /// No slot below this one is free.
@@ -42,7 +44,8 @@ impl IdIndex {
         source.enumerate().for_each(|(slot, id)| *editor.item(slot) = id);
         let mut used = FixedBitSet::with_capacity(length);
         used.insert_range(..);
-        let mut index = Self { ids, buckets: Column::default(), bucket_mask: 0, used, length, search_from: length };
+        let (buckets, key) = (Column::default(), TableKey::default());
+        let mut index = Self { ids, buckets, bucket_mask: 0, key, used, length, search_from: length };
         index.rehash();
         index
     }
@@ -52,6 +55,7 @@ impl IdIndex {
         self.ids.catch_up(&source.ids);
         self.buckets.catch_up(&source.buckets);
         self.used.clone_from(&source.used);
+        self.key = source.key;
         (self.bucket_mask, self.length, self.search_from) = (source.bucket_mask, source.length, source.search_from);
     }
 
@@ -92,10 +96,11 @@ impl IdIndex {
     /// Prepares for lookups of a batch of ids, and calls `also` with the slots that they probably have.
     #[inline]
     pub fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone, mut also: impl FnMut(Slot)) {
-        ids.clone().for_each(|id| prefetch(&self.buckets[mix(id) as usize & self.bucket_mask]));
+        ids.clone().for_each(|id| prefetch(&self.buckets[self.key.hash(id) as usize & self.bucket_mask]));
         for id in ids {
-            let run = (mix(id) as usize..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
-            if let Some(entry) = run.take_while(|&entry| entry != EMPTY).find(|entry| entry & !SLOT_MASK == tag(id)) {
+            let hash = self.key.hash(id);
+            let run = (hash as usize..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
+            if let Some(entry) = run.take_while(|&entry| entry != EMPTY).find(|entry| entry & !SLOT_MASK == tag(hash)) {
                 self.prefetch_id(slot_of(entry));
                 also(slot_of(entry));
             }
@@ -116,7 +121,7 @@ impl IdIndex {
         }
         let slot = self.take_free_slot();
         self.ids.set(slot as usize, id);
-        self.buckets.set(bucket, entry(id, slot));
+        self.buckets.set(bucket, entry(self.key.hash(id), slot));
         if self.length * 4 > self.bucket_mask * 3 {
             self.rehash();
         }
@@ -130,7 +135,7 @@ impl IdIndex {
         // Later entries of the run move up, so that no tombstones pile up under churn.
         let mut next = (hole + 1) & self.bucket_mask;
         while self.buckets[next] != EMPTY {
-            let ideal = mix(self.id(slot_of(self.buckets[next]))) as usize;
+            let ideal = self.key.hash(self.id(slot_of(self.buckets[next]))) as usize;
             if next.wrapping_sub(ideal) & self.bucket_mask >= next.wrapping_sub(hole) & self.bucket_mask {
                 self.buckets.set(hole, self.buckets[next]);
                 hole = next;
@@ -146,7 +151,7 @@ impl IdIndex {
     /// Frees many slots, having fetched their buckets and the ids of those that may move up.
     pub fn remove_all(&mut self, slots: &[Slot]) {
         for batch in slots.chunks(PREFETCH_BATCH) {
-            let ideals = || batch.iter().map(|&slot| mix(self.id(slot)) as usize);
+            let ideals = || batch.iter().map(|&slot| self.key.hash(self.id(slot)) as usize);
             ideals().for_each(|bucket| prefetch(&self.buckets[bucket & self.bucket_mask]));
             for ideal in ideals() {
                 let run = (ideal..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
@@ -159,7 +164,8 @@ impl IdIndex {
     /// The bucket where `id` is or would go.
     #[inline]
     fn probe(&self, id: VertexId) -> (usize, Option<Slot>) {
-        let (mut bucket, tag) = (mix(id) as usize & self.bucket_mask, tag(id));
+        let hash = self.key.hash(id);
+        let (mut bucket, tag) = (hash as usize & self.bucket_mask, tag(hash));
         loop {
             match self.buckets[bucket] {
                 EMPTY => return (bucket, None),
@@ -196,24 +202,25 @@ impl IdIndex {
         let mut buckets = self.buckets.edit();
         for slot in self.used.ones() {
             let (id, ahead) = (self.ids[slot], self.ids[(slot + PREFETCH_BATCH).min(self.used.len() - 1)]);
-            prefetch(buckets.item(mix(ahead) as usize & self.bucket_mask));
-            let mut bucket = mix(id) as usize & self.bucket_mask;
+            prefetch(buckets.item(self.key.hash(ahead) as usize & self.bucket_mask));
+            let hash = self.key.hash(id);
+            let mut bucket = hash as usize & self.bucket_mask;
             while *buckets.item(bucket) != EMPTY {
                 bucket = (bucket + 1) & self.bucket_mask;
             }
-            *buckets.item(bucket) = entry(id, slot as Slot);
+            *buckets.item(bucket) = entry(hash, slot as Slot);
         }
     }
 }
 
-/// Bits from the middle of the hash: the low ones choose the bucket, and the high ones chose the worker.
+/// Bits from above those that choose the bucket.
 #[inline]
-fn tag(id: VertexId) -> u32 {
-    (mix(id) >> 8) as u32 & !SLOT_MASK
+fn tag(hash: u64) -> u32 {
+    (hash >> 8) as u32 & !SLOT_MASK
 }
 
-fn entry(id: VertexId, slot: Slot) -> u32 {
-    tag(id) | (slot + 1)
+fn entry(hash: u64, slot: Slot) -> u32 {
+    tag(hash) | (slot + 1)
 }
 
 #[inline]
@@ -226,8 +233,35 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use tidewater_model::hash::{mix, unmix};
 
     use super::*;
+
+    /// How many buckets a lookup of each id visits, on average.
+    fn probes(ids: impl Iterator<Item = VertexId>) -> f64 {
+        let mut index = IdIndex::default();
+        ids.for_each(|id| _ = index.insert(id));
+        let visited = |id| (index.probe(id).0.wrapping_sub(index.key.hash(id) as usize) & index.bucket_mask) + 1;
+        let total: usize = index.slots_from(0).map(|slot| visited(index.id(slot))).sum();
+        total as f64 / index.used_count() as f64
+    }
+
+    /// The table ends up half full, where a perfect hash takes 1.5 probes.
+    #[test]
+    fn chosen_numbers_take_no_more_probes_than_others() {
+        const COUNT: u64 = 1 << 13;
+        TableKey::set_default(0x1234_5678_9ABC_DEF1);
+        let crowded = (447_000_000_000..).filter(|&number| mix(number) % (2 * COUNT) < COUNT / 16);
+        assert!(probes(crowded.take(COUNT as usize)) < 1.7);
+        for shift in 0..=51 {
+            // In a row; with published hashes in a row; and differing only where the hash's first step leaves them alone.
+            let patterns: [fn(u64) -> u64; 3] = [|bits| bits, unmix, |bits| bits ^ (bits >> 30) ^ (bits >> 60)];
+            for pattern in patterns {
+                let probes = probes((0..COUNT).map(|number| pattern(number << shift)));
+                assert!(probes < 1.7, "{probes} probes, at a shift of {shift}");
+            }
+        }
+    }
 
     proptest! {
         #[test]

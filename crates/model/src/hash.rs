@@ -1,6 +1,7 @@
-//! Hashing that gives the same answer on every machine and in every run.
+//! Hashing: what gives the same answer on every machine and in every run, and what is keyed, for tables.
 
-use std::hash::{BuildHasherDefault, Hasher};
+use std::hash::{BuildHasher, Hasher};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// SplitMix64. It is a bijection, so different inputs never draw.
 ///
@@ -46,18 +47,58 @@ pub fn checksum(seed: u64, bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed)
 }
 
-/// A hash map whose order depends only on what was done to it, so that a simulation replays exactly.
-pub type Map<K, V> = hashbrown::HashMap<K, V, BuildHasherDefault<Repeatable>>;
+static TABLE_KEY: AtomicU64 = AtomicU64::new(0);
+
+/// The secret by which a table in memory hashes.
+///
+/// [`mix`] is published and can be inverted, so whoever chooses phone numbers could otherwise choose ones that collide.
+/// No result, checksum or stored byte's meaning may depend on it, and so no two processes need agree on it.
+#[derive(Clone, Copy, Debug)]
+pub struct TableKey(u64);
+
+impl TableKey {
+    /// Sets the key of all tables that this process makes from now on. Those that exist keep their own.
+    ///
+    /// A program that takes outside input begins by calling this with a random number. A simulation does not, and so
+    /// replays exactly.
+    pub fn set_default(secret: u64) {
+        TABLE_KEY.store(secret, Ordering::Relaxed);
+    }
+
+    /// A hash, all of whose bits are good.
+    #[inline]
+    pub fn hash(self, value: u64) -> u64 {
+        mix(self.0 ^ value)
+    }
+}
+
+impl Default for TableKey {
+    #[inline]
+    fn default() -> Self {
+        Self(TABLE_KEY.load(Ordering::Relaxed))
+    }
+}
+
+impl BuildHasher for TableKey {
+    type Hasher = KeyedHasher;
+
+    #[inline]
+    fn build_hasher(&self) -> KeyedHasher {
+        KeyedHasher(self.0)
+    }
+}
+
+/// A hash map whose order depends only on its [`TableKey`] and on what was done to it.
+pub type Map<K, V> = hashbrown::HashMap<K, V, TableKey>;
 
 /// The hasher behind [`Map`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Repeatable(u64);
+#[derive(Clone, Copy, Debug)]
+pub struct KeyedHasher(u64);
 
-impl Hasher for Repeatable {
+impl Hasher for KeyedHasher {
     #[inline]
     fn finish(&self) -> u64 {
-        // Homes are chosen by the high bits of `mix`, so all of one home's keys share them. Maps need other bits.
-        self.0.rotate_left(20)
+        self.0
     }
 
     fn write(&mut self, bytes: &[u8]) {
@@ -72,5 +113,42 @@ impl Hasher for Repeatable {
     #[inline]
     fn write_u64(&mut self, value: u64) {
         self.0 = mix(self.0 ^ value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::hash::Hash;
+
+    use super::*;
+
+    /// A number that counts how often a map compares it with another.
+    struct Counted<'a>(u64, &'a Cell<usize>);
+
+    impl PartialEq for Counted<'_> {
+        fn eq(&self, other: &Self) -> bool {
+            self.1.set(self.1.get() + 1);
+            self.0 == other.0
+        }
+    }
+
+    impl Eq for Counted<'_> {}
+
+    impl Hash for Counted<'_> {
+        fn hash<H: Hasher>(&self, state: &mut H) {
+            self.0.hash(state);
+        }
+    }
+
+    #[test]
+    #[allow(clippy::mutable_key_type)]
+    fn numbers_that_collide_under_the_published_hash_do_not_in_a_map() {
+        TableKey::set_default(0x1234_5678_9ABC_DEF1);
+        for shift in [0, 20, 40] {
+            let comparisons = Cell::new(0);
+            let map: Map<_, _> = (0..4_000).map(|high| (Counted(unmix(high << shift), &comparisons), ())).collect();
+            assert!(comparisons.get() < map.len(), "{comparisons:?}");
+        }
     }
 }

@@ -56,6 +56,9 @@ pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
 }
 
 /// Adds each vote to the first for its key. Whether a key is new is a toss-up, so that takes no branch.
+///
+/// The table is not keyed. It is so small that keys which all collide cost at most 64 probes each on average, in the
+/// nearest cache.
 fn count_few(votes: &mut [Vote]) -> Race {
     const NONE: u8 = u8::MAX;
     let (mut firsts, mut race) = ([NONE; BUCKETS], Race::START);

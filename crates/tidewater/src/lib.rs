@@ -18,6 +18,7 @@ use clap::Parser;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 pub use tidewater_engine::Catalog;
+use tidewater_model::hash::TableKey;
 pub use {tidewater_model as model, tidewater_programs as programs};
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
@@ -36,7 +37,7 @@ pub fn main(catalog: Catalog) -> ExitCode {
     logging.install();
     keep_files_private();
     allow_more_files();
-    match command.run(catalog) {
+    match key_tables().and_then(|()| command.run(catalog)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::last_words(&error);
@@ -48,6 +49,12 @@ pub fn main(catalog: Catalog) -> ExitCode {
 /// Nearly every file that Tidewater writes names subscribers. A mask covers those of libraries and of Kafka too.
 fn keep_files_private() {
     umask(Mode::RWXG | Mode::RWXO);
+}
+
+/// Before any table is made, so that nobody can choose numbers that collide in it.
+fn key_tables() -> anyhow::Result<()> {
+    TableKey::set_default(getrandom::u64()?);
+    Ok(())
 }
 
 /// The usual soft limit of 1,024 open files is too few for a node with a thousand peers.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use tidewater_programs::{Cdlp, Fraud, PageRank, Program, ROW_COLUMNS_MAX, Schema};
 
 use super::{Computation, Incremental};
+use crate::epoch::Homes;
 
 const DEFAULT_ROUNDS: usize = 10;
 const ROUNDS_MAX: usize = u8::MAX as usize;
 
 /// Makes a program's computation from any rounds named after the colon, its position and the number of workers.
-type Maker = dyn Fn(Option<usize>, u8, usize) -> Box<dyn Computation> + Send + Sync;
+type Maker = dyn Fn(Option<usize>, u8, Homes) -> Box<dyn Computation> + Send + Sync;
 
 /// The programs that can be named in the settings, as `name` or `name:rounds`. The default has the three that ship.
 #[derive(Clone)]
@@ -45,8 +46,8 @@ impl Catalog {
     pub fn with<P: Program>(mut self, make: impl Fn(Option<usize>) -> P + Send + Sync + 'static) -> Self {
         let schema = make(None).schema();
         assert!(schema.columns.len().max(schema.group_columns.len()) <= ROW_COLUMNS_MAX, "a row has too many columns");
-        let maker = move |rounds, number, worker_count| {
-            Box::new(Incremental::new(make(rounds), number, worker_count)) as Box<dyn Computation>
+        let maker = move |rounds, number, homes| {
+            Box::new(Incremental::new(make(rounds), number, homes)) as Box<dyn Computation>
         };
         self.0.insert(schema.name, Arc::new(maker));
         self
@@ -54,13 +55,13 @@ impl Catalog {
 
     /// Checks a list of programs, and describes their results.
     pub fn schemas(&self, programs: &[String]) -> Result<Vec<Schema>, CatalogError> {
-        Ok(self.instantiate(programs, 1)?.iter().map(|computation| computation.schema().clone()).collect())
+        Ok(self.instantiate(programs, Homes::SINGLE)?.iter().map(|computation| computation.schema().clone()).collect())
     }
 
     pub(crate) fn instantiate(
         &self,
         programs: &[String],
-        worker_count: usize,
+        homes: Homes,
     ) -> Result<Vec<Box<dyn Computation>>, CatalogError> {
         let mut made: Vec<Box<dyn Computation>> = Vec::new();
         for (program, number) in programs.iter().zip(0..=u8::MAX) {
@@ -70,7 +71,7 @@ impl Catalog {
             let bad_rounds = || CatalogError::Rounds(program.clone());
             let parse = |text: &str| text.parse().ok().filter(|rounds| (1..=ROUNDS_MAX).contains(rounds));
             let rounds = rounds.map(|text| parse(text).ok_or_else(bad_rounds)).transpose()?;
-            let computation = make(rounds, number, worker_count);
+            let computation = make(rounds, number, homes);
             let schema = computation.schema();
             if !(1..=ROUNDS_MAX).contains(&schema.rounds) || rounds.is_some_and(|rounds| rounds != schema.rounds) {
                 return Err(bad_rounds());

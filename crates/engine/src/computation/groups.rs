@@ -10,7 +10,7 @@ use tidewater_model::hash::Map;
 use tidewater_programs::{Misfit, Program, Row, Schema};
 
 use super::Keyed;
-use crate::epoch::home;
+use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane};
 
@@ -36,18 +36,18 @@ pub(crate) struct RankChange {
 pub(super) struct Writer<'a> {
     publication: &'a mut Publication,
     schema: &'a Schema,
-    worker_count: usize,
+    homes: Homes,
 }
 
 impl Publication {
-    pub(super) fn writer<'a>(&'a mut self, schema: &'a Schema, worker_count: usize) -> Writer<'a> {
-        Writer { publication: self, schema, worker_count }
+    pub(super) fn writer<'a>(&'a mut self, schema: &'a Schema, homes: Homes) -> Writer<'a> {
+        Writer { publication: self, schema, homes }
     }
 }
 
 impl Writer<'_> {
     pub(super) fn row(&mut self, id: VertexId, row: &Row) {
-        let draft = self.publication.rows.to(home(id, self.worker_count));
+        let draft = self.publication.rows.to(self.homes.of(id));
         draft.extend_from_slice(&id.to_le_bytes());
         if let Err(misfit) = self.schema.pack(row, draft) {
             self.publication.misfit = Some(misfit);

@@ -33,6 +33,7 @@ use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
 use self::spread::Audiences;
 use self::tally::Tally;
+use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::exchange::{Inbox, Lane, Outbox};
 
@@ -81,7 +82,7 @@ struct Incremental<P: Program> {
     schema: Schema,
     /// The program's position in the settings.
     number: u8,
-    worker_count: usize,
+    homes: Homes,
     /// By round, then by slot. The last round gives outcomes instead.
     values: Vec<Vec<P::Value>>,
     /// By slot; meaningful only for owned vertices.
@@ -131,7 +132,7 @@ impl<Value> Work<Value> {
 }
 
 impl<P: Program> Incremental<P> {
-    fn new(program: P, number: u8, worker_count: usize) -> Self {
+    fn new(program: P, number: u8, homes: Homes) -> Self {
         let schema = program.schema();
         Self {
             values: vec![Vec::new(); schema.rounds],
@@ -145,7 +146,7 @@ impl<P: Program> Incremental<P> {
             program,
             schema,
             number,
-            worker_count,
+            homes,
         }
     }
 
@@ -184,8 +185,8 @@ impl<P: Program> Computation for Incremental<P> {
             self.absorb_introductions(partition, inbox)?;
             self.absorb_values(round, partition, inbox)?;
         } else if round == self.schema.rounds {
-            let Self { groups, program, schema, number, worker_count, publication, .. } = self;
-            groups.absorb(program, *number, inbox, &mut publication.writer(schema, *worker_count))?;
+            let Self { groups, program, schema, number, homes, publication, .. } = self;
+            groups.absorb(program, *number, inbox, &mut publication.writer(schema, *homes))?;
         }
         Ok(())
     }

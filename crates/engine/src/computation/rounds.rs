@@ -7,7 +7,6 @@ use tidewater_programs::Program;
 use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
-use crate::epoch::group_home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 
@@ -103,9 +102,9 @@ impl<P: Program> Incremental<P> {
 
     pub(super) fn compute_outcomes(&mut self, partition: &Partition, outbox: &mut Outbox) {
         let (mut members, mut leavers) = (Drafts::default(), Drafts::default());
-        let worker_count = self.worker_count;
+        let homes = self.homes;
         let mut leave = |key: u64, slot: Slot| {
-            leavers.write_plain(group_home(key, worker_count), &Keyed { id: partition.id(slot), data: key });
+            leavers.write_plain(homes.of_group(key), &Keyed { id: partition.id(slot), data: key });
         };
         for slot in std::mem::take(&mut self.work.vanished) {
             self.program.group(self.outcomes[slot as usize]).into_iter().for_each(|key| leave(key, slot));
@@ -117,10 +116,10 @@ impl<P: Program> Incremental<P> {
                 leave(former, slot);
             }
             match group {
-                Some(key) => members.write_plain(group_home(key, worker_count), &Keyed { id, data: outcome }),
+                Some(key) => members.write_plain(homes.of_group(key), &Keyed { id, data: outcome }),
                 None => {
                     let row = self.program.row(outcome, &Default::default());
-                    self.publication.writer(&self.schema, worker_count).row(id, &row);
+                    self.publication.writer(&self.schema, homes).row(id, &row);
                 }
             }
         }

@@ -92,7 +92,7 @@ impl<P: Program> Incremental<P> {
             }
         } else {
             let slots: Vec<Slot> = changed.iter().map(|change| change.slot).collect();
-            let mut last_told = vec![Slot::MAX; self.worker_count];
+            let mut last_told = vec![Slot::MAX; self.homes.count()];
             for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
                 let is_news = store(change, &mut sending);
                 Self::for_each_listener(slot, partition, &mut last_told, |to| tell(to, change, is_news, &mut sending));
@@ -131,7 +131,7 @@ impl<P: Program> Incremental<P> {
     }
 
     fn find_audiences(&self, partition: &Partition) -> Audiences {
-        let (mut starts, mut listeners, mut last_told) = (Vec::new(), Vec::new(), vec![Slot::MAX; self.worker_count]);
+        let (mut starts, mut listeners, mut last_told) = (Vec::new(), Vec::new(), vec![Slot::MAX; self.homes.count()]);
         for slot in partition.owned() {
             starts.resize(slot as usize + 1, listeners.len() as u32);
             Self::for_each_listener(slot, partition, &mut last_told, |listener| {

@@ -52,8 +52,14 @@ mod tests {
             }
         };
         let members = (0..1_000).map(member).collect();
-        let epoch =
-            Arc::new(Epoch { number: 1, nonce: 0, members, settings: Settings::default(), reason: String::new() });
+        let epoch = Arc::new(Epoch {
+            number: 1,
+            nonce: 0,
+            home_key: 0,
+            members,
+            settings: Settings::default(),
+            reason: String::new(),
+        });
         let checkpoints = vec![Checkpoint { epoch: Arc::clone(&epoch), base: 1, head: 1, cutoff: 0 }; 3];
         let state = ControlState { epoch: Some(epoch), checkpoints, ..ControlState::default() };
         let summons = Summons::new(&state);

@@ -154,7 +154,7 @@ impl Shared {
                 Decision::Claim { members, reason } => {
                     self.check_window(control)?;
                     tracing::info!(epoch = epoch + 1, workers = members.len(), "claiming an epoch: {reason}");
-                    control.propose(&self.claim(epoch + 1, members, reason)).await?;
+                    control.propose(&self.claim(control, epoch + 1, members, reason)).await?;
                     backoff.note_attempt(runtime.now());
                 }
                 Decision::Halt(halt) => {
@@ -165,9 +165,11 @@ impl Shared {
         }
     }
 
-    fn claim(&self, number: u64, members: Vec<Member>, reason: String) -> ControlRecord {
+    fn claim(&self, control: &Control, number: u64, members: Vec<Member>, reason: String) -> ControlRecord {
         let (nonce, settings) = (mix_all([self.config.seed, number]), self.config.settings.clone());
-        ControlRecord::Claim(Arc::new(Epoch { number, nonce, members, settings, reason }))
+        // It is kept, so that vertices which were placed at their homes are still there after a recovery.
+        let home_key = control.read(|state| state.epoch.as_ref().map_or(self.config.seed, |epoch| epoch.home_key));
+        ControlRecord::Claim(Arc::new(Epoch { number, nonce, home_key, members, settings, reason }))
     }
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {

@@ -83,7 +83,14 @@ mod tests {
 
     fn epoch() -> Epoch {
         let member = Member { name: String::new(), machine: String::new(), address: "".into(), incarnation: 0 };
-        Epoch { number: 1, nonce: 0, members: vec![member], settings: Settings::default(), reason: String::new() }
+        Epoch {
+            number: 1,
+            nonce: 0,
+            home_key: 0,
+            members: vec![member],
+            settings: Settings::default(),
+            reason: String::new(),
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tidewater_model::{Change, Position, Record, Update};
 use super::flood::{Flood, is_flood};
 use super::intake::Logged;
 use super::{IDLE_TICK, Lead, Wave};
-use crate::epoch::home;
+use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Lane, Outbox};
 use crate::tasks::race;
@@ -126,11 +126,11 @@ impl Lead {
     /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
     /// applied before chunks, so only one that touches no edge may follow a chunk.
     fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
-        let worker_count = self.epoch.members.len();
+        let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
         let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
-            Record::Bulk(_) => chunks < worker_count,
+            Record::Bulk(_) => chunks < homes.count(),
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) => true,
         };
@@ -142,7 +142,7 @@ impl Lead {
             self.flood.iter_mut().for_each(|flood| flood.note_updates(logged.record.updates()));
             match logged.record {
                 Record::Batch(batch) => {
-                    self.sequencer.admit_batch(&batch, |update| address(update, updates, worker_count));
+                    self.sequencer.admit_batch(&batch, |update| address(update, updates, homes));
                 }
                 Record::Bulk(chunk) => {
                     self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
@@ -159,6 +159,6 @@ impl Lead {
 }
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
-pub(crate) fn address(update: Change, updates: &mut Drafts, worker_count: usize) {
-    updates.write(home(update.ends().1, worker_count), &update);
+pub(crate) fn address(update: Change, updates: &mut Drafts, homes: Homes) {
+    updates.write(homes.of(update.ends().1), &update);
 }

@@ -26,7 +26,6 @@ pub use self::clocks::WrongClock;
 pub use self::pin::{Pages, Pin};
 pub use self::time::Present;
 use crate::calls::ask;
-use crate::epoch::home;
 use crate::protocol::ToWorker;
 use crate::results::{News, Proof, Stamped};
 use crate::shared_store::SharedStore;
@@ -174,9 +173,8 @@ impl Reader {
 
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
-        let question = |newest: &Newest| {
-            Ok((home(id, newest.layout.epoch.members.len()), ToWorker::Vertex { proof: newest.proof(), id }))
-        };
+        let question =
+            |newest: &Newest| Ok((newest.layout.epoch.homes().of(id), ToWorker::Vertex { proof: newest.proof(), id }));
         self.shared.read(wanted, question).await
     }
 

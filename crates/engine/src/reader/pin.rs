@@ -15,7 +15,6 @@ use tidewater_programs::Row;
 
 use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Shared, Wanted};
 use crate::calls::ask;
-use crate::epoch::home;
 use crate::protocol::ToWorker;
 use crate::results::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
 use crate::tasks::{Task, race};
@@ -154,7 +153,7 @@ impl Pin {
     /// The results of these vertices, in the same order.
     pub async fn lookup(&self, ids: &[VertexId]) -> Result<Vec<Option<VertexResult>>, ReadError> {
         let mut by_home = BTreeMap::<Rank, Vec<VertexId>>::new();
-        ids.iter().for_each(|&id| by_home.entry(home(id, self.handle.ranks().len())).or_default().push(id));
+        ids.iter().for_each(|&id| by_home.entry(self.layout().epoch.homes().of(id)).or_default().push(id));
         let asking = by_home.into_iter().map(|(home, ids)| self.handle.ask(home, PinnedQuery::Lookup(ids)));
         let answers: Vec<Vec<Option<VertexResult>>> = try_join_all(asking).await?;
         let found: BTreeMap<_, _> = answers.into_iter().flatten().flatten().map(|result| (result.id, result)).collect();

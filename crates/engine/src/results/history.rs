@@ -17,7 +17,6 @@ use tidewater_programs::{Meaning, Row, Schema};
 
 use super::{Layout, Stamp};
 use crate::Limits;
-use crate::epoch::home;
 
 /// What it takes to keep a superstep, besides its changes.
 const ENTRY_BYTES: usize = 200;
@@ -82,7 +81,7 @@ impl History {
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let has_room = self.complete_after.is_some() && self.present_bytes <= self.bytes_max();
-        let is_homed = home(id, self.layout.epoch.members.len()) == self.rank;
+        let is_homed = self.layout.epoch.homes().of(id) == self.rank;
         if has_room && is_homed && changes_level(&self.layout.schemas[program], before, after) {
             for part in [&id.to_le_bytes(), before, after] {
                 self.present[program].extend_from_slice(part);

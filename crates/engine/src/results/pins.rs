@@ -19,7 +19,6 @@ use tidewater_model::{Calls, Edge, Position, Rank, Time, VertexId};
 
 use super::{Published, VertexResult};
 use crate::calls::respond;
-use crate::epoch::home;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
 /// Enough for the budgets of several gateways. What pins cost is bounded by their giving way, not by this.
@@ -237,8 +236,8 @@ impl Pinned {
 
     /// The table's slots, without the second copies.
     fn homed_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        let (index, worker_count) = (self.published.table.index(), self.published.summary.workers.len());
-        index.slots_from(first).filter(move |&slot| home(index.id(slot), worker_count) == self.graph.rank())
+        let (index, homes) = (self.published.table.index(), self.published.table.layout().epoch.homes());
+        index.slots_from(first).filter(move |&slot| homes.of(index.id(slot)) == self.graph.rank())
     }
 
     fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {

@@ -14,7 +14,6 @@ use tidewater_model::{Change, Edge, Omission};
 
 use super::laps::{Laps, Pace};
 use super::run::Run;
-use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 use crate::lead::{AdmittedChunk, Agenda, Lead, Wave, address};
@@ -92,7 +91,7 @@ impl Run {
         let mut updates = Drafts::default();
         if let Some(admitted) = assignment {
             let edges = fetch_chunk(&self.shared.host, admitted).await?;
-            admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.members.len()));
+            admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.homes()));
         }
         Ok(updates)
     }
@@ -104,7 +103,7 @@ impl Run {
             for update in batch {
                 let (src, dst) = update.ends();
                 if let Some(callee) = self.place(dst, update, None) {
-                    updates.write(home(src, self.epoch.members.len()), &(update, callee));
+                    updates.write(self.epoch.homes().of(src), &(update, callee));
                 }
             }
         }

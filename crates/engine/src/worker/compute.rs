@@ -10,7 +10,6 @@ use tidewater_graph::{End, Place, Slot};
 use tidewater_programs::HUB_DEGREE;
 
 use super::run::Run;
-use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 use crate::results::Table;
@@ -65,7 +64,7 @@ impl Run {
     /// Makes this superstep a full run: new computations, for which every vertex is new, and a whole new table.
     pub(super) fn forget_results(&mut self) -> Result<(), EpochError> {
         self.computations =
-            self.shared.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.members.len())?;
+            self.shared.config.catalog.instantiate(&self.epoch.settings.programs, self.epoch.homes())?;
         self.table = Table::new(&Arc::clone(self.table.layout()), self.partition.rank());
         self.partition.regard_all_as_created();
         self.is_placement_undecided = true;
@@ -110,7 +109,7 @@ impl Run {
         let mut drafts = Drafts::default();
         for slot in self.touched_where(|_, degree| degree == 0).into_iter().filter(|&slot| !self.partition.exists(slot))
         {
-            drafts.write(home(self.partition.id(slot), self.epoch.members.len()), &self.partition.id(slot));
+            drafts.write(self.epoch.homes().of(self.partition.id(slot)), &self.partition.id(slot));
         }
         drafts
     }

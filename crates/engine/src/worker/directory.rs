@@ -4,7 +4,7 @@ use tidewater_graph::{End, IdIndex, Place, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
-use crate::epoch::home;
+use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane};
 use crate::{Epoch, WorkerReport};
@@ -16,7 +16,7 @@ const NEWCOMER_LOAD: u64 = 8;
 
 pub(super) struct Directory {
     rank: Rank,
-    worker_count: usize,
+    homes: Homes,
     index: IdIndex,
     places: Vec<Place>,
     checksum: u64,
@@ -26,15 +26,15 @@ pub(super) struct Directory {
 
 impl Directory {
     pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
-        let worker_count = epoch.members.len();
-        let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; worker_count] };
-        Self { rank, worker_count, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
+        let homes = epoch.homes();
+        let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; homes.count()] };
+        Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
     }
 
     /// Letters that tell vertices' homes where they are.
-    pub(super) fn announce(vertices: impl Iterator<Item = End>, worker_count: usize) -> Drafts {
+    pub(super) fn announce(vertices: impl Iterator<Item = End>, homes: Homes) -> Drafts {
         let mut drafts = Drafts::default();
-        vertices.for_each(|vertex| drafts.write(home(vertex.id, worker_count), &vertex));
+        vertices.for_each(|vertex| drafts.write(homes.of(vertex.id), &vertex));
         drafts
     }
 
@@ -67,7 +67,7 @@ impl Directory {
 
     /// Shares each worker's spare room among the homes, so that newcomers cannot herd.
     pub(super) fn allot_vacancies(&mut self, workers: &[WorkerReport]) {
-        let homes = self.worker_count as u64;
+        let homes = self.homes.count() as u64;
         let mean = workers.iter().map(|worker| worker.standing.load).sum::<u64>() / homes;
         for (vacancies, worker) in self.vacancies.iter_mut().zip(workers) {
             let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.standing.load);
@@ -77,10 +77,10 @@ impl Directory {
 
     /// Takes in the new places on a lane, which may be meant for mirrors too, and forgets the vertices that vanished.
     pub(super) fn absorb(&mut self, lane: Lane, inbox: &Inbox) -> Result<(), EpochError> {
-        let (rank, worker_count) = (self.rank, self.worker_count);
+        let (rank, homes) = (self.rank, self.homes);
         for batch in inbox.batches::<End>(lane) {
             let (_, batch) = batch?;
-            let homed = batch.iter().filter(|vertex| home(vertex.id, worker_count) == rank);
+            let homed = batch.iter().filter(|vertex| homes.of(vertex.id) == rank);
             self.prefetch(homed.clone().map(|vertex| vertex.id));
             homed.for_each(|vertex| self.set(vertex.id, Some(vertex.place)));
         }

@@ -10,7 +10,6 @@ use tidewater_placement::{Offer, Request, Round, Standing};
 
 use super::run::Run;
 use crate::Summary;
-use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
 use crate::lead::{Agenda, Placing};
@@ -81,7 +80,7 @@ impl Run {
         for (slot, &(_, to)) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(moves) {
             assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
             let vertex = End { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
-            audience.extend([partition.rank(), home(vertex.id, self.epoch.members.len())]);
+            audience.extend([partition.rank(), self.epoch.homes().of(vertex.id)]);
             audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));
             audience.sort_unstable();
             audience.dedup();

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use super::run::Run;
 use crate::Summary;
 use crate::computation::Publication;
-use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Inbox, Lane, Outbox};
 use crate::lead::{Agenda, Lead};
@@ -36,7 +35,7 @@ impl Run {
         let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
         for &slot in gained.chain(vanished) {
             let id = partition.id(slot);
-            drafts.write(home(id, self.epoch.members.len()), &(id, partition.exists(slot)));
+            drafts.write(self.epoch.homes().of(id), &(id, partition.exists(slot)));
         }
         self.arrived = Vec::new();
         drafts

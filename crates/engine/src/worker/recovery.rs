@@ -17,7 +17,6 @@ use super::laps::Laps;
 use super::migrate::receive_parcels;
 use super::run::Run;
 use crate::checkpoint::{Fallback, Loader, Saver};
-use crate::epoch::home;
 use crate::error::EpochError;
 use crate::exchange::{Drafts, Exchange, Lane, Outbox, Sum};
 use crate::lead::{Lead, Sequencer};
@@ -49,7 +48,7 @@ impl Run {
         let (partition, lead, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
 
         let mut directory = Directory::new(epoch, rank);
-        let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.members.len());
+        let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.homes());
         directory.absorb(Lane::Places, &exchange.exchange(Outbox::of(Lane::Places, owned)).await?)?;
         laps.end("directory");
         laps.log_loading(partition.counts().vertices);
@@ -155,10 +154,10 @@ async fn read_share(
     let is_rehashed = epoch.settings.placement == Strategy::Hash
         && (worker_count > heirs.len() || checkpoint.epoch.settings.placement != Strategy::Hash);
     let new_owner = |id: VertexId, old_owner: Rank| match heirs.get(old_owner) {
-        _ if is_rehashed => home(id, worker_count),
+        _ if is_rehashed => epoch.homes().of(id),
         Some(&Some(heir)) => heir,
         // Not by their homes: a partition that was placed by hash would land on one or two workers.
-        _ => home(id ^ epoch.nonce, worker_count),
+        _ => epoch.homes().of(id ^ epoch.nonce),
     };
     let mut share = Inheritance::nothing(rank);
     let mut orphan_readers = (0..worker_count).rev().cycle();

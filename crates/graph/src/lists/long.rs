@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_model::hash::{below, mix};
+use tidewater_model::hash::{TableKey, below};
 
 use super::{Item, counts};
 use crate::Slot;
@@ -12,18 +12,24 @@ const BUCKET_ITEMS: usize = 48;
 #[derive(Clone, Debug)]
 pub(super) struct LongList<T> {
     buckets: Vec<Arc<Vec<T>>>,
+    secret: TableKey,
     length: usize,
     counts: [u32; 2],
 }
 
 impl<T: Item> LongList<T> {
     pub(super) fn new(items: &[T]) -> Self {
-        let count = items.len() / BUCKET_ITEMS + 1;
+        let (count, secret) = (items.len() / BUCKET_ITEMS + 1, TableKey::default());
         let mut buckets = vec![Vec::new(); count];
         for item in items {
-            push(&mut buckets[number(item.key(), count)], *item);
+            push(&mut buckets[number(secret, item.key(), count)], *item);
         }
-        Self { buckets: buckets.into_iter().map(Arc::new).collect(), length: items.len(), counts: counts(items) }
+        Self {
+            buckets: buckets.into_iter().map(Arc::new).collect(),
+            secret,
+            length: items.len(),
+            counts: counts(items),
+        }
     }
 
     pub(super) fn length(&self) -> usize {
@@ -46,11 +52,11 @@ impl<T: Item> LongList<T> {
 
     /// The only items that can have this key.
     pub(super) fn bucket(&self, key: Slot) -> &[T] {
-        &self.buckets[number(key, self.buckets.len())]
+        &self.buckets[number(self.secret, key, self.buckets.len())]
     }
 
     pub(super) fn set(&mut self, key: Slot, item: Option<T>) -> Option<T> {
-        let number = number(key, self.buckets.len());
+        let number = number(self.secret, key, self.buckets.len());
         let bucket = Arc::make_mut(&mut self.buckets[number]);
         let old = bucket.iter().position(|item| item.key() == key).map(|index| bucket.swap_remove(index));
         if let Some(removed) = old.as_ref().map(Item::counts) {
@@ -70,8 +76,9 @@ impl<T: Item> LongList<T> {
     }
 }
 
-fn number(key: Slot, bucket_count: usize) -> usize {
-    below(mix(key.into()), bucket_count)
+/// Keyed, since slots are given out in order, and so can be aimed at.
+fn number(secret: TableKey, key: Slot, bucket_count: usize) -> usize {
+    below(secret.hash(key.into()), bucket_count)
 }
 
 /// Grows a little at a time: doubling would leave a quarter of a hub's memory unused.

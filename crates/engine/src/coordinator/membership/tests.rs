@@ -73,6 +73,7 @@ impl Scene {
                 let claim = Epoch {
                     number: epoch + 1,
                     nonce: 0,
+                    home_key: 0,
                     members,
                     settings: Settings::default(),
                     reason: String::new(),
