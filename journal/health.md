@@ -38,6 +38,10 @@ It must fail both before and after a worker succeeds, or the end of every outage
 One worker that does not answer leaves a gateway ready, since that worker may be dead for everyone, and its backup answers. A halt
 makes all gateways unready on purpose: it does not end by itself, and scores of unbounded age should not look served.
 
+This was watched on an idle cluster with a real Kafka, on a busy machine. Each of five brokers was frozen in turn for 16 s. For three of them both
+gateways were `degraded` for one or two seconds, and for the other two nothing showed. With all five frozen, both were `degraded` after 2.4 s, and
+`running` 1.3 s after the thaw. Neither was ever unready.
+
 ## The feed
 
 `progress` was true in a recovery, since nothing had crossed up to that superstep, but every consumer reads it as "all is quiet". A field on it would

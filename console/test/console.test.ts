@@ -164,3 +164,13 @@ test("the cluster page shows freshness, workers and a failure, and the alerts ow
   await shows(card(page, "Failures and changes"), /worker-1/);
   await shows(card(watcher, "Alerts"), "Gap");
 });
+
+test("a cluster that keeps failing does not look well", async () => {
+  const page = await visit("");
+  for (const worker of ["worker-0", "worker-2", "worker-1", "worker-0"]) {
+    cluster.kill(worker);
+    await cluster.apply(["insert,1,2,1"]);
+  }
+  await shows(page.getByRole("alert"), /Results may be out of date: \d+ epochs began lately/);
+  await shows(card(page, "Alerts"), "Alerts may be late");
+});

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use regex::Regex;
 use rustix::fs::{CWD, RenameFlags};
+use tidewater_client::{AlertEvent, State};
 
 use super::*;
 
@@ -63,6 +64,27 @@ async fn every_report_says_that_results_have_stopped_though_no_coordinator_does(
     frozen.iter().for_each(|node| node.thaw());
     await_position(&cluster, 1).await;
     await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
+}
+
+#[tokio::test]
+async fn a_crash_loop_shows_in_the_status_and_the_feed_between_its_recoveries() {
+    let cluster = start(&["--workers", "1"]).await;
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
+    for crash in 0..4 {
+        let worker = cluster.node("worker-0");
+        worker.kill();
+        cluster.successor(&worker);
+        apply(&cluster, &format!("after-{crash}"), &[Change::Flag(crash)]).await;
+    }
+    let status = client.status(Wanted::LATEST).await.unwrap();
+    assert_eq!(status.value.health.state, State::Unstable, "{}", status.value.health);
+
+    let mut feed = client.alerts(900, status.superstep);
+    assert!(matches!(feed.next().await.unwrap(), AlertEvent::Progress { .. }));
+    for _ in 0..2 {
+        let event = feed.next().await.unwrap();
+        assert!(matches!(&event, AlertEvent::Delayed { health, .. } if health.state == State::Unstable), "{event:?}");
+    }
 }
 
 #[tokio::test]

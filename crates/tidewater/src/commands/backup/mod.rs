@@ -45,9 +45,8 @@ pub async fn run(Arguments { out, min_cutoff, up_to, accept_loss, connection }: 
     let heading = Heading { window: window_s, cutoff };
     draft.write_all(&heading.frame()).with_context(cannot)?;
     for position in 1..=cutoff {
-        let broken = || format!("cannot read position {position} of the log; --up-to saves those before it");
-        let LogEntry { record, mut bytes, object } =
-            log.next_entry().await.with_context(broken)?.with_context(broken)?;
+        let broken = "cannot read the log; if `tidewater status` names a damaged record, --up-to saves those before it";
+        let LogEntry { record, mut bytes, object } = log.next_entry().await.context(broken)?.context(broken)?;
         if let Record::Omitted(omission) = record {
             let Omission { reason, may_lose_updates, is_accepted } = &omission;
             ensure!(
