@@ -53,3 +53,20 @@ a convenience: a new consumer group used to pick up what a wrong mapping had tur
 The least budget was 1,000 at first, and the feed's test stopped with a 422. A feed had been killed with 1,099 gaps above its last
 committed offset. Its successor could close only below that offset, and its first batch opened more. One feed leaves at most its own
 1,000 and a batch's 10,000, so the least budget is now two batches.
+
+## What it costs
+
+These are from a development build on a machine that others kept busy, so they are sizes and not times.
+
+| | |
+|---|---|
+| A gap, in the lead's resident memory | 36 bytes if ids ascend and 28 if they are random, over a million of each |
+| A source without gaps | 181 bytes resident, over 90,000 with names of 12 characters; under 30 in a checkpoint, before compression |
+| Random ids, waiting for each superstep | Refused after 110,000, with a budget of 100,000 |
+| Four sources with a gap at nearly every id, not waiting | Refused after 590,000 in all. The lead had 63 MiB, and the store's largest file 1.2 MiB |
+
+The budgets bound each source and not their sum, so a token that fills the gaps of many sources can still fill the lead's memory.
+`tidewater_source_gaps` shows that coming, and `tidewater sources list` shows whose they are.
+
+Both audits left gaps on purpose, and would have passed the budget. They now close them and then send a closed id, which must have no
+effect. Ids that count down from 2^64 cannot be closed, so the audits leave only so many gaps there.
