@@ -13,7 +13,7 @@ or an export without stopping.
 - **The ties of 32 slots end to end in a page.** An insert shifts the rest of the page. An arena with holes would shift
   nothing, but needs a collector, and its memory saws up and down. Lists of over 128 ties go to buckets by hash.
 - **Expiry by page.** Each page knows a time before which nothing in it is due. There is no heap of edges, and both ends
-  of an edge keep its time, so expiry sends nothing.
+  of an edge keep its time, so expiry sends nothing. This went when [the window came to slide for each call](window.md).
 - **Pages are copied on write.** A pin is a clone. The results table works the same way, so a read takes no lock.
 
 ## What it cost, and what helped

@@ -29,7 +29,7 @@ pub enum Error {
     /// The cluster never told what it starts from.
     #[error("no gateway gave the graph to start from: {0}")]
     NoStart(String),
-    /// The load needs a few seconds of window to keep clear of races that it could not judge.
+    /// The load needs a few seconds of window, to tell from the graph which batches were applied.
     #[error("a window of {0} s is too short to audit; use 8 s or more")]
     ShortWindow(u32),
     /// An export gives each edge's weight, but not when each of its calls will leave the window.

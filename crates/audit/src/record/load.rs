@@ -7,9 +7,8 @@
 //! - *shared*: all writers insert it at once, and only the window removes it;
 //! - *relayed*: any writer does anything to it, but only while that writer holds the baton.
 //!
-//! The window is the other thing that could tell two orders apart. A batch opens with an insert at its [`Clock`] time
-//! T, and stream time cannot pass T + 1 until the batch is acknowledged. An edge's times all fall on one of four
-//! *phases*, and a batch leaves alone the edges whose phase would leave the window at T + 1.
+//! The window cannot tell two orders apart, since whether a call counts depends only on its own time and on stream time.
+//! A batch opens with a tally at its [`Clock`] time, which is therefore in the window when the batch is first applied.
 //!
 //! [`Clock`]: super::clock::Clock
 
@@ -20,9 +19,8 @@ use crate::history::{BatchName, RECEIPT_BATCHES};
 
 const CIRCLE: u64 = 24;
 const CONTACTS: u64 = 8;
-const PHASES: u32 = 4;
-/// The shortest window that keeps the latest time of every phase well inside it.
-pub const WINDOW_MIN: u32 = 2 * PHASES;
+/// The shortest window in which a tally lasts long enough to be seen.
+pub const WINDOW_MIN: u32 = 8;
 /// How often a subscriber changes circles, which keeps vertices migrating.
 const ERA_SECONDS: u64 = 90;
 
@@ -54,7 +52,7 @@ impl Load {
     /// A batch's changes: its writer's tally, its receipt, and `count` more.
     pub fn changes(&self, turn: Turn, count: usize, rng: &mut Rng) -> Vec<Change> {
         let BatchName { writer, index } = turn.name;
-        // The tally's ends change with time, so that it is never renewed just as the window takes it.
+        // The tally's ends change with time, so vertices keep coming and going.
         let tally = |end: u64| self.id(1 << 62 | (writer as u64) << 40 | u64::from(turn.time) << 1 | end);
         let mut changes = vec![
             Change::Insert(Edge { src: tally(0), dst: tally(1), weight: 1, time: turn.time }),
@@ -88,16 +86,12 @@ impl Load {
         let side = if is_expiry { rng.u64(..2) } else { era % 2 };
         let dst = self.id(self.contact(caller, side, rng.u64(..CONTACTS)));
         let key = scramble(scramble(src) ^ dst);
-        let phase = (key >> 32) as u32 % PHASES;
-        if self.window.is_some_and(|window| (turn.time + 1).wrapping_sub(window) % PHASES == phase) {
-            return None;
-        }
-        let time = turn.time - (turn.time - phase) % PHASES;
+        let time = turn.time;
         let weight = if rng.u16(..5000) == 0 { u32::MAX - 1 } else { rng.u32(1..=3) };
         match self.right(turn, key) {
             Right::Anything if is_expiry => Some(Change::Expire { src, dst }),
             Right::Anything if rng.u8(..20) == 0 => {
-                let late = PHASES * rng.u32(..=self.window.unwrap_or(0).min(1 << 20) / 2);
+                let late = rng.u32(..=2 * self.window.unwrap_or(0).min(1 << 20));
                 Some(Change::Insert(Edge { src, dst, weight, time: time - late }))
             }
             Right::Anything | Right::Insert if !is_expiry => Some(Change::Insert(Edge { src, dst, weight, time })),
