@@ -32,8 +32,10 @@ pub enum Error {
     /// The load needs a few seconds of window, to tell from the graph which batches were applied.
     #[error("a window of {0} s is too short to audit; use 8 s or more")]
     ShortWindow(u32),
-    /// An export gives each edge's weight, but not when each of its calls will leave the window.
-    #[error("this cluster has a window and already has edges, whose future cannot be known; audit a new cluster")]
+    /// An export tells when an edge's latest call will leave the window, but not when its others will.
+    #[error(
+        "this cluster has a window and already has edges of several calls, whose ends cannot be known; audit a new cluster"
+    )]
     Occupied,
     /// A file of history is unreadable or unwritable.
     #[error("cannot use the history: {0}")]

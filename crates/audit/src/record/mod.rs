@@ -88,7 +88,7 @@ impl Recorder {
         if let Some(short) = window.filter(|&window| window < load::WINDOW_MIN) {
             return Err(Error::ShortWindow(short));
         }
-        if window.is_some() && !edges.is_empty() {
+        if window.is_some() && edges.iter().any(|edge| edge.weight > 1) {
             return Err(Error::Occupied);
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
