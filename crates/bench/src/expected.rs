@@ -154,7 +154,7 @@ pub(crate) mod tests {
             );
             let expected = Expected::after(&plan, None).unwrap();
             let (edges, repeated) = (expected.graph.edges as f64, expected.repeated_edges.unwrap() as f64);
-            assert!((7.3..8.3).contains(&(edges / 20_000.0)) && (0.4..0.6).contains(&(repeated / edges)), "{expected}");
+            assert!((7.4..8.0).contains(&(edges / 20_000.0)) && (0.4..0.6).contains(&(repeated / edges)), "{expected}");
         }
     }
 }

@@ -52,7 +52,7 @@ impl Changes {
         // Twice the longest delay must be less than a day, so that a repeat call comes before its edge's expiry.
         let delays = (waiting.len() / 2).clamp(1, DELAYS_MAX);
         let visits_max = (VISITS_PER_DELAY_MAX * (1.0 - model.repeats)) as usize;
-        Self {
+        let mut changes = Self {
             visits_per_delay: (waiting.len() / (2 * delays)).clamp(1, visits_max),
             delayed: Delayed {
                 queues: vec![Vec::new(); 2 * delays].into(),
@@ -67,6 +67,23 @@ impl Changes {
             world,
             lane,
             waiting,
+        };
+        changes.lead_in();
+        changes
+    }
+
+    /// With a window, fills the queues with the calls that would have been held back as the base graph's last day ended.
+    /// Otherwise the first calls would be sparse, and stream time would rush ahead and end many calls at once.
+    fn lead_in(&mut self) {
+        // The base graph has that day's own calls already.
+        let Some(timetable) = self.world.timetable.map(Timetable::with_other_dice) else { return };
+        let visits = self.delayed.queues.len() * self.visits_per_delay;
+        let cells = self.waiting.clone().skip(self.waiting.len().saturating_sub(visits));
+        for (person, count) in cells.zip(1_usize..) {
+            self.call_for_a_day(person, self.yesterday, timetable);
+            if count.is_multiple_of(self.visits_per_delay) {
+                self.delayed.advance();
+            }
         }
     }
 
@@ -123,6 +140,7 @@ impl Changes {
         let today = Moment { day: self.yesterday.day + 1, ..self.yesterday };
         if let Some(timetable) = self.world.timetable {
             self.call_for_a_day(person, today, timetable);
+            self.replace_flags(person, today);
         } else {
             let changes = self.visit(person, self.yesterday, today);
             self.call_again(person, changes);
@@ -130,9 +148,9 @@ impl Changes {
         Some(())
     }
 
-    /// Queues a day's calls on all of a cell's edges, and the flags that change.
+    /// Queues a day's calls on all of a cell's edges.
     fn call_for_a_day(&mut self, person: Person, today: Moment, timetable: Timetable) {
-        let [old, new] = &mut self.contents;
+        let [_, new] = &mut self.contents;
         self.world.fill(person, today, false, &mut self.ties, new);
         for &edge in &new.edges {
             for _ in 0..timetable.calls(edge, today.day) {
@@ -140,7 +158,11 @@ impl Changes {
                 self.delayed.push(Change::Insert(Edge { weight: 1, time: START_TIME, ..edge }), wait);
             }
         }
-        let World { ties, rings, .. } = &self.world;
+    }
+
+    /// Queues the flags that change, if the cell whose calls were just queued has a new ring.
+    fn replace_flags(&mut self, person: Person, today: Moment) {
+        let (World { ties, rings, .. }, [old, new]) = (&self.world, &mut self.contents);
         if let Some(ring) =
             rings.in_cell(person, today.day - 1).filter(|&it| rings.in_cell(person, today.day) != Some(it))
         {

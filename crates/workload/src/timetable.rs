@@ -15,7 +15,7 @@ pub(crate) const BASE_DAYS: std::ops::Range<Day> = FIRST_DAY..FIRST_DAY + Window
 /// When those begin: in 2001, so that a small graph can go through decades before its times reach the present.
 const BEGINNING: Time = 1_000_000_000;
 /// An edge outlasts its tie by up to a window. With fewer calls than its weight, the graph is no larger for that.
-const WEEKLY_CALLS_PER_WEIGHT: f64 = 0.7;
+const WEEKLY_CALLS_PER_WEIGHT: f64 = 0.65;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timetable {
@@ -31,6 +31,10 @@ impl Timetable {
             calls_per_weight: WEEKLY_CALLS_PER_WEIGHT / (f64::from(WEEK) * (1.0 - model.repeats)),
             dice: Dice::new(model.seed, Purpose::Calls),
         })
+    }
+
+    pub fn with_other_dice(self) -> Self {
+        Self { dice: self.dice.of(u64::MAX), ..self }
     }
 
     /// How many calls an edge of the model has on one day.
