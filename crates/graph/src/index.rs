@@ -15,6 +15,7 @@ pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
 const EMPTY: u32 = 0;
 const BUCKETS_MIN: usize = 16;
+const FREE_SLOTS_TOLERATED: usize = 32;
 
 /// A two-way map between ids and slots, copied on write.
 #[derive(Clone, Debug)]
@@ -159,6 +160,15 @@ impl IdIndex {
             }
             batch.iter().for_each(|&slot| self.remove(slot));
         }
+    }
+
+    /// Gives back the memory of the free slots, if they are over half. Returns then, for each new slot, the old one.
+    pub fn shrink(&mut self) -> Option<Vec<Slot>> {
+        (self.used.len() > 2 * self.length + FREE_SLOTS_TOLERATED).then(|| {
+            let old_slots: Vec<Slot> = self.used.ones().map(|slot| slot as Slot).collect();
+            *self = Self::from_ids(old_slots.iter().map(|&slot| self.id(slot)));
+            old_slots
+        })
     }
 
     /// The bucket where `id` is or would go.

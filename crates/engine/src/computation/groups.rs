@@ -110,6 +110,9 @@ impl<P: Program> Groups<P> {
                 *members = merged.iter().map(|(member, _)| *member).collect();
             }
         }
+        if self.0.len() < self.0.capacity() / 4 {
+            self.0.shrink_to_fit();
+        }
         Ok(())
     }
 }

@@ -128,7 +128,18 @@ impl Table {
                 }
             }
         }
+        self.shrink();
         Ok(())
+    }
+
+    fn shrink(&mut self) {
+        let Some(old_slots) = self.index.shrink() else { return };
+        let page = |slots: &[Slot]| {
+            let mut page = slots.iter().map(|&slot| self.record(slot)).collect::<Vec<_>>().concat();
+            page.resize(PAGE_RECORDS * self.record_bytes, 0);
+            page.into()
+        };
+        self.pages = old_slots.chunks(PAGE_RECORDS).map(page).collect();
     }
 
     fn absorb_rows(&mut self, program: usize, body: &[u8]) -> Result<(), EpochError> {

@@ -87,6 +87,9 @@ impl Directory {
         for item in inbox.items(Lane::Vanished) {
             self.set(item?.1, None);
         }
+        if let Some(old_slots) = self.index.shrink() {
+            self.places = old_slots.into_iter().map(|slot| self.places[slot as usize]).collect();
+        }
         Ok(())
     }
 
