@@ -41,3 +41,47 @@ So the coordinator logs the monotonic time that has passed since its last sweep,
 five seconds. At most sixteen points wait, since the state goes to every worker with each epoch.
 
 The control log was trimmed only along with the update log, so by default it grew by a record for every superstep, for ever. A snapshot stands in for it, so it is now always trimmed.
+
+## Giving memory back
+
+A window that moves is of no use if "full" never ends. Renumbering already shrank the partition, but a home's directory, its table of results and
+its groups kept their largest size. Two workers took 1.5M edges among 3M new subscribers, and then the window passed them all:
+
+| MiB resident, each | Empty | At the peak | Once the edges had gone |
+|---|--:|--:|--:|
+| Before | 21 | 526 | 181 |
+| With each rebuilt once over half is free (three quarters, for groups) | 22 | 542 | 37 |
+
+So a burst that took a worker to over twice its limit would have left it full for good, with no edges. The rebuilding is done within a superstep,
+since it takes a graph that has halved, and its cost there has not been measured.
+
+## The ageing test
+
+A year of stream time takes about ten seconds. Three things had to be got right before it could see anything:
+
+- **Whose memory.** The simulator's own records grow all year, so the test's allocator marks each block that is allocated while a node's code runs.
+- **Restarts hide leaks,** since every epoch starts afresh. So workers crash daily in the third and fourth months and never again, and one node of each kind never does.
+- **Bounds must be reached early,** or a cache that is still filling looks like a leak. The test shrinks them.
+
+Its first run showed memory up 10% and the store up 15%. That was the test's own traffic, which left one more subscriber flagged each day. It found no growth in the engine
+beyond what is mended above. It did show that a new node could not start on a control log trimmed to less than the stretch that it searches for a snapshot.
+
+"No larger" needs an allowance, since no two months are scheduled alike. I tried three:
+
+| The last month's mean may be | Outcome |
+|---|---|
+| Within 5% of the second's | One seed of eight failed on the control log, 158 records to 167, with no trend. With uneven pauses and an earlier trim, one of sixteen still did, on 38 objects to 40 |
+| At most the second's peak | It cannot see a leak: memory peaks at 1.6 times its mean |
+| **Within 0% for ids, 3% for memory, and 10% for the store and the logs** | 18 seeds of 18 pass. Their months differ by up to 1.6% in memory and 6.2% elsewhere, either way |
+
+What does grow, grows by far more:
+
+| Planted | Second month | Last month |
+|---|--:|--:|
+| The lead leaks 56 bytes a superstep: bytes of memory | 1,807,822 | 2,170,325 |
+| The control log is not trimmed: its records | 1,676 | 14,349 |
+
+After the year comes one busy day. Of the 11 to 14 MB that it takes, 1% stays; without the rebuilding above, 27% did.
+
+Still growing, and listed in [operations](../docs/operations.md#trimming): bulk imports' objects, audit files, and the nodes' output under `up`. Deleting an
+import behind a trim needs a record of which objects those positions named, and a guard against the same object being logged again meanwhile.

@@ -64,8 +64,7 @@ pub struct Limits {
     pub deltas_max: u64,
     /// The control log gets a snapshot after this many records.
     pub snapshot_records: u64,
-    /// How much of the control log is kept behind its newest snapshot: for readers that lag, and for new ones, which
-    /// look for that snapshot some thousand records at a time.
+    /// How much of the control log is kept behind its newest snapshot, for readers that lag.
     pub control_records_kept: u64,
     /// The most items in one page of an export.
     pub page_items_max: usize,

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tidewater_model::hash::mix_all;
 
 use crate::checks::Verdict;
-use crate::scenario::fuzz;
+use crate::scenario::{ageing, fuzz};
 use crate::world::World;
-use crate::{Coverage, Fuzz, Scenario, Violation};
+use crate::{Ageing, Coverage, Fuzz, Scenario, Violation};
 
 /// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,14 @@ impl Fuzz {
     pub fn run(self, seed: u64) -> Report {
         let world = World::new(seed, false);
         report(&world, fuzz::run(&world, self))
+    }
+}
+
+impl Ageing {
+    /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
+    pub fn run(self, seed: u64, is_traced: bool) -> Report {
+        let world = World::new(seed, is_traced);
+        report(&world, ageing::run(&world, self))
     }
 }
 

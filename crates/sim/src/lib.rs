@@ -30,4 +30,5 @@ mod world;
 pub use campaign::{Campaign, Report};
 pub use checks::Violation;
 pub use scenario::Scenario;
-pub use world::{Channel, Coverage, Fuzz, Garble};
+pub use scenario::ageing::Ageing;
+pub use world::{Channel, Coverage, Fuzz, Garble, is_in_node};

@@ -176,16 +176,25 @@ async fn append(host: &Host, record: &ControlRecord) -> Result<Position, LogErro
 
 /// The newest snapshot at or before `end`, or the empty state if there is none.
 async fn find_snapshot(log: &dyn Log, mut end: Position) -> Result<ControlState, ControlError> {
-    let mut newest = None;
-    while newest.is_none() && end > 0 {
-        let start = end.saturating_sub(SEARCH_RECORDS);
-        let mut reader = log.read_after(start);
-        for _ in start..end {
-            if let ControlRecord::Snapshot(state) = decode(&reader.next().await?)? {
-                newest = Some(*state);
-            }
+    let mut stretch = SEARCH_RECORDS;
+    while end > 0 {
+        let start = end.saturating_sub(stretch);
+        match last_snapshot(log, start, end).await {
+            Ok(Some(state)) => return Ok(state),
+            Ok(None) => end = start,
+            Err(ControlError::Log(LogError::Trimmed(_))) if stretch > 1 => stretch /= 2,
+            Err(error) => return Err(error),
         }
-        end = start;
     }
-    Ok(newest.unwrap_or_default())
+    Ok(ControlState::default())
+}
+
+async fn last_snapshot(log: &dyn Log, after: Position, end: Position) -> Result<Option<ControlState>, ControlError> {
+    let (mut reader, mut last) = (log.read_after(after), None);
+    for _ in after..end {
+        if let ControlRecord::Snapshot(state) = decode(&reader.next().await?)? {
+            last = Some(*state);
+        }
+    }
+    Ok(last)
 }

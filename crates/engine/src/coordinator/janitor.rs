@@ -42,7 +42,10 @@ impl<'a> Janitor<'a> {
             self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
-        let needed = state.snapshot_position.saturating_sub(epoch.settings.limits.control_records_kept);
+        let needed = self
+            .control
+            .read(|state| state.snapshot_position)
+            .saturating_sub(epoch.settings.limits.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         if !is_store_shared || state.checkpoints.is_empty() {
             return Ok(());

@@ -1,5 +1,6 @@
 //! What can happen to a cluster, from nothing to everything at once.
 
+pub(crate) mod ageing;
 mod calm;
 mod drills;
 pub(crate) mod fuzz;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Entry, Log, LogError, LogReader};
 use tidewater_model::Position;
 
+use super::witness::copy_for_record;
 use super::{Parties, World};
 
 /// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
@@ -52,6 +53,11 @@ impl Ledger {
         (*self.trimmed_before.lock(), *self.trimmed_at.lock())
     }
 
+    /// How many records a real log would still hold.
+    pub(crate) fn untrimmed(&self) -> u64 {
+        self.end() - self.trimmed_before.lock().saturating_sub(1)
+    }
+
     /// Waits for a record, as only the simulator can: with no delay and through any partition.
     pub(crate) async fn record(&self, position: Position) -> Bytes {
         loop {
@@ -68,8 +74,8 @@ impl Ledger {
     }
 
     /// Appends at once, whatever it is.
-    pub(crate) fn push(&self, world: &World, payload: Bytes) -> Position {
-        self.records.lock().push(Logged { at: world.now(), payload });
+    pub(crate) fn push(&self, world: &World, payload: &[u8]) -> Position {
+        self.records.lock().push(Logged { at: world.now(), payload: copy_for_record(payload) });
         self.grown.notify(usize::MAX);
         world.activity.notify(usize::MAX);
         self.end()
@@ -101,7 +107,7 @@ impl LogClient {
             world.sleep_between(LATE_RETRY_DELAYS.0, LATE_RETRY_DELAYS.1).await;
             if world.travel(party, ledger.party).await {
                 world.witness.count("failed appends that landed later", 1_u64);
-                ledger.push(&world, payload);
+                ledger.push(&world, &payload);
             }
         });
     }
@@ -111,7 +117,7 @@ impl LogClient {
 impl Log for LogClient {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         let copy = payload.clone();
-        let outcome = self.request(move |ledger, world| ledger.push(world, copy)).await;
+        let outcome = self.request(move |ledger, world| ledger.push(world, &copy)).await;
         if outcome.is_err() && self.world.dice().u8(..3) == 0 {
             self.retry_late(payload);
         }

@@ -30,8 +30,8 @@ use self::scheduler::{Scheduler, Thread};
 pub(crate) use self::store::{CHECKPOINTS, Shelves};
 use self::weather::Weather;
 pub(crate) use self::weather::{Condition, Effect, Parties};
-pub use self::witness::Coverage;
 pub(crate) use self::witness::Witness;
+pub use self::witness::{Coverage, is_in_node};
 
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Address, Network, Service, Unreachable};
 
 use super::scheduler::Thread;
+use super::witness::attributed;
 use super::{Channel, Parties, World};
 
 /// Who listens where.
@@ -30,18 +31,19 @@ struct Socket {
 
 #[derive(Clone)]
 struct Listener {
+    node: usize,
     thread: Thread,
     service: Arc<dyn Service>,
     inbox: mpsc::UnboundedSender<Bytes>,
 }
 
 impl Switchboard {
-    pub(super) fn listen(&self, world: &World, address: &Address, at: (Parties, Thread), service: Arc<dyn Service>) {
-        let ((party, thread), (inbox, messages), receiver) = (at, mpsc::unbounded(), Arc::clone(&service));
+    pub(super) fn listen(&self, world: &World, address: &Address, at: (usize, Thread), service: Arc<dyn Service>) {
+        let ((node, thread), (inbox, messages), receiver) = (at, mpsc::unbounded(), Arc::clone(&service));
         let receive = move |message| receiver.receive(message);
-        world.scheduler.spawn(thread, messages.map(receive).collect().boxed());
-        let listener = Some(Listener { thread, service, inbox });
-        self.0.lock().insert(address.clone(), Socket { party, listener });
+        world.scheduler.spawn(thread, attributed(node, messages.map(receive).collect().boxed()));
+        let listener = Some(Listener { node, thread, service, inbox });
+        self.0.lock().insert(address.clone(), Socket { party: Parties::node(node), listener });
     }
 
     pub(super) fn hang_up(&self, party: Parties) {
@@ -123,7 +125,7 @@ async fn carry_call(
     let to = world.switchboard.party(&address);
     world.travel(from, to).await.then_some(())?;
     let (request, (reply, response)) = (world.garbler.pass(Channel::Requests, request), oneshot::channel());
-    let answering = world.switchboard.listener(&address).map(|Listener { thread, service, .. }| {
+    let answering = world.switchboard.listener(&address).map(|Listener { node, thread, service, .. }| {
         let network = Arc::clone(&world);
         // Word that the caller has given up travels like any other, and may be lost.
         let cancelled = async move {
@@ -137,7 +139,7 @@ async fn carry_call(
                 drop(reply.send(response));
             }
         };
-        world.scheduler.spawn(thread, answering.boxed());
+        world.scheduler.spawn(thread, attributed(node, answering.boxed()));
         response
     });
     let response = answering?.await.ok().map(|response| world.garbler.pass(Channel::Responses, response));

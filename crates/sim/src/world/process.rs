@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, poll_fn};
+use futures::future::BoxFuture;
 use tidewater_host::{Address, Host, Runtime, Service};
 
 use super::log::LogClient;
 use super::network::Wires;
 use super::scheduler::Thread;
 use super::store::StoreClient;
+use super::witness::attributed;
 use super::{Ledger, Parties, Shelves, World};
 
 pub(crate) const BACKGROUND_JOBS: &str = "background jobs";
@@ -58,7 +59,7 @@ impl Process {
     }
 
     pub(crate) fn listen(&self, address: &Address, service: Arc<dyn Service>) {
-        self.world.switchboard.listen(&self.world, address, (Parties::node(self.node), self.networking), service);
+        self.world.switchboard.listen(&self.world, address, (self.node, self.networking), service);
     }
 
     pub(crate) fn compute(&self, work: impl Future<Output = ()> + Send + 'static) {
@@ -77,10 +78,8 @@ impl Process {
         self.world.scheduler.kill(&[self.computing, self.networking]);
     }
 
-    fn run_on(&self, thread: Thread, mut task: BoxFuture<'static, ()>) {
-        let (witness, node) = (Arc::clone(&self.world.witness), self.node);
-        let attributed = poll_fn(move |context| witness.attributing_to(node, || task.poll_unpin(context)));
-        self.world.scheduler.spawn(thread, attributed.boxed());
+    fn run_on(&self, thread: Thread, task: BoxFuture<'static, ()>) {
+        self.world.scheduler.spawn(thread, attributed(self.node, task));
     }
 }
 

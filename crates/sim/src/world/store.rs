@@ -11,6 +11,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 
+use super::witness::{attributing_to, copy_for_record};
 use super::{Channel, Parties, World};
 
 pub(crate) const CHECKPOINTS: &str = "checkpoints/";
@@ -67,7 +68,7 @@ impl StoreClient {
         self.world.sleep_between(DISK_TIMES.0, DISK_TIMES.1).await;
         let outcome = match self.remote_for {
             Some(party) => self.world.request((party, Parties::STORE), act).await.flatten(),
-            None => act(&self.world),
+            None => attributing_to(None, || act(&self.world)),
         };
         outcome.ok_or_else(|| StoreError::Unavailable("no answer".into()))
     }
@@ -77,9 +78,10 @@ impl StoreClient {
 impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         let (key, world) = (key.to_owned(), Arc::clone(&self.world));
+        let object = copy_for_record(&object);
         let put = move |shelves: &Shelves| {
             shelves.past.lock().push((world.now(), key.clone(), object.clone()));
-            shelves.objects.lock().insert(key, object);
+            shelves.objects.lock().insert(key.clone(), object);
         };
         self.request(put).await
     }

@@ -1,16 +1,44 @@
 //! What a run says about itself: the nodes' log lines, and counts of what was reached.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Write};
-use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
 use tracing::field::Field;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
 use super::scheduler::Scheduler;
 
-const NOBODY: usize = usize::MAX;
+thread_local! {
+    static RUNNING_NODE: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Whether this thread is running a simulated node's code, and not the simulator's own.
+pub fn is_in_node() -> bool {
+    RUNNING_NODE.get().is_some()
+}
+
+/// Does some work on behalf of a node, or of the simulator.
+pub(super) fn attributing_to<T>(node: Option<usize>, work: impl FnOnce() -> T) -> T {
+    let before = RUNNING_NODE.replace(node);
+    let output = work();
+    RUNNING_NODE.set(before);
+    output
+}
+
+/// Makes a task a node's.
+pub(super) fn attributed(node: usize, mut task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+    poll_fn(move |context| attributing_to(Some(node), || task.poll_unpin(context))).boxed()
+}
+
+/// A copy for the simulator to keep, so that the node's own can be freed.
+pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
+    attributing_to(None, || Bytes::from_owner(bytes.to_vec()))
+}
 
 /// How often each thing of interest happened.
 pub type Coverage = BTreeMap<&'static str, u64>;
@@ -18,7 +46,6 @@ pub type Coverage = BTreeMap<&'static str, u64>;
 pub(crate) struct Witness {
     scheduler: Scheduler,
     is_traced: bool,
-    running_node: AtomicUsize,
     /// The warnings and errors that were logged.
     pub warnings: Mutex<Vec<String>>,
     pub coverage: Mutex<Coverage>,
@@ -27,18 +54,11 @@ pub(crate) struct Witness {
 impl Witness {
     pub(super) fn new(scheduler: Scheduler, is_traced: bool) -> Self {
         let (warnings, coverage) = Default::default();
-        Self { scheduler, is_traced, running_node: NOBODY.into(), warnings, coverage }
+        Self { scheduler, is_traced, warnings, coverage }
     }
 
     pub(crate) fn count(&self, what: &'static str, amount: impl Into<u64>) {
         *self.coverage.lock().entry(what).or_default() += amount.into();
-    }
-
-    pub(super) fn attributing_to<T>(&self, node: usize, work: impl FnOnce() -> T) -> T {
-        self.running_node.store(node, Ordering::Relaxed);
-        let output = work();
-        self.running_node.store(NOBODY, Ordering::Relaxed);
-        output
     }
 }
 
@@ -54,12 +74,11 @@ impl Subscriber for Witness {
             write!(line, "{label}{value:?}").expect("a string takes anything");
         });
         if self.is_traced {
-            let node = Some(self.running_node.load(Ordering::Relaxed)).filter(|&node| node != NOBODY);
-            let speaker = node.map_or(String::new(), |node| format!("node {node}"));
-            println!("{:>11.6} {speaker:<8} {line}", self.scheduler.now().as_secs_f64());
+            let speaker = RUNNING_NODE.get().map_or(String::new(), |node| format!("node {node}"));
+            attributing_to(None, || println!("{:>11.6} {speaker:<8} {line}", self.scheduler.now().as_secs_f64()));
         }
         if *event.metadata().level() <= Level::WARN {
-            self.warnings.lock().push(line);
+            attributing_to(None, || self.warnings.lock().push(line.clone()));
         }
     }
 

@@ -111,7 +111,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     if kind == 2 {
         world.store.objects.lock().insert(chunk.key(), object.slice(1..));
     }
-    let position = world.updates.push(world, payload);
+    let position = world.updates.push(world, &payload);
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
     for _ in 0..2 {
         load.during(world.sleep(A_WHILE)).await;

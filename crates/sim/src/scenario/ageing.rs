@@ -1,0 +1,235 @@
+//! A year of stream time, in which nothing may grow; and then one busy day, whose memory must be given back.
+//!
+//! Every month brings the same traffic, among subscribers who are slowly replaced, so any growth is due to age.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidewater_engine::{Limits, Settings, Wanted};
+use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
+
+use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, require};
+use crate::client::Question;
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS};
+use crate::faults::{Disk, Fault};
+use crate::history::Seen;
+use crate::setup::Setup;
+use crate::stream::{Shape, Write};
+use crate::world::{Shelves, World};
+
+const DAY: Time = 86_400;
+const MONTH_DAYS: u32 = 31;
+const MONTHS: u32 = 12;
+const BATCHES_PER_DAY: u32 = 6;
+const BATCH_CALLS: usize = 30;
+/// The virtual time between batches. A month then has about twenty of the janitor's sweeps.
+const PAUSE: Duration = Duration::from_millis(500);
+const SOURCES: usize = 6;
+const SUBSCRIBERS: u64 = 400;
+/// How many subscribers leave each day, and how many join.
+const TURNOVER: u64 = 8;
+/// On the day after the year, the graph grows to many times its size.
+const BUSY_DAY: u32 = MONTHS * MONTH_DAYS;
+const BUSY_DAY_CALLS: u64 = 2000;
+/// Of the memory which that took, this much may stay once its calls have gone: a few bitmaps and lists of pages.
+const KEPT_PERCENT_MAX: u64 = 3;
+/// A new epoch starts every worker afresh, which would hide a leak. So the year's last epoch lasts eight months.
+const MONTHS_WITH_RECOVERIES: Range<u32> = 2..4;
+
+/// The test of age.
+#[derive(Clone, Copy, Debug)]
+pub struct Ageing {
+    /// Whether sources close the gaps that their dead letters leave, as the feed does. If not, ids must grow.
+    pub closes_gaps: bool,
+    /// How many bytes are still allocated of those that were allocated while [`is_in_node`](crate::is_in_node).
+    pub node_bytes: fn() -> u64,
+}
+
+/// Each thing that could grow, its size, and by how many percent a month's mean may differ by chance. No two months are
+/// scheduled or placed alike, and that is about twice the most that they have been seen to differ, either way.
+type Sizes = [(&'static str, u64, u64); 7];
+/// Which of them is the nodes' memory.
+const MEMORY: usize = 1;
+
+pub(crate) async fn run(world: &Arc<World>, ageing: Ageing) -> Verdict {
+    let cluster = Cluster::start(world, setup());
+    let (mut traffic, mut months) = (Traffic::new(world.dice(), ageing.closes_gaps), Vec::new());
+    for month in 0..MONTHS {
+        let sizes = mean(&live_a_month(&cluster, ageing, &mut traffic, month).await?);
+        tracing::info!("month {}: {sizes:?}", month + 1);
+        months.push(sizes);
+    }
+    world.witness.count("epochs", cluster.control().epoch_number());
+    let last_month = months[months.len() - 1];
+    for ((what, second, noise), (_, last, _)) in months[1].into_iter().zip(last_month) {
+        require!("ages well", last * 100 <= second * (100 + noise), "{what} grew from {second} to {last}");
+    }
+
+    let samples = live_a_month(&cluster, ageing, &mut traffic, MONTHS).await?;
+    let [usual, after] = [last_month, mean(&samples[samples.len() / 2..])].map(|sizes| sizes[MEMORY].1);
+    let peak = samples.iter().map(|sizes| sizes[MEMORY].1).max().unwrap_or(0);
+    tracing::info!("the month of the busy day: memory went from {usual} to {peak} to {after}");
+    let is_given_back = after <= usual + (peak - usual) * KEPT_PERCENT_MAX / 100;
+    require!("gives back", is_given_back, "memory went from {usual} to {peak}, and back only to {after}");
+    Ok(())
+}
+
+async fn live_a_month(
+    cluster: &Arc<Cluster>,
+    ageing: Ageing,
+    traffic: &mut Traffic,
+    month: u32,
+) -> Result<Vec<Sizes>, Violation> {
+    let mut samples = Vec::new();
+    traffic.begin_month();
+    for day in month * MONTH_DAYS..(month + 1) * MONTH_DAYS {
+        restart_something(cluster, day).await;
+        for part in 0..BATCHES_PER_DAY {
+            for record in traffic.next(day, part) {
+                cluster.write(&GATEWAYS, &Write { record, object: None }).await;
+            }
+            // Unevenly, or batches would beat against the janitor's sweeps, and some months be luckier than others.
+            cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.dice.f64())).await;
+            samples.push(measure(cluster, ageing, day.is_multiple_of(7) && part == 0).await?);
+        }
+    }
+    // The answers on record were allocated by gateways, so they are judged and let go month by month.
+    judge(cluster).and(consistent(cluster))?;
+    cluster.history.reads.lock().clear();
+    Ok(samples)
+}
+
+/// Whatever is bounded is given a bound that the first month reaches.
+fn setup() -> Setup {
+    let settings = Settings {
+        window: Some(7 * DAY),
+        programs: ["fraud", "cdlp:3", "pagerank:3"].map(String::from).into(),
+        checkpoint_interval: 2 * PAUSE,
+        trim_after: Some(Duration::from_secs(10)),
+        limits: Limits {
+            deltas_max: 4,
+            snapshot_records: 10,
+            control_records_kept: 100,
+            history_bytes_max: 8 << 10,
+            ..Limits::default()
+        },
+        ..Settings::default()
+    };
+    Setup { workers: 3, spares: 0, machines: 7, settings, is_shuffled: false, shape: Shape::Circles(SUBSCRIBERS) }
+}
+
+/// One node of each kind is never restarted, and so lives through all that happens to the others.
+async fn restart_something(cluster: &Arc<Cluster>, day: u32) {
+    let (node, disk) = match day % MONTH_DAYS {
+        10 => (COORDINATORS[0], Disk::Lost),
+        20 => (GATEWAYS[1], Disk::Lost),
+        _ if MONTHS_WITH_RECOVERIES.contains(&(day / MONTH_DAYS)) => {
+            (cluster.workers()[day as usize % 2], if day.is_multiple_of(3) { Disk::Lost } else { Disk::Intact })
+        }
+        _ => return,
+    };
+    Fault::Crash(vec![node], disk).during(cluster, cluster.world.sleep(6 * PAUSE)).await;
+}
+
+/// Waits for a superstep that has all that was written, which is put on record to be judged.
+async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result<Sizes, Violation> {
+    let world = &cluster.world;
+    let wanted = Wanted { min_superstep: 0, min_cutoff: world.updates.end(), wait: PATIENCE };
+    let reader = cluster.reader(GATEWAYS[0]).await;
+    let gaps = reader.summary(wanted).await.map(|summary| summary.value.sources.gaps);
+    require!("progress", gaps.is_ok(), "there is no fresh superstep at {:?}", world.now());
+    if is_exported {
+        let exporting = async { while cluster.read(GATEWAYS[0], Question::Export, wanted).await.is_err() {} };
+        require!("progress", world.within(PATIENCE, exporting).await.is_some(), "there is no export");
+        if let Some(Seen::Export(export)) = cluster.history.reads.lock().last().map(|read| &read.answer.value) {
+            world.witness.count("edges checked", export.edges.len() as u64);
+        }
+    }
+    let bytes = |shelves: &Shelves| shelves.objects.lock().values().map(|object| object.len() as u64).sum::<u64>();
+    let disks = cluster.workers().into_iter().map(|worker| bytes(&cluster.node(worker).disk));
+    Ok([
+        ("the gaps in ids", gaps.unwrap_or(0), 0),
+        ("the nodes' memory", (ageing.node_bytes)(), 3),
+        ("the store's bytes", bytes(&world.store), 10),
+        ("the store's objects", world.store.objects.lock().len() as u64, 10),
+        ("the workers' disks", disks.sum(), 10),
+        ("the update log's records", world.updates.untrimmed(), 10),
+        ("the control log's records", world.control.untrimmed(), 10),
+    ])
+}
+
+fn mean(samples: &[Sizes]) -> Sizes {
+    std::array::from_fn(|index| {
+        let ((what, _, noise), sum) = (samples[0][index], samples.iter().map(|sizes| sizes[index].1).sum::<u64>());
+        (what, sum / samples.len() as u64, noise)
+    })
+}
+
+struct Traffic {
+    /// Each month starts from a copy of this.
+    first_dice: Rng,
+    dice: Rng,
+    closes_gaps: bool,
+    next_seqs: [u64; SOURCES],
+    /// Sent again all year, and never to be applied again.
+    first_batch: Option<Record>,
+}
+
+impl Traffic {
+    fn new(dice: Rng, closes_gaps: bool) -> Self {
+        Self { first_dice: dice.clone(), dice, closes_gaps, next_seqs: [0; SOURCES], first_batch: None }
+    }
+
+    fn begin_month(&mut self) {
+        self.dice = self.first_dice.clone();
+    }
+
+    /// One source's batch, and what follows it.
+    fn next(&mut self, day: u32, part: u32) -> Vec<Record> {
+        // Half of the sources are silent at any time, each for longer than the window.
+        let number = ((day % MONTH_DAYS) as usize / 5 + self.dice.usize(..SOURCES / 2)) % SOURCES;
+        let source = Source::new(format!("switch-{number}")).expect("it is a valid name");
+        let (oldest, time) = (u64::from(day) * TURNOVER, 1_700_000_000 + day * DAY + part * DAY / BATCHES_PER_DAY);
+        let mut changes = Vec::from_iter((0..BATCH_CALLS).map(|_| Change::Insert(self.call(oldest, time))));
+        if day == BUSY_DAY {
+            let strangers = (1 << 32) + u64::from(part) * 2 * BUSY_DAY_CALLS;
+            let call =
+                |number| Edge { src: id(strangers + 2 * number), dst: id(strangers + 2 * number + 1), weight: 1, time };
+            changes.extend((0..BUSY_DAY_CALLS).map(call).map(Change::Insert));
+        }
+        changes.extend([Change::Flag(id(oldest + 6 * TURNOVER)), Change::Unflag(id(oldest.wrapping_sub(TURNOVER)))]);
+
+        let (dice, seq) = (&mut self.dice, &mut self.next_seqs[number]);
+        let update = |change| {
+            let dead_letters = u64::from(dice.u8(..20) == 0);
+            *seq += dead_letters + 1;
+            Update { source: 0, seq: *seq - 1, change }
+        };
+        let updates = changes.into_iter().map(update).collect();
+        let batch = Record::Batch(Batch { sources: vec![source.clone()], updates });
+        let repeat = (part == 0).then(|| self.first_batch.get_or_insert_with(|| batch.clone()).clone());
+        let closes = self.closes_gaps && self.dice.u8(..3) == 0;
+        let closing = closes.then(|| Record::Source(SourceChange::Close { source, below: self.next_seqs[number] }));
+        [batch].into_iter().chain(repeat).chain(closing).collect()
+    }
+
+    /// Most calls are within circles of four, and so are repeated. A few are late, some by more than the window.
+    fn call(&mut self, oldest: u64, time: Time) -> Edge {
+        let caller = oldest + self.dice.u64(..SUBSCRIBERS);
+        let callee = match self.dice.u8(..10) {
+            0 => oldest + self.dice.u64(..SUBSCRIBERS),
+            // A service that is called all year.
+            1 => u64::MAX,
+            _ => caller ^ self.dice.u64(1..4),
+        };
+        let lateness = if self.dice.u8(..20) == 0 { self.dice.u32(..10 * DAY) } else { 0 };
+        Edge { src: id(caller), dst: id(callee), weight: 1, time: time - lateness }
+    }
+}
+
+/// Like telephone numbers, they are all of one length.
+fn id(subscriber: u64) -> VertexId {
+    subscriber.wrapping_add(447_700_900_000)
+}
