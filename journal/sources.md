@@ -36,7 +36,7 @@ Without tokens there is no owner to settle, so a gateway takes new sources unask
 
 ## Writers that keep no count
 
-`tidewater flag` and the Python client made up a source for every run, which a budget of sources turns into a date of failure.
+`tidewater flag`, the console and the Python client made up a source for every run, which a budget of sources turns into a date of failure.
 Random ids under one source would use up its gaps instead, and ids from the clock would need closing by age. Now they reserve ids.
 The block follows from the position of the reservation, so the gateway need not wait for the lead, and the fold marks
 everything between two blocks as seen. It costs such a write one more append. **Positions must never start again** for this to hold, in a restore too.

@@ -16,8 +16,6 @@ export const access = new Signal<"granted" | "wanted" | "refused">("granted");
 export const written = new Signal(0);
 
 let latestSeen = 0;
-let updatesSent = 0;
-const source = `console-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
 
 export class Refusal extends Error {
   constructor(
@@ -80,7 +78,9 @@ export async function read<T>(path: string, query: Query = {}, body?: object): P
 
 /** Flags or unflags a subscriber, and returns once that is durable. */
 export async function mark(op: "flag" | "unflag", id: Id) {
-  const response = await send("updates", {}, { updates: [{ source, seq: updatesSent++, op, src: BigInt(id) }] });
+  const reserved = await send("sources/reserve", {}, { count: 1 });
+  const { source, first_seq: seq } = parse(await reserved.text()) as Record<string, unknown>;
+  const response = await send("updates", {}, { updates: [{ source, seq, op, src: BigInt(id) }] });
   written.set(Math.max(written.value, (await response.json()).position));
 }
 

@@ -113,6 +113,10 @@ test("flagging and unflagging show in the graph, the score and the alerts", asyn
   await page.getByRole("button", { name: "Remove flag" }).click();
   await shows(card(page, "Alerts"), `${id}1000 → ${score}`);
   await shows(card(page, "Subscriber").getByLabel("Score"), score);
+  // A source for each page would in time use up the token's budget of them.
+  const { sources } = JSON.parse(await cluster.request("sources"));
+  const kinds = sources.map(({ source, gaps }: { source: string; gaps: number }) => `${source.split(":")[0]} ${gaps}`);
+  assert.deepEqual(kinds, ["reserved 0", "test 0"]);
 });
 
 test("search takes a phone number, pages through a hub, and says so if nobody has the number", async () => {
