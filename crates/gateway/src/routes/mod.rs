@@ -69,11 +69,11 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
     let analysts = OpenApiRouter::new()
         .routes(routes!(writes::updates))
         .routes(routes!(sources::reserve))
+        .routes(routes!(sources::list))
         .route_layer(needs(Role::Analyst));
     let writers = OpenApiRouter::new()
         .routes(routes!(writes::store_chunk))
         .routes(routes!(writes::log_chunk))
-        .routes(routes!(sources::list))
         .routes(routes!(sources::close))
         .route_layer(needs(Role::Writer));
     let admins = OpenApiRouter::new()

@@ -17,21 +17,29 @@ use crate::permits::{LEAD_LIMIT, reserved_source};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
+use crate::security::tokens::Role;
 use crate::state::Shared;
 
 const PAGE_SOURCES: usize = 1_000;
 
 /// The sources, with their owners, gaps and repeats
+///
+/// The role `analyst` sees only its own.
 #[utoipa::path(get, path = "/v1/sources", tag = "Writes", params(SourceQuery),
     responses((status = OK, description = "A page of the list", body = SourceList)),
 )]
 pub async fn list(
     State(shared): State<Arc<Shared>>,
+    Extension(caller): Extension<Caller>,
     Query(SourceQuery { prefix, after, min_cutoff }): Query<SourceQuery>,
 ) -> Result<Json<SourceList>, Refusal> {
     let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, shared.host.updates.end().await?);
-    let (position, reports) = shared.reader(LEAD_LIMIT).await?.sources(page, min_cutoff.max(end), LEAD_LIMIT).await?;
+    let (position, mut reports) =
+        shared.reader(LEAD_LIMIT).await?.sources(page, min_cutoff.max(end), LEAD_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
+    if caller.ensure_role(Role::Writer).is_err() {
+        reports.retain(|report| report.owner == caller.name);
+    }
     let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats }| SourceStatus {
         source,
         owner: owner.as_deref().map(Into::into),

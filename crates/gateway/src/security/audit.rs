@@ -73,7 +73,7 @@ impl Policy {
         match route {
             "/metrics" | "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => Self::Exempt,
             "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
-            "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources/reserve" => Self::Counted,
+            "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources" | "/v1/sources/reserve" => Self::Counted,
             _ if needed == Role::Admin => Self::Each,
             _ if needed == Role::Writer => Self::Counted,
             _ => Self::CountedAfterFirst,

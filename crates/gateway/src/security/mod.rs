@@ -79,14 +79,14 @@ pub async fn require(
     let Some(revoked) = &caller.revoked else { return answer.await };
     // Until an answer has begun, a revocation can be put in words. After that it breaks the connection.
     seat.close_on(None);
-    tokio::select! {
-           biased;
-           _ = revoked.wait() => authorise().and(Err(Refusal::unavailable("this token has just been changed; try again"))),
-           response = answer => {
+    let changed = || Refusal::unavailable("this token has just been changed; try again");
+    let response = tokio::select! {
+        biased;
+        _ = revoked.wait() => return authorise().and(Err(changed())),
+        response = answer => response,
+    };
     seat.close_on(Some(revoked.clone()));
     response
-    }
-       }
 }
 
 /// The grant of the token in an `Authorization` header.

@@ -232,6 +232,11 @@ async fn an_analyst_flags_but_writes_no_calls() {
         run(&guarded.cluster, &[&words[..], &access].concat()).unwrap();
     }
     assert_eq!(guarded.client(Some(analyst)).status(Wanted::including(3)).await.unwrap().value.vertices, 1);
+
+    // The Python client counts repeats from this list, for whoever numbers their own updates.
+    assert_eq!(guarded.write(&guarded.tokens[1], "b,1,flag,7,,,").await.status, 200);
+    let listed = guarded.client(Some(analyst)).sources(None, 0).await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|source| source.owner.as_deref())), [Some("Ann")]);
 }
 
 #[tokio::test]
