@@ -169,9 +169,20 @@ pub struct Ring {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub enum Notice {
-    Alerts { superstep: u64, cutoff: u64, alerts: Vec<Crossing> },
-    Progress { superstep: u64 },
-    Gap { after: u64, superstep: u64 },
+    Alerts {
+        superstep: u64,
+        cutoff: u64,
+        alerts: Vec<Crossing>,
+    },
+    /// A feed that is delayed says just as much of the supersteps that it has passed.
+    #[serde(alias = "delayed")]
+    Progress {
+        superstep: u64,
+    },
+    Gap {
+        after: u64,
+        superstep: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -229,5 +240,17 @@ impl Transcript {
 
     pub fn close(self) -> io::Result<()> {
         self.0.into_inner()?.finish().map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The recorder passes over events that it cannot read, so these would go unjudged.
+    #[test]
+    fn a_delayed_feed_is_held_to_its_word() {
+        let event = r#"{"type": "delayed", "superstep": 7, "health": {"state": "recovering"}}"#;
+        assert!(matches!(serde_json::from_str(event), Ok(Notice::Progress { superstep: 7 })));
     }
 }

@@ -62,7 +62,9 @@ impl Cluster {
     pub(crate) async fn skip(&self, position: Position, accepts_loss: bool) -> Result<(), SkipError> {
         let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
         let skipping = async { Control::connect(&host).await?.skip(position, accepts_loss).await };
-        skipping.await.expect("the control log is sound")
+        skipping.await.expect("the control log is sound")?;
+        self.history.skips.lock().insert(position);
+        Ok(())
     }
 
     /// Asks a gateway. The wait is endless if the gateway dies meanwhile.

@@ -1,6 +1,6 @@
 //! What clients sent and got. The checks judge this and the logs, and nothing inside a node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub(crate) struct History {
     pub reads: Mutex<Vec<Read>>,
     /// The objects of imports, as they were sent.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The positions that an operator was told are skipped.
+    pub skips: Mutex<BTreeSet<Position>>,
 }
 
 /// A record that a client was told is durable.

@@ -1,6 +1,6 @@
 //! What one machine makes of the update log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewater_model::{Omission, Position, Record};
@@ -16,7 +16,7 @@ use crate::world::Logged;
 pub(crate) struct Oracle {
     log: Vec<Logged>,
     objects: BTreeMap<String, Bytes>,
-    skipped: BTreeMap<Position, Omission>,
+    skips: BTreeSet<Position>,
     graph: Graph,
     position: Position,
     truth: Truth,
@@ -40,16 +40,16 @@ impl Oracle {
     pub(crate) fn new(cluster: &Cluster) -> Self {
         let graph = Graph::new(cluster.setup.lock().settings.window);
         let (log, objects) = (cluster.world.updates.records(), cluster.history.objects.lock().clone());
-        Self { log, objects, skipped: cluster.control().skipped, truth: Truth::of(&graph), graph, position: 0 }
+        Self { log, objects, skips: cluster.history.skips.lock().clone(), truth: Truth::of(&graph), graph, position: 0 }
     }
 
     pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
         if cutoff > self.position {
-            for (logged, position) in self.log[self.position as usize..cutoff as usize].iter().zip(self.position + 1..)
-            {
-                let record = match self.skipped.get(&position) {
-                    Some(omission) => Record::Omitted(omission.clone()),
-                    None => Record::decode(&logged.payload).expect("clients send sound records"),
+            for position in self.position + 1..=cutoff {
+                let record = if self.skips.contains(&position) {
+                    Record::Omitted(Omission { reason: String::new(), may_lose_updates: true, is_accepted: true })
+                } else {
+                    Record::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
                 };
                 let edges = match &record {
                     Record::Bulk(chunk) => chunk.unpack(&self.objects[&chunk.key()]).expect("and sound chunks"),

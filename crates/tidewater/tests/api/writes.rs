@@ -101,7 +101,8 @@ async fn a_client_writes_and_reads_through_the_loss_of_either_gateway() {
 fn muddled_request() -> impl Strategy<Value = (String, &'static str, Vec<u8>)> {
     // Each path with the parameters that it knows, since any other is refused before the route is reached.
     let routes = vec![
-        ("updates imports admin/retire", ""),
+        ("updates imports sources/close sources/reserve log/end admin/retire admin/skip admin/hand-over", ""),
+        ("sources", "prefix after"),
         ("imports/chunks", "source seq"),
         ("log", "cutoff after"),
         ("subscribers/1 subscribers/%ff", "program raw min_superstep"),
