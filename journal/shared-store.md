@@ -28,6 +28,12 @@ vote by failing to mount its share. One storm in 300 broke it: a worker was give
 the newest checkpoint is recognised, and the copy won. That cannot be told from a majority on a stale copy, so now neither side wins and
 nothing counts as saved. A node whose store has no checkpoint at all still leaves, however many share its store.
 
+That rule then raised false alarms in split clusters: a node with an old view of the control log looked for checkpoints that were being
+collected, and took their absence for a foreign store. It now leaves only if a witness still has one after it has looked itself.
+
+The changed timing also brought out an older fault in reads. A backup that had moved on to a new epoch refused, and the gateway then spent its
+whole time limit on a home that was cut off. It now starts again as soon as it hears of the new epoch.
+
 ## What is left
 
 If all nodes move to one new store while the log is whole, it is accepted, since that is how an operator replaces a lost store. A bulk
