@@ -5,7 +5,6 @@ use tidewater_model::{Calls, Rank};
 
 use crate::Slot;
 use crate::clock::Made;
-use crate::lists::Item;
 
 /// Who owns a vertex, and whether it is treated as a hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +62,4 @@ pub struct Tie {
     pub other: Slot,
     /// The edges between the two.
     pub link: Link,
-}
-
-impl Item for Tie {
-    #[inline]
-    fn key(&self) -> Slot {
-        self.other
-    }
 }

@@ -1,22 +1,26 @@
 //! Every owned vertex's ties: the largest thing that a worker holds, and what its rounds spend their time reading.
 //!
-//! All of them are kept packed. The few that do not fit are kept a second time, whole, so all are exact.
+//! All of them are kept packed. What does not fit is kept apart, so all are exact.
 
+mod overflow;
 mod packed;
 
 use std::borrow::Cow;
 
 use tidewater_model::Calls;
 
+use self::overflow::Overflow;
 use self::packed::Packed;
+use crate::clock::Made;
 use crate::lists::{Item, Lists};
-use crate::{Slot, Tie};
+use crate::{Link, Slot, Tie};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ties {
     packed: Lists<Packed>,
-    /// The ties that packing clips. It reaches only as far as the last slot that has had one.
-    whole: Lists<Tie>,
+    /// Apart from each other, since heavy edges are far commoner than calls too many to count by turn, and need less.
+    heavy: Overflow<Calls>,
+    busy: Overflow<Made>,
 }
 
 /// One vertex's ties, side by side in memory. The default has none.
@@ -36,7 +40,7 @@ impl TieSlice<'_> {
     #[cold]
     fn look_up(&self, other: Slot) -> Calls {
         let (ties, slot) = self.source.expect("ties come from somewhere");
-        look_up(slot, other, &ties.whole).link.calls()
+        ties.heavy.get(slot, other)
     }
 }
 
@@ -48,13 +52,15 @@ impl Ties {
 
     /// Builds all lists at once. `fill` appends a slot's ties.
     pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<Tie>)) -> Self {
-        let (mut whole, mut ties) = (Lists::default(), Vec::new());
+        let (mut built, mut ties) = (Self::default(), Vec::new());
         let packed = Lists::build(slot_count, |slot, packed| {
             fill(slot, &mut ties);
-            pack(slot, &ties, packed, &mut whole);
+            let start = packed.len();
+            packed.extend(ties.iter().copied().map(Packed::new));
+            built.replace_overflow(slot, &[], &ties, &packed[start..]);
             ties.clear();
         });
-        Self { packed, whole }
+        Self { packed, ..built }
     }
 
     /// The lists as they are stored, for what needs no weights: lengths, counts, neighbours and prefetching.
@@ -65,18 +71,18 @@ impl Ties {
 
     #[inline]
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = Tie> {
-        self.packed.iter(slot).map(move |&tie| unpack(slot, tie, &self.whole))
+        self.packed.iter(slot).map(move |&tie| self.unpack(slot, tie))
     }
 
     /// Each neighbour and the calls with it, which is less work than whole ties.
     #[inline]
     pub(crate) fn calls(&self, slot: Slot) -> impl Iterator<Item = (Slot, Calls)> {
-        self.packed.iter(slot).map(move |&tie| (tie.key(), calls(slot, tie, &self.whole)))
+        self.packed.iter(slot).map(move |&tie| (tie.key(), self.unpack_calls(slot, tie)))
     }
 
     #[inline]
     pub(crate) fn calls_with(&self, slot: Slot, other: Slot) -> Option<Calls> {
-        self.packed.get(slot, other).map(|tie| calls(slot, tie, &self.whole))
+        self.packed.get(slot, other).map(|tie| self.unpack_calls(slot, tie))
     }
 
     #[inline]
@@ -85,60 +91,50 @@ impl Ties {
     }
 
     pub(crate) fn get(&self, slot: Slot, other: Slot) -> Option<Tie> {
-        self.packed.get(slot, other).map(|tie| unpack(slot, tie, &self.whole))
+        self.packed.get(slot, other).map(|tie| self.unpack(slot, tie))
     }
 
     /// Adds or replaces a tie, or removes it if its link is empty.
     pub(crate) fn set(&mut self, slot: Slot, tie: Tie) {
         let new = (!tie.link.is_empty()).then(|| Packed::new(tie));
         let old = self.packed.set(slot, tie.other, new);
-        let is_clipped = new.is_some_and(Packed::is_clipped);
-        if is_clipped || old.is_some_and(Packed::is_clipped) {
-            self.whole.grow(slot + 1);
-            self.whole.set(slot, tie.other, is_clipped.then_some(tie));
-        }
+        let [was_heavy, is_heavy] = [old, new].map(|tie| tie.is_some_and(Packed::has_clipped_calls));
+        self.heavy.set(slot, tie.other, was_heavy, is_heavy.then(|| tie.link.calls()));
+        let [was_busy, is_busy] = [old, new].map(|tie| tie.is_some_and(Packed::has_clipped_times));
+        self.busy.set(slot, tie.other, was_busy, is_busy.then_some(tie.link.made));
     }
 
     /// Replaces all of a slot's ties.
     pub(crate) fn replace(&mut self, slot: Slot, ties: &[Tie]) {
-        if self.packed.iter(slot).any(|tie| tie.is_clipped()) {
-            self.whole.replace(slot, &[]);
-        }
-        let mut packed = Vec::new();
-        pack(slot, ties, &mut packed, &mut self.whole);
-        self.packed.replace(slot, &packed);
+        let (old, new) = (self.packed.slice(slot).into_owned(), Vec::from_iter(ties.iter().copied().map(Packed::new)));
+        self.replace_overflow(slot, &old, ties, &new);
+        self.packed.replace(slot, &new);
     }
 
     /// Lets go of a slot's ties, once all before it have gone.
     pub(crate) fn release(&mut self, slot: Slot) {
         self.packed.release(slot);
     }
-}
 
-#[inline]
-fn calls(slot: Slot, tie: Packed, whole: &Lists<Tie>) -> Calls {
-    tie.calls().unwrap_or_else(|| look_up(slot, tie.key(), whole).link.calls())
-}
+    #[inline]
+    fn unpack_calls(&self, slot: Slot, tie: Packed) -> Calls {
+        tie.calls().unwrap_or_else(|| self.heavy.get(slot, tie.key()))
+    }
 
-#[inline]
-fn unpack(slot: Slot, tie: Packed, whole: &Lists<Tie>) -> Tie {
-    tie.unpack().unwrap_or_else(|| look_up(slot, tie.key(), whole))
-}
+    #[inline]
+    fn unpack(&self, slot: Slot, tie: Packed) -> Tie {
+        let Calls { made, received } = self.unpack_calls(slot, tie);
+        let made = tie.made(made).unwrap_or_else(|| self.busy.get(slot, tie.key()));
+        Tie { other: tie.key(), link: Link { made, received } }
+    }
 
-#[cold]
-fn look_up(slot: Slot, other: Slot, whole: &Lists<Tie>) -> Tie {
-    whole.get(slot, other).expect("a clipped tie is kept whole too")
-}
-
-/// Appends a slot's ties to `packed`, and makes those that are clipped its list in `whole`.
-fn pack(slot: Slot, ties: &[Tie], packed: &mut Vec<Packed>, whole: &mut Lists<Tie>) {
-    let start = packed.len();
-    packed.extend(ties.iter().copied().map(Packed::new));
-    let clipped = ties.iter().zip(&packed[start..]).filter(|(_, packed)| packed.is_clipped());
-    let clipped: Vec<Tie> = clipped.map(|(tie, _)| *tie).collect();
-    if !clipped.is_empty() {
-        whole.grow(slot + 1);
-        whole.replace(slot, &clipped);
+    /// Forgets what was clipped from `old`, and keeps what was clipped from `ties` to make `new`.
+    fn replace_overflow(&mut self, slot: Slot, old: &[Packed], ties: &[Tie], new: &[Packed]) {
+        let clipped = |test: fn(Packed) -> bool| ties.iter().zip(new).filter(move |(_, packed)| test(**packed));
+        let heavy = clipped(Packed::has_clipped_calls).map(|(tie, _)| (tie.other, tie.link.calls()));
+        self.heavy.replace(slot, old.iter().any(|tie| tie.has_clipped_calls()), heavy);
+        let busy = clipped(Packed::has_clipped_times).map(|(tie, _)| (tie.other, tie.link.made));
+        self.busy.replace(slot, old.iter().any(|tie| tie.has_clipped_times()), busy);
     }
 }
 
@@ -149,8 +145,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Link;
-    use crate::clock::Made;
 
     const SLOTS: Slot = 40;
 
@@ -170,9 +164,8 @@ mod tests {
     #[test]
     fn calls_on_every_day_and_one_busy_day_still_fit() {
         for ring in [[3; 8], [7, 0, 7, 0, 7, 0, 7, 2], [1, 1, 1, 23, 1, 1, 1, 1], [0, 0, 0, 0, 0, 0, 0, 30]] {
-            assert!(
-                !Packed::new(Tie { other: 1, link: Link { made: Made::by_turn(ring), received: 62 } }).is_clipped()
-            );
+            let tie = Packed::new(Tie { other: 1, link: Link { made: Made::by_turn(ring), received: 62 } });
+            assert!(!tie.has_clipped_calls() && !tie.has_clipped_times());
         }
     }
 
@@ -183,10 +176,17 @@ mod tests {
             assert!(ties.slice(slot).calls().eq(ties.iter(slot).map(|tie| (tie.other, tie.link.calls()))));
             assert!(ties.slice(slot).calls().eq(ties.calls(slot)));
         }
-        let mut whole = ties.whole.clone();
-        whole.grow(SLOTS);
-        let clipped = model.iter().filter(|&(&(_, other), &link)| Packed::new(Tie { other, link }).is_clipped());
-        assert_eq!((0..SLOTS).map(|slot| whole.length(slot)).sum::<usize>(), clipped.count(), "none is left behind");
+        let packed = || model.iter().map(|(&(_, other), &link)| Packed::new(Tie { other, link }));
+        assert_eq!(
+            ties.heavy.count(SLOTS),
+            packed().filter(|tie| tie.has_clipped_calls()).count(),
+            "one is left behind"
+        );
+        assert_eq!(
+            ties.busy.count(SLOTS),
+            packed().filter(|tie| tie.has_clipped_times()).count(),
+            "one is left behind"
+        );
     }
 
     proptest! {

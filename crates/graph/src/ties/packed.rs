@@ -1,7 +1,7 @@
 //! A tie in eight bytes.
 //!
 //! Weights are nearly always small, and only an edge's caller needs to know when its calls were made. A field that is
-//! too narrow is *clipped* to its limit, and a field at its limit says that the whole tie must be looked up.
+//! too narrow is *clipped* to its limit, and a field at its limit says that its value is kept elsewhere.
 //!
 //! ```text
 //! bits    6          5      27          26
@@ -16,7 +16,7 @@ use tidewater_model::{Calls, Window};
 use crate::clock::Made;
 use crate::index::SLOT_BITS;
 use crate::lists::Item;
-use crate::{Link, Slot, Tie};
+use crate::{Slot, Tie};
 
 const RECEIVED: Field = Field { shift: 0, width: 6 };
 const MADE: Field = RECEIVED.next(5);
@@ -29,8 +29,7 @@ const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
 const FULLEST_SHIFT: u32 = COUNT_BITS * (Window::TURNS as u32 - 1);
 /// Values of [`WHEN`] from here up are counts by turn, and those below are minutes.
 const BY_TURN: u32 = 0b11 << (FULLEST_SHIFT + Window::TURNS.ilog2());
-// No weight that fits has such counts, so the limit is free to mean "clipped".
-const _: () = assert!(BY_TURN >> (WHEN.width - 2) == 0b11 && COUNT_MAX * (Window::TURNS as u32 - 1) > MADE.max());
+const _: () = assert!(BY_TURN >> (WHEN.width - 2) == 0b11);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Packed(u64);
@@ -53,20 +52,24 @@ impl Packed {
         (made < MADE.max() && received < RECEIVED.max()).then_some(Calls { made, received })
     }
 
-    /// The tie, unless any of it is clipped.
+    /// The calls made, given their weight, unless their times are clipped.
     #[inline]
-    pub(super) fn unpack(self) -> Option<Tie> {
-        let Calls { made: weight, received } = self.calls().filter(|_| !self.is_clipped())?;
-        let made = match WHEN.get(self.0) {
-            minute @ ..BY_TURN => Made::Total { weight, minute },
-            counts => Made::ByTurn(unpack_ring(counts - BY_TURN, weight)),
-        };
-        Some(Tie { other: self.key(), link: Link { made, received } })
+    pub(super) fn made(self, weight: u32) -> Option<Made> {
+        match WHEN.get(self.0) {
+            _ if self.has_clipped_times() => None,
+            minute @ ..BY_TURN => Some(Made::Total { weight, minute }),
+            counts => Some(Made::ByTurn(unpack_ring(counts - BY_TURN, weight))),
+        }
     }
 
     #[inline]
-    pub(super) fn is_clipped(self) -> bool {
-        self.calls().is_none() || WHEN.get(self.0) == WHEN.max()
+    pub(super) fn has_clipped_calls(self) -> bool {
+        self.calls().is_none()
+    }
+
+    #[inline]
+    pub(super) fn has_clipped_times(self) -> bool {
+        WHEN.get(self.0) == WHEN.max()
     }
 }
 
@@ -84,6 +87,8 @@ impl Item for Packed {
 }
 
 fn pack_ring(ring: [u32; Window::TURNS]) -> Option<u32> {
+    // What is left of a weight that has saturated tells nothing.
+    ring.into_iter().try_fold(0, u32::checked_add)?;
     let fullest = (0..Window::TURNS).max_by_key(|&turn| ring[turn])?;
     others(fullest).try_fold(BY_TURN | (fullest as u32) << FULLEST_SHIFT, |bits, (turn, shift)| {
         (ring[turn] <= COUNT_MAX).then(|| bits | ring[turn] << shift)

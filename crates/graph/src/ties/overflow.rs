@@ -1,0 +1,52 @@
+//! The true values of a field that packing has clipped, for the few ties that need them.
+
+use crate::Slot;
+use crate::lists::{Item, Lists};
+
+/// It reaches only as far as the last slot that has had such a tie.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Overflow<T>(Lists<Entry<T>>);
+
+#[derive(Clone, Copy, Debug)]
+struct Entry<T> {
+    other: Slot,
+    value: T,
+}
+
+impl<T: Copy> Item for Entry<T> {
+    fn key(&self) -> Slot {
+        self.other
+    }
+}
+
+impl<T: Copy> Overflow<T> {
+    #[cold]
+    pub(super) fn get(&self, slot: Slot, other: Slot) -> T {
+        self.0.get(slot, other).expect("what is clipped is kept whole too").value
+    }
+
+    /// Keeps or forgets one tie's value. `had` says whether there was one.
+    #[inline]
+    pub(super) fn set(&mut self, slot: Slot, other: Slot, had: bool, value: Option<T>) {
+        if had || value.is_some() {
+            self.0.grow(slot + 1);
+            self.0.set(slot, other, value.map(|value| Entry { other, value }));
+        }
+    }
+
+    /// The same for all of a slot's ties.
+    pub(super) fn replace(&mut self, slot: Slot, had: bool, values: impl Iterator<Item = (Slot, T)>) {
+        let entries = Vec::from_iter(values.map(|(other, value)| Entry { other, value }));
+        if had || !entries.is_empty() {
+            self.0.grow(slot + 1);
+            self.0.replace(slot, &entries);
+        }
+    }
+
+    #[cfg(test)]
+    pub(super) fn count(&self, slot_count: Slot) -> usize {
+        let mut lists = self.0.clone();
+        lists.grow(slot_count);
+        (0..slot_count).map(|slot| lists.length(slot)).sum()
+    }
+}
