@@ -19,6 +19,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [outages-and-imports](outages-and-imports.md) | A store that blinks during a recovery, and getting an import into a checkpoint |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker |
+| [sick-workers](sick-workers.md) | Replacing a worker that is slow or partly cut off, and nobody else |
 | [shared-store](shared-store.md) | Finding out a node whose store is not the cluster's |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |

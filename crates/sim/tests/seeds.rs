@@ -59,7 +59,14 @@ fn a_lead_that_alone_cannot_reach_the_logs_makes_way() {
 
 #[test]
 fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
-    passes(Scenario::SickWorker, 100, &["sick leads", "sick machines", "sick workers replaced by spares"]);
+    let reached = [
+        "sick leads",
+        "sick machines",
+        "sick workers replaced by spares",
+        "import reads retried",
+        "checkpoint writes retried",
+    ];
+    passes(Scenario::SickWorker, 100, &reached);
 }
 
 #[test]
