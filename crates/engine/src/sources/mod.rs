@@ -196,7 +196,7 @@ impl Sources {
         let before = entry.seen.gaps();
         let outcome = change(entry);
         let after = entry.seen.gaps();
-        self.gaps = self.gaps - before + after;
+        self.gaps = self.gaps.saturating_sub(before).saturating_add(after);
         match [before, after].map(|gaps| gaps > SourceBudgets::GAPS_MIN) {
             [false, true] => _ = self.gappy.insert(source.clone()),
             [true, false] => _ = self.gappy.remove(source),

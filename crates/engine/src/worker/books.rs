@@ -53,6 +53,9 @@ impl Run {
         }
         let reports = inbox.items(Lane::Reports).map(|item| item.map(|(_, report)| report));
         let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
+        if workers.len() != self.epoch.members.len() {
+            return Err(EpochError::Inconsistent("there is not one report from each worker"));
+        }
         self.directory.allot_vacancies(&workers);
         let vertices = workers.iter().map(|worker| worker.standing.vertices).sum();
         Ok(Summary {
