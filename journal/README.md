@@ -31,6 +31,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [health](health.md), [halting](halting.md) | Why every report looked well, what `/readyz` should say in a recovery, and getting past a record that cannot be read |
 | [access](access.md) | Revoking tokens, what the audit trail holds, browsers, and private files |
+| [budgets](budgets.md) | Keeping one client from harming the rest, and what a greedy reader still costs |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |

@@ -68,13 +68,14 @@ impl Resource {
     }
 }
 
-/// The requests that one token may make in a second, unless the settings say otherwise.
-pub const TOKEN_REQUEST_RATE: NonZero<u32> = NonZero::new(20_000).unwrap();
+/// The requests that one token may make in a second, unless the settings say otherwise. They take about a core, and
+/// through two gateways they allow one client 20,000 reads a second.
+pub const TOKEN_REQUEST_RATE: NonZero<u32> = NonZero::new(12_000).unwrap();
 /// Each so many bytes of an answer count as one more request.
 pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
 /// A request that is refused for its budget or its rights counts as this many. It does nobody any good, and a client
 /// that ignores refusals would otherwise keep a core busy with them.
-pub const REQUESTS_PER_REFUSAL: u32 = 20;
+pub const REQUESTS_PER_REFUSAL: u32 = 60;
 /// What a request costs of the time of an address that shows no token, which makes 2,000 a second.
 pub const STRANGER_REQUEST_COST: Duration = Duration::from_micros(500);
 /// What opening a feed of alerts costs: every worker may have to search all the changes that it remembers.

@@ -6,12 +6,14 @@ use anyhow::{Context, Result, anyhow};
 use tidewater_engine::ControlError;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use crate::fatal::fatal;
 use crate::node;
 use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
+
+const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -30,7 +32,7 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
 
     let gateway = Gateway::new(node::host(&settings, None)?, &config).map_err(fatal)?;
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     tokio::select! {
         error = gateway.serve(listener) => match error {
@@ -40,6 +42,14 @@ pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
         },
         () = stop => Ok(()),
     }
+}
+
+/// A connection that finds the kernel's queue full waits a second to try again, so a burst of others' must fit in it.
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> {

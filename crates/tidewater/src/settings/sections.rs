@@ -173,7 +173,7 @@ pub struct Gateway {
     /// Admit only the bearer tokens whose hashes are in this file
     #[arg(long, env = "TIDEWATER_TOKENS", value_name = "FILE")]
     pub tokens: Option<PathBuf>,
-    /// How many requests one token may make in a second. Further ones wait [default: 20000]
+    /// How many requests one token may make in a second. Further ones wait [default: 12000]
     #[arg(long, env = "TIDEWATER_TOKEN_REQUEST_RATE", value_name = "COUNT")]
     pub token_request_rate: Option<NonZero<u32>>,
     /// Where reads, flags and administration are recorded [default: tidewater-audit.log]
