@@ -11,7 +11,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A message goes to a vertex's old owner",
         file: "crates/engine/src/worker/migrate.rs",
-        find: "audience.extend(partition.ties(slot).map(|tie| partition.place(tie.other).owner()));",
+        find: "audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));",
         replace: "",
     },
     Bug {
