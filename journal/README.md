@@ -12,6 +12,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |
 | [memory](memory.md) | Where a worker's bytes go, and how 122 an edge became 90 |
+| [window](window.md) | Ending each call by itself, ties of eight bytes, and a benchmark without expiries |
 | [recomputation](recomputation.md) | Margins, which spare a vertex what cannot change it |
 | [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
