@@ -61,7 +61,12 @@ impl CheckResults {
 }
 
 impl Sickness {
-    /// Whether a cluster that keeps such a worker still makes progress.
+    /// Whether an epoch with such a worker is of no use, even once it has loaded the graph.
+    pub(crate) fn stops_supersteps(self) -> bool {
+        matches!(self, Self::Unreachable | Self::NoLogs)
+    }
+
+    /// Whether such a worker can still do everything, given time.
     pub(crate) fn is_slowness(self) -> bool {
         matches!(self, Self::SlowProcessor | Self::SlowNetwork)
     }

@@ -16,6 +16,7 @@ use super::diagnosis::{Diagnoses, Report};
 use super::quarantine::{Offence, Quarantine};
 use super::roll::Roll;
 use crate::protocol::{Heartbeat, Trouble};
+use crate::sickness::FAILED;
 use crate::worker::MEMORY_FULL_PERCENT;
 use crate::{ControlState, Halt, Member, Roster, Sickness, WorkerState};
 
@@ -91,8 +92,7 @@ impl Membership {
         let fault = self.fault(state, now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let members = self.choose(state, fault.is_some() || state.epoch.is_none(), now);
-        let growth = || (members.len() > current(state).len()).then(|| format!("{} workers are ready", members.len()));
-        let decision = match fault.or_else(|| self.eviction(state, &members)).or_else(growth).filter(|_| !is_held) {
+        let decision = match fault.or_else(|| self.improvement(state, &members, is_recovering)).filter(|_| !is_held) {
             Some(_) if self.should_wait(state, &members, now) => return Decision::Wait,
             Some(reason) => {
                 // An epoch's second declaration is the log's first sign that it has completed a superstep.
@@ -143,11 +143,23 @@ impl Membership {
         self.diagnoses.sickness(&member.name, member.incarnation)
     }
 
-    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker.
-    fn eviction(&self, state: &ControlState, chosen: &[Member]) -> Option<String> {
+    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or larger.
+    ///
+    /// An epoch that is completing supersteps is not given up for one that could not load or hold the graph.
+    fn improvement(&self, state: &ControlState, chosen: &[Member], is_recovering: bool) -> Option<String> {
+        let lacks_store = |member: &Member| {
+            self.roll.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
+        };
+        let can_load = || state.checkpoints.is_empty() || !chosen.iter().any(lacks_store);
+        let is_safe = || is_recovering || (can_load() && self.has_memory(state, chosen.len()));
         let mut sick = current(state).iter().filter_map(|member| Some((member, self.sickness(member)?)));
-        let (member, sickness) = sick.find(|(member, _)| !chosen.contains(member))?;
-        Some(format!("{} is sick ({})", member.name, sickness.name()))
+        match sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_safe())) {
+            Some((member, sickness)) => Some(format!("{} is sick ({})", member.name, sickness.name())),
+            None if chosen.len() > current(state).len() && is_safe() => {
+                Some(format!("{} workers are ready", chosen.len()))
+            }
+            None => None,
+        }
     }
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.

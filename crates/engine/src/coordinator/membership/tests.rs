@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
-use crate::sickness::{CheckResults, FAILED};
+use crate::sickness::CheckResults;
 use crate::{ControlRecord, Epoch, Settings};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -343,4 +343,26 @@ fn a_worker_that_is_blamed_as_soon_as_it_is_back_stays_out_for_twice_as_long() {
         assert_eq!(scene.run("abc", term - 1), ["ac"]);
         assert_eq!(scene.run("abc", 3), ["abc"]);
     }
+}
+
+#[test]
+fn an_epoch_that_works_is_not_given_up_while_the_next_could_not_reach_the_store() {
+    for (names, slow, next) in [("abc", "c", "ab"), ("abcd", "", "abcd")] {
+        let mut scene = Scene::running(3, "abc");
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        names.chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+        slow.chars().for_each(|name| scene.worker(name).checks.network = SLOW);
+        assert!(scene.run(names, 60).is_empty());
+        names.chars().for_each(|name| scene.worker(name).checks.store = QUICK);
+        assert_eq!(scene.run(names, 5), [next]);
+    }
+}
+
+#[test]
+fn a_worker_without_the_store_is_kept_while_the_others_lack_the_memory_for_its_share() {
+    let mut scene = Scene::running(2, "ab");
+    scene.worker('a').checks.memory_percent = 70;
+    scene.worker('b').checks.store = Some(FAILED);
+    assert!(scene.run("ab", 60).is_empty());
+    assert_eq!(scene.run("abS", 5), ["Sa"]);
 }
