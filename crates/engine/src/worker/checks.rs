@@ -31,6 +31,8 @@ const NAPS_MS: [u64; 4] = [130, 190, 290, 390];
 const TRIAL_WORK: Duration = Duration::from_millis(20);
 /// Where a machine has more workers than this, they space out their trials so as to take no more of it than these do.
 const TRIALS_AT_FULL_RATE: usize = 32;
+/// A trial's result stands until the next. With a longer pause, one or two unlucky ones would have a worker left out.
+const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 impl Shared {
     pub(super) async fn keep_checking(self: Arc<Self>) {
@@ -62,12 +64,14 @@ impl Shared {
             let members = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
             // One that has been left out has no supersteps to go by, and tries until it does well.
             let is_due = if members.contains(me) { is_asked } else { waited >= SLOW_CHECK / 2 };
-            if !is_due {
-                waited = Duration::ZERO;
-            } else if runtime.now() >= next_trial {
-                waited = runtime.wait_while_computing(TRIAL_WORK).await;
-                let neighbours = members.iter().filter(|member| member.machine == me.machine).count();
-                next_trial = runtime.now() + PAUSE * (neighbours / TRIALS_AT_FULL_RATE) as u32;
+            let neighbours = members.iter().filter(|member| member.machine == me.machine).count();
+            match trial_pause(neighbours).filter(|_| is_due) {
+                None => waited = Duration::ZERO,
+                Some(pause) if runtime.now() >= next_trial => {
+                    waited = runtime.wait_while_computing(TRIAL_WORK).await;
+                    next_trial = runtime.now() + pause;
+                }
+                Some(_) => {}
             }
         }
     }
@@ -136,6 +140,11 @@ impl Shared {
     }
 }
 
+/// `None` if a machine has too many workers for each to make trials often enough to be judged by them.
+fn trial_pause(neighbours: usize) -> Option<Duration> {
+    Some(PAUSE * (neighbours / TRIALS_AT_FULL_RATE) as u32).filter(|&pause| pause <= TRIAL_PAUSE_MAX)
+}
+
 fn result(has_failed: bool) -> Duration {
     if has_failed { FAILED } else { Duration::ZERO }
 }
@@ -185,5 +194,12 @@ mod tests {
         assert_eq!(asked("aab"), "ab");
         assert_eq!(asked("aaaaaaa"), "aaaa");
         assert_eq!(asked("a"), "");
+    }
+
+    /// Ten seconds of bad results make a worker sick.
+    #[test]
+    fn however_crowded_its_machine_a_worker_is_not_judged_by_one_or_two_trials() {
+        assert!((1..=1000).filter_map(trial_pause).all(|pause| (pause + PAUSE) * 2 < Duration::from_secs(10)));
+        assert!(trial_pause(100).is_some());
     }
 }
