@@ -39,7 +39,7 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "epochs given up: a peer was silent",
         "epochs given up: superseded",
     ];
-    passes(Scenario::Storm, 1000, &reached);
+    passes(Scenario::Storm, 1250, &reached);
 }
 
 #[test]

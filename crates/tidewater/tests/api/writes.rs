@@ -138,7 +138,7 @@ async fn no_request_harms_a_gateway_or_the_graph() {
     let (pids, mut runner) =
         (|| Vec::from_iter(cluster.nodes().iter().map(|node| node.pid)), TestRunner::deterministic());
     let (before, requests) = (pids(), muddled_request());
-    for _ in 0..1500 {
+    for _ in 0..2250 {
         let (path, media_type, body) = requests.new_tree(&mut runner).unwrap().current();
         let mut reply = post(&cluster, &path, media_type, body).await;
         if reply.status == 405 {
