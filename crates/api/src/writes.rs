@@ -19,6 +19,7 @@ pub struct StoredChunk {
     pub source: tidewater_model::Source,
     /// The number of the first row. The others count up from it.
     pub seq: u64,
-    /// The checksum of the stored object.
-    pub checksum: u64,
+    /// The SHA-256 of the stored object, in hexadecimal.
+    #[schema(value_type = String)]
+    pub digest: tidewater_model::hash::Digest,
 }

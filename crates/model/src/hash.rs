@@ -1,7 +1,11 @@
 //! Hashing: what gives the same answer on every machine and in every run, and what is keyed, for tables.
 
+use std::fmt;
 use std::hash::{BuildHasher, Hasher};
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 /// SplitMix64. It is a bijection, so different inputs never draw.
 ///
@@ -45,6 +49,23 @@ pub fn below(hash: u64, count: usize) -> usize {
 /// The checksum of some bytes, continuing from `seed`.
 pub fn checksum(seed: u64, bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed)
+}
+
+/// A SHA-256. Anyone can make two things with the same [`checksum`], so what a client chooses is named by this instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "hex")] [u8; 32]);
+
+impl Digest {
+    /// The digest of some bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(Sha256::digest(bytes).into())
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
 }
 
 static TABLE_KEY: AtomicU64 = AtomicU64::new(0);

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError};
-use crate::hash::checksum;
+use crate::hash::Digest;
 use crate::{Batch, Edge, Omission, Source, SourceChange, Time};
 
-const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 1 };
+const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2 };
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 1 };
 
 /// One record of the update log.
@@ -63,8 +63,8 @@ pub struct BulkChunk {
     pub source: Source,
     /// The number of the first row. The others count up from it.
     pub seq: u64,
-    /// The checksum of the object.
-    pub checksum: u64,
+    /// The digest of the object.
+    pub digest: Digest,
     /// How many inserts it holds.
     pub rows: u64,
     /// The greatest time of an insert that is not a self-call, so that stream time is known without reading it.
@@ -76,7 +76,7 @@ impl BulkChunk {
     pub fn pack(source: Source, seq: u64, edges: &[Edge]) -> (Self, Bytes) {
         let object = CHUNK.encode(&edges);
         let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
-        (Self { source, seq, checksum: checksum(0, &object), rows: edges.len() as u64, latest }, object)
+        (Self { source, seq, digest: Digest::of(&object), rows: edges.len() as u64, latest }, object)
     }
 
     /// The numbers of its rows, unless they run out of 64 bits. A chunk in the log always has them.
@@ -84,14 +84,14 @@ impl BulkChunk {
         Some(self.seq..self.seq.checked_add(self.rows)?)
     }
 
-    /// Where the object is in the store.
+    /// Where the object is in the store. Only the same bytes have the same key, so storing one never harms another.
     pub fn key(&self) -> String {
-        format!("imports/{:016x}-{}-{:016x}", checksum(0, self.source.as_str().as_bytes()), self.seq, self.checksum)
+        format!("imports/{}", self.digest)
     }
 
     /// Checks that `object` is the one that was logged.
     pub fn check(&self, object: &[u8]) -> Result<(), FormatError> {
-        if checksum(0, object) == self.checksum { Ok(()) } else { Err(FormatError::Checksum(CHUNK.name)) }
+        if Digest::of(object) == self.digest { Ok(()) } else { Err(FormatError::Checksum(CHUNK.name)) }
     }
 
     /// Checks `object`, and reads it.
@@ -106,6 +106,7 @@ impl BulkChunk {
 mod tests {
     use super::*;
     use crate::Change;
+    use crate::hash::checksum;
 
     /// The log and its chunks cannot be made again, so a change of layout must come with a new version and a way to
     /// read the old one. Nothing else would notice a field being added or moved.
@@ -116,7 +117,25 @@ mod tests {
         let (chunk, object) = BulkChunk::pack(source.clone(), 9, &[edge]);
         let records = [Record::Batch(Batch::numbered(source, 10, changes)), Record::Bulk(chunk), Record::Advance(11)];
         let bytes = [records.map(|record| record.encode()).concat(), object.into()].concat();
-        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (1, 1, 0xFBFB_BFEE_D8B2_81B4));
+        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (2, 1, 0x2A97_2B28_EE66_DE9D));
+    }
+
+    /// Where four bytes equal those of xxh3's published key, the next four are only added up, so two such can swap.
+    #[test]
+    fn a_chunk_made_to_have_anothers_checksum_cannot_take_its_place() {
+        let [(ours, our_object), (theirs, their_object)] = [[2, 3], [3, 2]].map(|[first, second]| {
+            let crafted = CHUNK.seal(0, |bytes| {
+                bytes.push(100);
+                bytes.extend([1; 404]);
+                bytes[8..13].copy_from_slice(&[0x7C, 0x01, 0x81, 0x2C, first]);
+                bytes[72..77].copy_from_slice(&[0xDE, 0xD4, 0x6D, 0xE9, second]);
+            });
+            BulkChunk::pack(Source::new("import").unwrap(), 0, &CHUNK.decode::<Vec<Edge>>(&crafted).unwrap())
+        });
+        assert_ne!(ours.unpack(&our_object).unwrap(), theirs.unpack(&their_object).unwrap());
+        assert_eq!(checksum(0, &our_object), checksum(0, &their_object));
+        assert_ne!(ours.key(), theirs.key());
+        assert!(ours.check(&their_object).is_err());
     }
 
     #[test]

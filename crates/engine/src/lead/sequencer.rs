@@ -105,7 +105,7 @@ mod tests {
     use super::*;
 
     fn chunk(seq: u64, rows: u64) -> BulkChunk {
-        BulkChunk { source: Source::new("import").unwrap(), seq, checksum: 0, rows, latest: None }
+        BulkChunk { rows, ..BulkChunk::pack(Source::new("import").unwrap(), seq, &[]).0 }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
 use tidewater_engine::Intent;
 use tidewater_host::{Store, StoreError};
-use tidewater_model::hash::checksum;
+use tidewater_model::hash::Digest;
 use tidewater_model::{Batch, BulkChunk, Change, Record, Source, SourceChange};
 use utoipa::IntoParams;
 
@@ -140,7 +140,7 @@ pub async fn store_chunk(
     let _turn = shared.chunk_checks.acquire().await;
     let (clock, object) = (shared.clock().await?, body.bytes.clone());
     let (stored, chunk) = offload(move || {
-        let stored = StoredChunk { source, seq, checksum: checksum(0, &object) };
+        let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
         describe(&stored, &object, clock).map(|chunk| (stored, chunk))
     })
     .await??;
@@ -189,7 +189,7 @@ pub async fn log_chunk(
 
 /// Enough of a chunk's record to find its object and unpack it.
 fn unexamined(stored: &StoredChunk) -> BulkChunk {
-    BulkChunk { source: stored.source.clone(), seq: stored.seq, checksum: stored.checksum, rows: 0, latest: None }
+    BulkChunk { source: stored.source.clone(), seq: stored.seq, digest: stored.digest, rows: 0, latest: None }
 }
 
 /// A chunk's record, worked out from its object and not taken from the client.

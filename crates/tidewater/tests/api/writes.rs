@@ -62,7 +62,7 @@ async fn only_a_sound_chunk_that_is_in_the_store_can_be_logged() {
     let pack = |weight, time| BulkChunk::pack(source.clone(), 0, &[Edge { src: 1, dst: 2, weight, time }]);
     for (chunk, object) in [pack(0, 50), pack(1, u32::MAX)] {
         assert!(client.store_chunk(&chunk, object).await.is_err());
-        let stored = StoredChunk { source: source.clone(), seq: 0, checksum: chunk.checksum };
+        let stored = StoredChunk { source: source.clone(), seq: 0, digest: chunk.digest };
         assert!(client.log_chunk(&stored).await.unwrap_err().to_string().contains("store it first"));
     }
 
