@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::{Intent, Reader, SourceBudgets, SourceFigures, Verdict};
+use tidewater_engine::{Epoch, Intent, Reader, SourceBudgets, SourceFigures, Verdict};
 use tidewater_host::Log;
-use tidewater_model::hash::checksum;
+use tidewater_model::hash::Digest;
 use tidewater_model::{Record, Source, SourceChange, Superstep};
 
 use crate::refusal::Refusal;
@@ -51,9 +51,16 @@ enum Opinion {
 }
 
 /// The source under which ids are reserved for the token of this name.
-pub fn reserved_source(token: Option<&str>) -> Source {
-    let name = format!("{RESERVED_PREFIX}{:016x}", checksum(0, token.unwrap_or_default().as_bytes()));
+///
+/// Reserved ids follow from positions, which a restored cluster uses again. But it does so in epochs of its own.
+pub fn reserved_source(token: Option<&str>, epoch: &Epoch) -> Source {
+    // The nonce itself would give away the secret by which vertices are placed.
+    let name = format!("{}{:.16}", reserved_prefix(token), Digest::of(&epoch.nonce.to_le_bytes()));
     Source::new(name).expect("the name is short and plain")
+}
+
+fn reserved_prefix(token: Option<&str>) -> String {
+    format!("{RESERVED_PREFIX}{:.16}:", Digest::of(token.unwrap_or_default().as_bytes()))
 }
 
 impl Permits {
@@ -68,9 +75,9 @@ impl Permits {
         if opinion == Opinion::Permitted {
             return Ok(());
         }
-        let is_squatted = |source: &Source| {
-            source.as_str().starts_with(RESERVED_PREFIX) && *source != reserved_source(intent.token())
-        };
+        let own = reserved_prefix(intent.token());
+        let is_squatted =
+            |source: &Source| source.as_str().starts_with(RESERVED_PREFIX) && !source.as_str().starts_with(&own);
         if let Some((source, _)) = intent.sources().find(|(source, _)| is_squatted(source)) {
             return Err(foreign(source));
         }

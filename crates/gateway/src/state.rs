@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::Wanted;
 use tidewater_engine::{
-    self as engine, Answer, ControlError, Health, Intent, Monitor, Present, ReadError, Reader, SharedStore, Summary,
+    self as engine, Answer, ControlError, Epoch, Health, Intent, Monitor, Present, ReadError, Reader, SharedStore,
+    Summary,
 };
 use tidewater_host::Host;
 use tokio::sync::{Semaphore, SetOnce};
@@ -157,6 +158,15 @@ impl Shared {
     /// The newest epoch, whether or not it has completed a superstep.
     pub fn claimed_epoch(&self) -> u64 {
         self.reader.get().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
+    }
+
+    /// The newest epoch, once this gateway has seen a superstep. Until then it could be one that came with a cold copy.
+    pub async fn started_epoch(&self) -> Result<Arc<Epoch>, Refusal> {
+        if self.latest().is_none() {
+            self.figures().await?;
+        }
+        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.epoch.clone());
+        epoch.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
     }
 
     /// The reader, if it has connected yet.

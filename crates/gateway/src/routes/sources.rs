@@ -70,7 +70,7 @@ pub async fn close(
 
 /// Get ids that nothing else has had
 ///
-/// For a writer that keeps no count of its own. However often it asks, it uses up one source, and no gaps.
+/// For a writer that keeps no count of its own. However often it asks, it uses up one source in each epoch, and no gaps.
 #[utoipa::path(post, path = "/v1/sources/reserve", tag = "Writes", request_body = IdsWanted,
     responses((status = OK, description = "The ids", body = ReservedIds)),
 )]
@@ -85,7 +85,7 @@ pub async fn reserve(
         let detail = format!("`count` must be from 1 to {RESERVED_IDS_MAX}");
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    let source = reserved_source(caller.name.as_deref());
+    let source = reserved_source(caller.name.as_deref(), &*shared.started_epoch().await?);
     // A reservation opens one gap, as an id above all others does.
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
     let logged = change_source(&shared, intent, SourceChange::Reserve { source: source.clone(), count }).await?;

@@ -49,6 +49,29 @@ async fn a_backup_of_a_running_cluster_restores_its_graph_and_the_ids_that_it_ha
     run(&new, &["verify"]).unwrap();
 }
 
+/// Both clusters have the same log up to here, and so give the next reservation the same position.
+async fn assert_reservations_do_not_collide(old: Cluster, new: &Cluster) {
+    let outliving = old.client().reserve(1).await.unwrap();
+    drop(old);
+    let fresh = new.client().reserve(1).await.unwrap();
+    let mut position = 0;
+    for (ids, src) in [(fresh, 40), (outliving, 41)] {
+        let batch = Batch::numbered(ids.source, ids.first_seq, [insert(src, 42, 1, 60)]);
+        position = new.client().write(&batch).await.unwrap();
+    }
+    await_position(new, position).await;
+    assert_eq!(edges(new).await.iter().filter(|edge| edge[1] == 42).count(), 2);
+}
+
+#[tokio::test]
+async fn ids_reserved_after_a_backup_are_not_given_out_again() {
+    let (old, new) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    apply(&old, "a", &test_vector()).await;
+    run(&old, &["backup", "--out", "backup"]).unwrap();
+    restore(&new, &old.dir().join("backup")).unwrap();
+    assert_reservations_do_not_collide(old, &new).await;
+}
+
 #[tokio::test]
 async fn a_download_of_the_log_outlasts_its_gateway() {
     // Far more than the sockets hold.
@@ -103,8 +126,14 @@ async fn a_cold_copy_resumes_somewhere_else() {
         fs::remove_dir_all(new.dir().join(folder)).unwrap();
     }
     assert!(Command::new("cp").arg("-a").arg(old.dir().join("data")).arg(new.dir()).status().unwrap().success());
-    drop(old);
+    let aside = new.dir().join("aside");
+    fs::rename(old.dir().join("data"), &aside).unwrap();
     new.resume(&OPTIONS);
     apply(&new, "a", &test_vector()).await;
     assert_eq!(edges(&new).await, expected);
+
+    fs::rename(aside, old.dir().join("data")).unwrap();
+    old.resume(&OPTIONS);
+    apply(&old, "a", &test_vector()).await;
+    assert_reservations_do_not_collide(old, &new).await;
 }
