@@ -39,16 +39,31 @@ Without tokens there is no owner to settle, so a gateway takes new sources unask
 `tidewater flag`, the console and the Python client made up a source for every run, which a budget of sources turns into a date of failure.
 Random ids under one source would use up its gaps instead, and ids from the clock would need closing by age. Now they reserve ids.
 The block follows from the position of the reservation, so the gateway need not wait for the lead, and the fold marks
-everything between two blocks as seen. It costs such a write one more append. **Positions must never start again** for this to hold, in a restore too.
+everything between two blocks as seen. It costs such a write one more append.
+
+A restore uses positions again, so at first it gave the same ids out twice, and the second writer's updates were skipped. The source's
+name now has a digest of the epoch's nonce. An identity for the whole cluster would take fewer sources, but a cold copy keeps it, and
+goes back in the same way. One for each run of a gateway would take more. The price is a source for each token in each epoch
+in which it reserves: at ten recoveries a day, the default budget lasts 27 years.
 
 Imports are the exception. To know a file again however late, something must be kept for each file, so each takes one source of
 the 100,000. Its name holds the hash of the first row, the number of rows and the hash of them all, so the list of sources shows whether a
 file is an earlier one that has grown, with no other state.
 
+A chunk's key in the store used to rest on a 64-bit xxh3. Swapping two bytes of a crafted chunk keeps that, as a test shows, so one writer could
+have replaced another's acknowledged rows. The key is now the SHA-256 of the chunk. Refusing to overwrite would have needed a
+conditional write from every store, and a lost object could still have been replaced by a forged one.
+
 ## The feed
 
-It closes below the first call that it is about to write, when it meets a partition and after each 1,000 gaps. That gives up
-a convenience: a new consumer group used to pick up what a wrong mapping had turned away, and now the dead letters must be fed instead.
+At first it resumed from its group's offsets, and closed everything below them. After a restore, that closed for good the ids that the
+backup lacked. Now it resumes from each partition's lowest open id, and closes only as far as it has read. The highest id seen would
+save reading a few records again, but hides a hole below it, such as a feed leaves if it runs on into a restored cluster. So that little is read again,
+it closes every ten seconds as well as after 1,000 gaps, and goes back instead if the cluster lacks ids that it had acknowledged.
+Closing gives up a convenience: what a wrong mapping turned away must be fed from the dead letters.
+
+It claims every partition's source when it starts. Owning a whole prefix would cover future partitions too, but is a second kind of
+ownership, and an admin can already hand over a source that does not exist yet.
 
 The least budget was 1,000 at first, and the feed's test stopped with a 422. A feed had been killed with 1,099 gaps above its last
 committed offset. Its successor could close only below that offset, and its first batch opened more. One feed leaves at most its own

@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
+use rdkafka::consumer::{CommitMode, Consumer, DefaultConsumerContext, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
 use rdkafka::util::Timeout;
@@ -45,7 +45,7 @@ impl AlertFeed {
     /// Goes on through any outage of either side. A new group starts at the present.
     pub async fn run(&self, client: &Client) -> Result<Infallible, Error> {
         self.kafka.provide(&self.topic).await?;
-        let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group)?);
+        let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group, DefaultConsumerContext)?);
         let after = match insist(|| self.place(&group)).await? {
             Some(superstep) => superstep,
             None => persist(|| client.status(Wanted::LATEST)).await?.superstep,

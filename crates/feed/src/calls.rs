@@ -1,25 +1,38 @@
 //! Call records from a topic, each applied exactly once.
 //!
 //! A record's id is its partition and offset, so whoever reads it again, after a crash or a rebalance, sends an update
-//! that the cluster has seen. The group's offsets only save work.
+//! that the cluster has seen. The cluster also says where to resume, since after a restore the group is ahead of it.
+//! The group only shares out the partitions, and shows how far behind the feed is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::fmt::Display;
+use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Source, Update};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep_until};
 
 use crate::dead_letters::DeadLetters;
-use crate::gaps::Gaps;
-use crate::kafka::is_lasting;
+use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lasting};
 use crate::mapping::Flaw;
+use crate::progress::Progress;
 use crate::{Error, Kafka, Mapping, persist};
+
+/// A successor reads again from the first gap, so even a single one must not stay open for long.
+const CLOSE_EVERY: Duration = Duration::from_secs(10);
+const SEEK_PAUSE: Duration = Duration::from_millis(100);
+const CLOSINGS_AT_ONCE: usize = 16;
+
+/// The partitions that a feed has.
+type Partitions = BTreeMap<i32, Progress>;
 
 /// A feed of one topic. Several with the same group share its partitions.
 pub struct CallFeed {
@@ -40,34 +53,129 @@ pub struct CallFeed {
 impl CallFeed {
     /// Goes on through any outage of either side.
     pub async fn run(&self, client: &Client) -> Result<Infallible, Error> {
-        self.check()?;
+        let count = self.check()?;
+        // This closes nothing, but claims the sources, so that no other token can use up a quiet partition's ids.
+        self.close(client, (0..).take(count).map(|partition| (partition, 0)).collect()).await?;
         let mut dead_letters = DeadLetters::open(&self.kafka, &self.dead_letters).await?;
-        let consumer = self.kafka.consumer(&self.group)?;
+        let (notifier, mut rebalances) = watch::channel(());
+        let consumer = self.kafka.consumer(&self.group, Rebalances(notifier))?;
         consumer.subscribe(&[&self.topic])?;
         tracing::info!("following {} in the group {}", self.topic, self.group);
 
         let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
         let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
-        let mut gaps = Gaps::default();
-        while let Some(arrived) = arrivals.next().await {
-            let records = sift(arrived)?;
-            let (mut calls, mut flawed) = (Vec::new(), Vec::new());
-            for record in &records {
-                match self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
-                    Ok(call) => calls.push((record, call)),
-                    Err(flaw) => flawed.push((record, flaw)),
+        let (mut resumed, mut due) = (Some(Partitions::new()), Instant::now() + CLOSE_EVERY);
+        loop {
+            let (mut records, mut is_rebalanced) = (Vec::new(), false);
+            tokio::select! {
+                arrived = arrivals.next() => {
+                    records = sift(arrived.ok_or_else(|| Error::Kafka("the consumer has closed".into()))?)?;
                 }
+                _ = rebalances.changed() => is_rebalanced = true,
+                () = sleep_until(due) => {}
             }
-            flawed.extend(self.write(client, calls, &mut gaps).await?.into_iter().map(|record| (record, Flaw::Early)));
-            dead_letters.send(&flawed).await;
+            is_rebalanced |= rebalances.borrow_and_update().has_changed();
+            let Some(partitions) = resumed.as_mut().filter(|_| !is_rebalanced) else {
+                // Whatever has arrived came from the group's offsets, and will come again if it is needed.
+                resumed = self.resume(client, &consumer).await?;
+                due = Instant::now() + SEEK_PAUSE;
+                continue;
+            };
+            self.apply(client, &records, &mut dead_letters, partitions).await?;
             if let Err(error) = self.commit(&consumer, &records) {
-                tracing::debug!("could not commit, so some records may be sent again: {error}");
+                tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
+            }
+            if Instant::now() >= due || partitions.values().any(Progress::has_many_gaps) {
+                resumed = self.close_gaps(client, std::mem::take(partitions)).await?;
+                due = Instant::now() + if resumed.is_some() { CLOSE_EVERY } else { SEEK_PAUSE };
             }
         }
-        Err(Error::Kafka("the consumer has closed".into()))
     }
 
-    fn check(&self) -> Result<(), Error> {
+    /// Moves to the lowest open id of each partition that the consumer has, unless it is not ready to be moved.
+    async fn resume(
+        &self,
+        client: &Client,
+        consumer: &StreamConsumer<Rebalances>,
+    ) -> Result<Option<Partitions>, Error> {
+        let assigned = Vec::from_iter(consumer.assignment()?.elements().iter().map(|element| element.partition()));
+        let (topic, mut partitions) = (&self.topic, Partitions::new());
+        for (partition, lowest_open) in self.lowest_open(client, assigned).await? {
+            let (first, end) = insist(|| consumer.fetch_watermarks(topic, partition, QUESTION_LIMIT)).await?;
+            let wanted = i64::try_from(lowest_open).unwrap_or(i64::MAX);
+            let start = Offset::Offset(wanted.min(end).max(first));
+            if let Err(error) = block_in_place(|| consumer.seek(topic, partition, start, QUESTION_LIMIT)) {
+                tracing::debug!("cannot yet move in partition {partition}: {error}");
+                return Ok(None);
+            }
+            if wanted < first {
+                tracing::error!(
+                    "the cluster needs partition {partition} of {topic} from offset {wanted}, but Kafka has deleted \
+                     all below {first}. Any calls in between that the cluster lacks are lost"
+                );
+            } else if wanted > end {
+                tracing::error!(
+                    "partition {partition} of {topic} ends at offset {end}, but all ids below {wanted} are used, so \
+                     records will be skipped. If the topic was made anew, give it a new --source"
+                );
+            }
+            partitions.insert(partition, Progress::starting_at(lowest_open));
+        }
+        Ok(Some(partitions))
+    }
+
+    /// Gives the partitions back, unless the cluster has lost some of their calls, which must then be read again.
+    async fn close_gaps(&self, client: &Client, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
+        let mut closings = Vec::new();
+        let open = self.lowest_open(client, partitions.keys().copied().collect()).await?;
+        for (progress, (partition, lowest_open)) in partitions.values_mut().zip(open) {
+            if progress.is_undone(lowest_open) {
+                tracing::warn!("the cluster has gone back to offset {lowest_open} of partition {partition}");
+                return Ok(None);
+            }
+            closings.extend(progress.close(lowest_open).map(|below| (partition, below)));
+        }
+        self.close(client, closings).await?;
+        Ok(Some(partitions))
+    }
+
+    /// Each of these partitions, with the lowest of its ids that would be new.
+    async fn lowest_open(&self, client: &Client, partitions: Vec<i32>) -> Result<Vec<(i32, u64)>, Error> {
+        let prefix = self.source_of("")?;
+        let listed = persist(|| client.sources(Some(prefix.clone()), 0)).await?;
+        let open = BTreeMap::from_iter(listed.into_iter().map(|it| (it.source, it.lowest_open.unwrap_or(u64::MAX))));
+        let of = |partition| Ok((partition, open.get(&self.source_of(partition)?).copied().unwrap_or(0)));
+        partitions.into_iter().map(of).collect()
+    }
+
+    /// Writes each record, or sets it aside.
+    async fn apply(
+        &self,
+        client: &Client,
+        records: &[OwnedMessage],
+        dead_letters: &mut DeadLetters,
+        partitions: &mut Partitions,
+    ) -> Result<(), Error> {
+        let (mut calls, mut flawed) = (Vec::new(), Vec::new());
+        for record in records {
+            match self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
+                Ok(call) => calls.push((record, call)),
+                Err(flaw) => flawed.push((record, flaw)),
+            }
+        }
+        flawed.extend(self.write(client, calls).await?.into_iter().map(|record| (record, Flaw::Early)));
+        dead_letters.send(&flawed).await;
+        let id = |record: &OwnedMessage| (record.partition(), record.offset().cast_unsigned());
+        let set_aside = BTreeSet::from_iter(flawed.iter().map(|(record, _)| id(record)));
+        for (partition, offset) in records.iter().map(id) {
+            let progress = partitions.get_mut(&partition).expect("records come only from assigned partitions");
+            progress.note(offset, !set_aside.contains(&(partition, offset)));
+        }
+        Ok(())
+    }
+
+    /// Returns how many partitions the topic has.
+    fn check(&self) -> Result<usize, Error> {
         self.source_of(i32::MAX)?;
         if let Some(field) = self.mapping.unknown_field() {
             return Err(Error::Setup(format!("`{field}` is not one of the columns")));
@@ -76,19 +184,23 @@ impl CallFeed {
             return Err(Error::Setup("dead letters need a topic of their own".into()));
         }
         let missing = || Error::Setup(format!("{} has no topic {}", self.kafka.0.brokers, self.topic));
-        self.kafka.partitions(&self.topic)?.map(drop).ok_or_else(missing)
+        self.kafka.partitions(&self.topic)?.ok_or_else(missing)
     }
 
-    fn source_of(&self, partition: i32) -> Result<Source, Error> {
+    fn source_of(&self, partition: impl Display) -> Result<Source, Error> {
         let unfit =
             |_| Error::Setup("give the topic a source name of at most 47 letters, digits, dots or dashes".into());
         Source::new(format!("kafka:{}:{partition}", self.source)).map_err(unfit)
     }
 
-    async fn close(&self, client: &Client, partition: i32, below: i64) -> Result<(), Error> {
-        let source = self.source_of(partition)?;
-        persist(|| client.close(source.clone(), below.cast_unsigned())).await?;
-        Ok(())
+    /// Closes each of these partitions below an id.
+    async fn close(&self, client: &Client, closings: Vec<(i32, u64)>) -> Result<(), Error> {
+        let close = |(partition, below)| async move {
+            let source = self.source_of(partition)?;
+            persist(|| client.close(source.clone(), below)).await?;
+            Ok(())
+        };
+        stream::iter(closings).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, close).await
     }
 
     /// Returns the records that the cluster will not take. All that it can object to in one call is a time too far
@@ -97,10 +209,7 @@ impl CallFeed {
         &self,
         client: &Client,
         mut calls: Vec<(&'a OwnedMessage, Edge)>,
-        gaps: &mut Gaps,
     ) -> Result<Vec<&'a OwnedMessage>, Error> {
-        let due = gaps.due(calls.iter().map(|(record, _)| (record.partition(), record.offset())));
-        try_join_all(due.into_iter().map(|(partition, offset)| self.close(client, partition, offset))).await?;
         let mut refused = Vec::new();
         while !calls.is_empty() {
             let batch = self.batch(&calls)?;
@@ -109,7 +218,6 @@ impl CallFeed {
             let &(_, early) = row.and_then(|row| calls.get(row.checked_sub(1)?)).ok_or(error)?;
             refused.extend(calls.extract_if(.., |(_, call)| call.time >= early.time).map(|(record, _)| record));
         }
-        calls.iter().for_each(|(record, _)| gaps.note_written(record.partition(), record.offset()));
         Ok(refused)
     }
 
@@ -126,7 +234,10 @@ impl CallFeed {
         Ok(batch)
     }
 
-    fn commit(&self, consumer: &StreamConsumer, records: &[OwnedMessage]) -> Result<(), KafkaError> {
+    fn commit(&self, consumer: &StreamConsumer<Rebalances>, records: &[OwnedMessage]) -> Result<(), KafkaError> {
+        if records.is_empty() {
+            return Ok(());
+        }
         let last_offsets: BTreeMap<_, _> = records.iter().map(|record| (record.partition(), record.offset())).collect();
         let mut next_offsets = TopicPartitionList::new();
         for (partition, last) in last_offsets {

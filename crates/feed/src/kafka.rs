@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::{Client, DefaultClientContext};
-use rdkafka::consumer::{Consumer, StreamConsumer};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
 use tidewater_storage::kafka::{KafkaSpec, roam};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::Error;
@@ -25,11 +26,15 @@ const BROKERS_CHOICE: i32 = -1;
 pub struct Kafka(pub KafkaSpec);
 
 impl Kafka {
-    pub(crate) fn consumer(&self, group: &str) -> Result<Arc<StreamConsumer>, Error> {
+    pub(crate) fn consumer<C: ConsumerContext + 'static>(
+        &self,
+        group: &str,
+        context: C,
+    ) -> Result<Arc<StreamConsumer<C>>, Error> {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
-        let tuned = [("session.timeout.ms", "10000"), ("auto.offset.reset", "earliest"), ("check.crcs", "true")];
-        let config = self.config(&tuned, &[("group.id", group), ("enable.auto.commit", "false")]);
-        Ok(roaming(config.create()?, StreamConsumer::client))
+        let tuned = [("session.timeout.ms", "10000"), ("check.crcs", "true")];
+        let fixed = [("group.id", group), ("enable.auto.commit", "false"), ("auto.offset.reset", "earliest")];
+        Ok(roaming(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.
@@ -78,6 +83,17 @@ impl Kafka {
             ("metadata.max.age.ms", "60000"),
         ];
         self.0.layered_config(&[&common, tuned].concat(), fixed)
+    }
+}
+
+/// Tells of each change in the partitions that a consumer has. That happens only while its stream is being polled.
+pub(crate) struct Rebalances(pub(crate) watch::Sender<()>);
+
+impl ClientContext for Rebalances {}
+
+impl ConsumerContext for Rebalances {
+    fn post_rebalance(&self, _: &BaseConsumer<Self>, _: &Rebalance<'_>) {
+        self.0.send_replace(());
     }
 }
 

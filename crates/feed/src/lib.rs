@@ -1,14 +1,14 @@
 //! Feeds between a cluster and its users' own Kafka topics: call records in, and alerts out.
 //!
-//! A feed is an ordinary client of the gateways, and keeps its place in a Kafka consumer group. It moves that place
-//! only once the other side has acknowledged everything before it, so a feed may be killed at any moment.
+//! A feed is an ordinary client of the gateways. Its place is kept outside it, and moves only once the other side has
+//! acknowledged everything before it, so a feed may be killed at any moment.
 
 mod alerts;
 mod calls;
 mod dead_letters;
-mod gaps;
 mod kafka;
 mod mapping;
+mod progress;
 
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;

@@ -142,13 +142,15 @@ async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn feeds_carry_calls_in_and_alerts_out() {
     let kafka = Kafka::start();
-    for (topic, partitions) in [("calls", PARTITIONS), ("lines", PARTITIONS), ("gappy", PARTITIONS), ("alerts", 1)] {
-        kafka.create(topic, partitions).await;
+    for topic in ["calls", "lines", "gappy", "restored"] {
+        kafka.create(topic, PARTITIONS).await;
     }
+    kafka.create("alerts", 1).await;
     tokio::join!(
         each_call_applies_once(&kafka),
         bad_records_are_set_aside(&kafka),
         gaps_are_closed(&kafka),
+        what_a_backup_lacks_is_read_again(&kafka),
         no_alert_is_missed(&kafka)
     );
 }
@@ -170,7 +172,7 @@ async fn each_call_applies_once(kafka: &Kafka) {
     kafka.send("calls", "snappy", calls(60_000..80_000)).await;
     assert_eq!(await_calls(&cluster, 80_000).await, 80_000);
 
-    // Another group reads everything again. The last record of each partition shows when it has.
+    // Another group has no offsets, and still applies nothing twice.
     drop(successor);
     let mut second = feed("second");
     kafka.send("calls", "gzip", calls(80_000..81_000)).await;
@@ -230,6 +232,27 @@ async fn gaps_are_closed(kafka: &Kafka) {
     }
     let sources = cluster.client().sources(None, 0).await.unwrap();
     assert!(sources.iter().all(|source| source.gaps < 3_000), "{sources:?}");
+}
+
+async fn what_a_backup_lacks_is_read_again(kafka: &Kafka) {
+    let (old, new) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    let feed = |cluster| kafka.feed(cluster, "calls --topic restored --src from.number --dst to");
+    let mut first = feed(&old);
+    kafka.send("restored", "none", calls(0..1)).await;
+    await_calls(&old, 1).await;
+    let claimed = old.client().sources(None, 0).await.unwrap().len();
+    run(&old, &["backup", "--out", "backup"]).unwrap();
+    for total in [301, 601] {
+        kafka.send("restored", "none", calls(total - 300..total)).await;
+        await_calls(&old, total).await;
+    }
+    assert!(first.stop().success());
+
+    run(&new, &["restore", old.dir().join("backup").to_str().unwrap(), "--config", "tidewater.toml"]).unwrap();
+    // The group is at the end of the topic, and nothing more comes.
+    let _second = feed(&new);
+    assert_eq!(await_calls(&new, 601).await, 601);
+    assert_eq!(claimed, PARTITIONS as usize, "even partitions without records are claimed");
 }
 
 async fn no_alert_is_missed(kafka: &Kafka) {
