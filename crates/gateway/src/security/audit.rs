@@ -234,4 +234,15 @@ mod tests {
         assert_eq!(Policy::of("/v1/new", Role::Writer), Policy::Counted);
         assert_eq!(Policy::of("/v1/new", Role::Admin), Policy::Each);
     }
+
+    #[tokio::test]
+    async fn a_file_that_is_renamed_keeps_its_lines_and_a_new_one_takes_the_rest() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, rotated] = ["audit.log", "audit.log.1"].map(|name| folder.path().join(name));
+        let audit = Audit::open(&path).unwrap();
+        assert!(audit.append(b"before\n".into()).await.is_ok());
+        std::fs::rename(&path, &rotated).unwrap();
+        assert!(audit.append(b"after\n".into()).await.is_ok());
+        assert_eq!([rotated, path].map(|file| std::fs::read_to_string(file).unwrap()), ["before\n", "after\n"]);
+    }
 }

@@ -12,7 +12,7 @@ use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Node, Phase, Roster, Running, process};
+use super::{Node, Phase, Roster, Running, process, rotation};
 use crate::fatal::{self, Fatal, fatal};
 
 /// The pause before a restart doubles from the first of these to the second, while a node keeps dying young.
@@ -35,10 +35,12 @@ impl Keeper {
     pub async fn run(mut self) -> Result<()> {
         let mut child = None;
         let mut phase = self.phase.clone();
+        let rotating = rotation::keep_rotating(self.node.output.clone());
         tokio::select! {
             biased;
             _ = phase.wait_for(|&phase| phase == Phase::Stopping) => {}
             error = self.keep_running(&mut child) => return Err(error),
+            never = rotating => match never {},
         }
         if let Some(child) = child {
             process::stop(child).await;

@@ -3,6 +3,7 @@
 mod fence;
 mod keeper;
 mod process;
+mod rotation;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -25,7 +26,7 @@ pub struct Node {
     pub role: &'static str,
     /// Its own disk, made anew before each start if it has gone.
     pub dir: PathBuf,
-    /// The file that its output is appended to. With none it shares the supervisor's.
+    /// The file that its output is appended to, which is rotated. With none it shares the supervisor's.
     pub output: Option<PathBuf>,
     /// What to run.
     pub launch: Box<dyn Fn() -> Command + Send>,

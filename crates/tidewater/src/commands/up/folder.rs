@@ -5,7 +5,7 @@
 //! | `data/` | What cannot be replaced: the local log, the checkpoints and the gateways' audit logs |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the ledger of who they are |
 //! | `nodes/NAME/` | One node's own disk |
-//! | `logs/NAME.log` | What that node printed |
+//! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |
 //! | `tidewater.toml` | The settings that the nodes run with, rewritten at each start |
 //! | `cluster.json` | The gateways and the processes: only a report |
 
