@@ -2,6 +2,7 @@
 
 import tempfile
 import unittest
+from itertools import count
 from pathlib import Path
 
 from blackbox.check import judge
@@ -30,6 +31,42 @@ class Checks(unittest.TestCase):
 
     def test_an_honest_record_passes_every_check(self):
         self.assertCountEqual(self.found().judged, CHECKS)
+
+    def expire_everything(self, detail="memory is full", seconds=300, present=5000):
+        """A write is refused for some seconds, after which all calls are gone."""
+        record = self.record
+        self.events["settings"]["boot"] = present
+        self.events["refused"] = record.batch("refused", [["u", 0, "insert", 7, 7, 1, 1000]])
+        times = {"start": 100, "end": 100 + seconds}
+        record.exchange("full", "write", batch="refused", status=429, media=PROBLEM, body={"detail": detail}, **times)
+        self.events["full"]["retry_after"] = "1"
+        record.clock = count(1000)
+        record.graph.advance(1200)
+        record.log("nothing", [])
+        record.read("expired", "subscriber", id=20)
+
+    def contents_are_right(self):
+        with tempfile.TemporaryDirectory() as folder:
+            self.record.save(Path(folder, "record"))
+            return "scores" not in judge(History(Path(folder, "record")), 1).violations
+
+    def test_full_memory_may_move_the_window(self):
+        self.expire_everything()
+        self.assertTrue(self.contents_are_right())
+
+    def test_a_window_that_moves_without_full_memory_too_fast_or_past_the_present(self):
+        for lie in {"detail": "too far behind"}, {"seconds": 1}, {"present": 600}:
+            with self.subTest(lie):
+                self.setUp()
+                self.expire_everything(**lie)
+                self.assertFalse(self.contents_are_right())
+
+    def test_a_window_that_moves_back(self):
+        self.expire_everything()
+        self.record.log("later", [])
+        body = Honest().answers.subscriber(id=20) | self.record.tags()
+        self.record.stamped("back", "subscriber", {"id": 20}, body=body)
+        self.assertFalse(self.contents_are_right())
 
     def test_a_position_that_does_not_rise(self):
         self.events["again"] = self.events["calls taken"] | {"start": 1000, "end": 1001}

@@ -18,6 +18,7 @@ class Entry:
     earliest: float  # it is in no cutoff below this
     latest: float  # and in every cutoff from this on
     whole: bool  # an import is not: it takes several records
+    sent: float  # when it was first sent
 
 
 def entries(history):
@@ -40,7 +41,7 @@ def entries(history):
         rows = batch["rows"]
         if batch["whole"]:
             rows = list(_first_of_each_id(rows, seen))
-        found.append(Entry(rows, earliest, latest, batch["whole"]))
+        found.append(Entry(rows, earliest, latest, batch["whole"], writes[0]["start"]))
     return sorted(found, key=lambda entry: entry.latest)
 
 

@@ -1,17 +1,20 @@
 """Replays what the clients sent, and judges every answer at the cutoff that it names.
 
-Where answers to writes were lost, a cutoff has a few possible graphs. One of them must explain all of its answers, and
-must hold whatever an earlier cutoff has already been shown to hold. Stretches of cutoffs are judged side by side.
+Where answers to writes were lost, or full memory may have moved stream time, a cutoff has a few possible graphs. One of
+them must explain all of its answers, and must hold whatever an earlier cutoff has already been shown to hold. Stretches
+of cutoffs are judged side by side.
 """
 
 import multiprocessing
 from collections import defaultdict, deque
 from itertools import combinations
+from math import inf
 
 from ..model.answers import Answers
 from ..model.graph import Graph
 from ..model.scoring import Scores, mix
 from . import contents, log
+from .advance import Advance
 from .protocol import stamps
 from .verdict import Verdict
 
@@ -52,6 +55,7 @@ class Replay:
         self.history = history
         self.graph = Graph(history.settings["window"])
         self.scores = Scores(self.graph)
+        self.advance = Advance(history, entries)
         self.waiting = deque(entries)
         self.uncertain = [entry for entry in entries if entry.earliest < entry.latest]
         self.possible = [set()]  # which uncertain entries the last cutoff may have held
@@ -66,21 +70,31 @@ class Replay:
             if not all(entry.whole for entry in in_doubt):
                 verdict.notes["Answers from the middle of an import, whose contents are not judged"] += len(events)
                 continue
-            trials = [(held, *self._try(held, events)) for held in self._choices(in_doubt)]
+            by_time = self._trials(cutoff, in_doubt, events)
+            trials = [trial for of_time in by_time.values() for trial in of_time]
             passed = [trial for trial in trials if not trial[1].violations]
+            if passed:
+                self.graph.advance(min(t for t, of_time in by_time.items() if any(it in passed for it in of_time)))
             verdict.merge(min((found for _, found, _ in trials), key=lambda it: sum(map(len, it.violations.values()))))
             verdict.notes["Cutoffs judged"] += 1
             verdict.notes["Those with a lost answer in doubt"] += bool(in_doubt)
-            self.possible = [held for held, _, _ in passed or trials]
+            self.possible = {frozenset(held) for held, _, _ in passed or trials}
             alarming[cutoff] = {digest for _, _, digest in passed or trials}
         return verdict, alarming
+
+    def _trials(self, cutoff, in_doubt, events):
+        """For each stream time that the cutoff may have, how each choice of entries fares."""
+        seen, earliest = min(event.get("end", inf) for event in events), self.graph.stream_time
+        times = range(earliest, max(earliest, self.advance.time_max(cutoff, seen)) + 1)
+        choices = self._choices(in_doubt)
+        return {time: [(held, *self._try(held, time, events)) for held in choices] for time in times}
 
     def _choices(self, in_doubt):
         subsets = (set(held) for size in range(len(in_doubt) + 1) for held in combinations(in_doubt, size))
         return [held for held in subsets if any(before & in_doubt <= held for before in self.possible)]
 
-    def _try(self, held, events):
-        with self.graph.trying([row for entry in held for row in entry.rows]):
+    def _try(self, held, time, events):
+        with self.graph.trying([row for entry in held for row in entry.rows], time):
             self.scores.refresh()
             for vertex in self.scores.rescored:
                 if (self.scores.score.get(vertex, 0) >= self.history.settings["threshold"]) != (vertex in self.above):

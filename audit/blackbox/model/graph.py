@@ -32,8 +32,9 @@ class Graph:
                 self._set_flag(src, op == "flag")
 
     @contextmanager
-    def trying(self, rows):
+    def trying(self, rows, time=0):
         stream_time, self._undo = self.stream_time, []
+        self.advance(time)
         self.apply(rows)
         undo, self._undo = self._undo, None
         yield
@@ -48,6 +49,9 @@ class Graph:
         if end > self.stream_time:
             calls = self._calls.get((src, dst), {})
             self._set_calls((src, dst), calls | {end: calls.get(end, 0) + weight})
+        self.advance(time)
+
+    def advance(self, time):
         if time > self.stream_time:
             self.stream_time = time
             self._end_calls()

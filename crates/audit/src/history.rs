@@ -12,7 +12,7 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Batch, Edge, VertexId};
+use tidewater_model::{Batch, Edge, Time, VertexId};
 
 /// Microseconds since the recorder started, by its own steady clock.
 pub type Micros = u64;
@@ -30,6 +30,8 @@ pub enum Event {
     Start {
         gateways: Vec<String>,
         window: Option<u32>,
+        /// By the recorder's clock.
+        unix_time: Time,
         cutoff: u64,
         edges: Vec<Edge>,
         flagged: Vec<VertexId>,
@@ -39,6 +41,10 @@ pub enum Event {
         name: BatchName,
         at: Micros,
         batch: Batch,
+    },
+    /// It was refused for want of memory. This is told at once, since its writer may not be done for a long time.
+    MemoryFull {
+        name: BatchName,
     },
     /// Its writer is done with it: it was acknowledged, or the recording ended.
     Sent {
@@ -190,6 +196,13 @@ pub struct Crossing {
     pub id: VertexId,
     pub score: u64,
     pub previous_score: u64,
+}
+
+impl Attempt {
+    /// Whether it was refused for want of memory.
+    pub fn found_memory_full(&self) -> bool {
+        matches!(&self.position, Err(Failure::Refused { status: 429, body, .. }) if body.contains("memory"))
+    }
 }
 
 impl Notice {

@@ -17,6 +17,7 @@ fn broken(first_attempt: Failure, weights: &[(u64, u32)]) -> Vec<Check> {
     judge.observe(Event::Start {
         gateways,
         window: None,
+        unix_time: 0,
         cutoff: STARTING_CUTOFF,
         edges: vec![call(1)],
         flagged: vec![],
@@ -59,29 +60,58 @@ fn a_refused_connection_leaves_no_doubt() {
     assert_eq!(broken(Failure::Unreachable, &[(4, 2), (POSITION, 2)]), [Check::Graph]);
 }
 
-/// Judges a cutoff before the batch's position, at which the batch is known to be absent and so is an old edge.
-fn broken_by_early_expiry(first_attempt: Failure) -> Vec<Check> {
-    let mut judge = Judge::default();
-    let (old, new) = (Edge { src: 1, dst: 2, weight: 1, time: 0 }, Edge { src: 3, dst: 4, weight: 1, time: 11 });
-    let gateways = vec!["only".into()];
-    judge.observe(Event::Start {
-        gateways,
-        window: Some(10),
-        cutoff: STARTING_CUTOFF,
-        edges: vec![old],
-        flagged: vec![],
-    });
-    send(&mut judge, [Change::Insert(new), Change::Flag(5)], first_attempt);
-    judge.observe(read(4, Question::Receipt(NAME, 5), Answer::Subscriber(None)));
-    judge.observe(read(4, Question::Status, Answer::Status { vertices: 0, edges: 0, moves: 0 }));
-    judge.verdict().broken()
+/// A cluster that holds one call, and a batch at the same time that it does not take for ten seconds.
+struct Stalled {
+    is_memory_full: bool,
+    /// How far the present is ahead of those calls, at the start.
+    lag: i32,
+}
+
+impl Stalled {
+    const FULL: Self = Self { is_memory_full: true, lag: 1000 };
+
+    /// Whether the judge accepts these reads: at which second, and whether the call is still there.
+    fn accepts(&self, window: u32, reads: &[(u64, bool)]) -> bool {
+        let (mut judge, time) = (Judge::default(), 5000);
+        let [old, new] = [1, 3].map(|src| Edge { src, dst: src + 1, weight: 1, time });
+        judge.observe(Event::Start {
+            gateways: vec!["only".into()],
+            window: Some(window),
+            unix_time: time.saturating_add_signed(self.lag),
+            cutoff: STARTING_CUTOFF,
+            edges: vec![old],
+            flagged: vec![],
+        });
+        let batch = Batch::numbered(Source::new("switch").unwrap(), 0, [Change::Insert(new)]);
+        judge.observe(Event::Sending { name: NAME, at: 0, batch });
+        if self.is_memory_full {
+            judge.observe(Event::MemoryFull { name: NAME });
+        }
+        let attempts = vec![Attempt { gateway: 0, spoiled: false, position: Err(silence()) }];
+        judge.observe(Event::Sent { name: NAME, at: 10_000_000, attempts });
+        for (cutoff, &(second, is_there)) in (STARTING_CUTOFF + 1..).zip(reads) {
+            let status = Answer::Status { vertices: 2 * usize::from(is_there), edges: is_there.into(), moves: 0 };
+            let Event::Read(read) = read(cutoff, Question::Status, status) else { unreachable!() };
+            judge.observe(Event::Read(Read { answered: second * 1_000_000, ..read }));
+        }
+        !judge.verdict().broken().contains(&Check::Results)
+    }
 }
 
 #[test]
-fn only_a_refused_batch_moves_the_window_without_being_applied() {
-    let refusal = Failure::Refused { status: 429, retry_after: true, body: String::new() };
-    assert!(!broken_by_early_expiry(refusal).contains(&Check::Results));
-    assert!(broken_by_early_expiry(Failure::Unreachable).contains(&Check::Results));
+fn only_full_memory_moves_the_window_without_a_call() {
+    assert!(Stalled::FULL.accepts(7, &[(8, false)]));
+    assert!(Stalled::FULL.accepts(7, &[(8, true)]));
+    assert!(!Stalled { is_memory_full: false, ..Stalled::FULL }.accepts(7, &[(8, false)]));
+    assert!(!Stalled::FULL.accepts(14, &[(100, false)]), "it went on after the refusals had ended");
+}
+
+#[test]
+fn it_moves_no_faster_than_real_time_never_past_the_present_and_never_back() {
+    assert!(Stalled::FULL.accepts(7, &[(6, true), (7, false)]));
+    assert!(!Stalled::FULL.accepts(7, &[(6, false)]));
+    assert!(!Stalled { lag: -3, ..Stalled::FULL }.accepts(7, &[(8, false)]));
+    assert!(!Stalled::FULL.accepts(7, &[(8, false), (9, true)]));
 }
 
 fn send(judge: &mut Judge, changes: impl IntoIterator<Item = Change>, first_attempt: Failure) {

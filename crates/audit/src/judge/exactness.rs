@@ -14,19 +14,23 @@ type Judgements = Vec<(Check, Result<(), String>)>;
 
 /// Holds all these reads of one cutoff against a single graph. Of the graphs that it may have, the closest is taken.
 pub fn check(replay: &mut Replay, ledger: &mut Ledger, cutoff: u64, reads: &[Read], verdict: &mut Verdict) {
-    let mut closest: Option<(usize, Judgements, Vec<_>)> = None;
-    for possibility in replay.possibilities(ledger, cutoff) {
+    let mut closest: Option<(usize, Judgements, Vec<_>, _)> = None;
+    let seen = reads.iter().map(|read| read.answered).min().unwrap_or(0);
+    for possibility in replay.possibilities(ledger, cutoff, seen) {
         let truth = Truth::of(&possibility.graph);
         let mut distance = 0;
         let judgements: Judgements = reads.iter().flat_map(|read| truth.judge(read, &mut distance)).collect();
         if closest.as_ref().is_none_or(|(least, ..)| distance < *least) {
-            closest = Some((distance, judgements, possibility.taken));
+            closest = Some((distance, judgements, possibility.taken, possibility.time));
         }
         if distance == 0 {
             break;
         }
     }
-    let (distance, judgements, taken) = closest.expect("there is always a possibility");
+    let (distance, judgements, taken, time) = closest.expect("there is always a possibility");
+    if distance == 0 {
+        replay.learn(time);
+    }
     // Every batch adds to its writer's tally, so the edges match one choice of batches at most.
     if distance == 0 && reads.iter().any(|read| read.question == Question::Tables) {
         taken.into_iter().for_each(|(name, is_in)| ledger.learn(name, cutoff, is_in));

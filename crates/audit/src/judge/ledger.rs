@@ -21,7 +21,6 @@ struct Entry {
     sent_after: u64,
     out_until: u64,
     in_from: u64,
-    all_answered: bool,
 }
 
 #[derive(Default)]
@@ -40,7 +39,7 @@ impl Ledger {
 
     pub fn sending(&mut self, name: BatchName) {
         let floor = self.acknowledged;
-        let entry = Entry { sent_after: floor, out_until: floor, in_from: u64::MAX, all_answered: false };
+        let entry = Entry { sent_after: floor, out_until: floor, in_from: u64::MAX };
         self.entries.insert(name, entry);
         self.under_way.insert(name.writer, name);
     }
@@ -49,7 +48,7 @@ impl Ledger {
         self.under_way.remove(&name.writer);
         let entry = self.entries.get_mut(&name).ok_or_else(|| format!("{name:?} was answered but never sent"))?;
         let outcomes = || attempts.iter().filter(|attempt| !attempt.spoiled).map(|attempt| &attempt.position);
-        entry.all_answered = outcomes().all(|outcome| matches!(outcome, Ok(_) | Err(Failure::Unreachable)));
+        let all_answered = outcomes().all(|outcome| matches!(outcome, Ok(_) | Err(Failure::Unreachable)));
         let mut judgement = Ok(());
         for &position in outcomes().flatten() {
             if position <= entry.sent_after {
@@ -63,7 +62,7 @@ impl Ledger {
             entry.in_from = entry.in_from.min(position);
             self.acknowledged = self.acknowledged.max(position);
         }
-        if let (true, Some(first)) = (entry.all_answered, outcomes().flatten().min()) {
+        if let (true, Some(first)) = (all_answered, outcomes().flatten().min()) {
             if entry.in_from < *first {
                 judgement = Err(format!("{name:?} got {first}, but cutoff {} already had it", entry.in_from));
             }
@@ -85,11 +84,6 @@ impl Ledger {
         if let (Standing::Doubtful, Some(entry)) = (self.standing(name, cutoff), self.entries.get_mut(&name)) {
             *(if is_in { &mut entry.in_from } else { &mut entry.out_until }) = cutoff;
         }
-    }
-
-    /// Whether some attempt at the batch may have been refused by this cutoff.
-    pub fn may_be_refused(&self, name: BatchName, cutoff: u64) -> bool {
-        self.entries.get(&name).is_some_and(|entry| !entry.all_answered && entry.sent_after < cutoff)
     }
 
     /// The first cutoff that is known to have the batch.

@@ -5,6 +5,7 @@
 //! for every superstep, so other reads are judged at a few cutoffs between exports: those next to a pause in the
 //! supersteps, where faults do their harm.
 
+mod advance;
 mod alerts;
 mod exactness;
 mod ledger;
@@ -51,7 +52,7 @@ impl Default for Judge {
     fn default() -> Self {
         Self {
             ledger: Ledger::default(),
-            replay: Replay::new(None, 0, &[], &[]),
+            replay: Replay::new(None, 0, 0, &[], &[]),
             tags: Tags::default(),
             monotonic: Monotonic::default(),
             alerts: Alerts::default(),
@@ -67,20 +68,22 @@ impl Judge {
     /// Takes the history's next event.
     pub fn observe(&mut self, event: Event) {
         match event {
-            Event::Start { gateways, window, cutoff, edges, flagged } => {
+            Event::Start { gateways, window, unix_time, cutoff, edges, flagged } => {
                 self.ledger = Ledger::starting_at(cutoff);
-                self.replay = Replay::new(window, cutoff, &edges, &flagged);
+                self.replay = Replay::new(window, unix_time, cutoff, &edges, &flagged);
                 self.progress = Progress::new(gateways.len());
             }
             Event::Sending { name, at, batch } => {
                 self.ledger.sending(name);
                 self.progress.sending(name, at, batch.updates.len());
-                self.replay.sending(name, batch);
+                self.replay.sending(name, at, batch);
             }
+            Event::MemoryFull { name } => self.replay.memory_full(name),
             Event::Sent { name, at, attempts } => {
                 self.verdict.note(Check::Order, self.ledger.sent(name, &attempts));
                 attempts.iter().for_each(|attempt| self.verdict.note(Check::Refusals, refusals::check_write(attempt)));
                 self.progress.sent(name, at, &attempts);
+                self.replay.sent(name, at);
             }
             Event::Read(read) => self.read(read),
             Event::Notice(notice) => {

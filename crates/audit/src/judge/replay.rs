@@ -5,37 +5,58 @@ use std::collections::BTreeMap;
 use tidewater_model::{Batch, Change, Edge, Record, Time, VertexId};
 use tidewater_reference::{Graph, Snapshot};
 
+use super::advance::Advance;
 use super::ledger::{Ledger, Standing};
-use crate::history::BatchName;
+use crate::history::{BatchName, Micros};
 
 /// It only moves forwards, and forgets each batch once it has applied it.
 pub struct Replay {
     graph: Graph,
-    has_window: bool,
+    window: Option<u32>,
+    advance: Advance,
     cutoff: u64,
     waiting: BTreeMap<BatchName, (Time, Record)>,
 }
 
-/// One way that the batches in doubt may have gone, and the graph that it gives.
+/// One way that the batches in doubt and stream time may have gone, and the graph that it gives.
 pub struct Possibility {
+    /// Whether each batch in doubt is in. Those that the window has passed leave no tally, and are left out.
     pub taken: Vec<(BatchName, bool)>,
+    /// Stream time before those batches.
+    pub time: Time,
     pub graph: Snapshot,
 }
 
 impl Replay {
-    pub fn new(window: Option<u32>, cutoff: u64, edges: &[Edge], flagged: &[VertexId]) -> Self {
+    pub fn new(window: Option<u32>, unix_time: Time, cutoff: u64, edges: &[Edge], flagged: &[VertexId]) -> Self {
         let mut graph = Graph::new(window);
         edges.iter().for_each(|&edge| graph.change(Change::Insert(edge)));
         flagged.iter().for_each(|&id| graph.change(Change::Flag(id)));
-        Self { graph, has_window: window.is_some(), cutoff, waiting: BTreeMap::new() }
+        let advance = Advance::new(unix_time, graph.stream_time());
+        Self { graph, window, advance, cutoff, waiting: BTreeMap::new() }
     }
 
-    pub fn sending(&mut self, name: BatchName, batch: Batch) {
+    pub fn sending(&mut self, name: BatchName, at: Micros, batch: Batch) {
         let times = batch.updates.iter().filter_map(|update| match update.change {
             Change::Insert(edge) => Some(edge.time),
             _ => None,
         });
-        self.waiting.insert(name, (times.max().unwrap_or(0), Record::Batch(batch)));
+        let time = times.max().unwrap_or(0);
+        self.advance.sending(name, at, time);
+        self.waiting.insert(name, (time, Record::Batch(batch)));
+    }
+
+    pub fn memory_full(&mut self, name: BatchName) {
+        self.advance.memory_full(name);
+    }
+
+    pub fn sent(&mut self, name: BatchName, at: Micros) {
+        self.advance.sent(name, at);
+    }
+
+    /// Holds later cutoffs to a stream time that this one has been shown to have reached.
+    pub fn learn(&mut self, time: Time) {
+        self.graph.apply(&Record::Advance(time), &[]);
     }
 
     /// The earliest cutoff that it can still rebuild.
@@ -43,8 +64,14 @@ impl Replay {
         self.cutoff
     }
 
-    /// Every graph that the cutoff may rightly have. There is just one unless answers were lost.
-    pub fn possibilities(&mut self, ledger: &Ledger, cutoff: u64) -> impl Iterator<Item = Possibility> + use<'_> {
+    /// Every graph that the cutoff may rightly have if it was read by `seen`, earliest stream time first. There is
+    /// just one unless answers were lost or memory was full.
+    pub fn possibilities(
+        &mut self,
+        ledger: &Ledger,
+        cutoff: u64,
+        seen: Micros,
+    ) -> impl Iterator<Item = Possibility> + use<'_> {
         assert!(cutoff >= self.cutoff, "a replay only moves forwards");
         self.cutoff = cutoff;
         let mut due: Vec<_> =
@@ -54,30 +81,28 @@ impl Replay {
 
         let doubtful: Vec<_> =
             self.waiting.keys().copied().filter(|&name| ledger.standing(name, cutoff) == Standing::Doubtful).collect();
-        // A batch that is refused for lack of memory still moves stream time.
-        let refused = self.waiting.iter().filter(|&(&name, _)| ledger.may_be_refused(name, cutoff));
-        let mut times: Vec<_> = refused.map(|(_, &(time, _))| time).collect();
-        times.retain(|&time| self.has_window && time > self.graph.stream_time());
-        times.push(0);
-        times.sort_unstable();
-        times.dedup();
+        let earliest = self.graph.stream_time();
+        let times = earliest..=self.window.map_or(0, |_| self.advance.time_max(seen)).max(earliest);
 
         let choices = 1_usize << doubtful.len();
         let this = &*self;
-        let ways = times.into_iter().flat_map(move |time| (0..choices).map(move |choice| (time, choice)));
+        let ways = times.flat_map(move |time| (0..choices).map(move |choice| (time, choice)));
         ways.map(move |(time, choice)| {
             let taken = doubtful.iter().enumerate().map(|(bit, &name)| (name, choice >> bit & 1 == 1)).collect();
             this.suppose(taken, time)
         })
     }
 
-    fn suppose(&self, taken: Vec<(BatchName, bool)>, time: Time) -> Possibility {
-        if taken.is_empty() && time == 0 {
-            return Possibility { taken, graph: self.graph.snapshot() };
+    fn suppose(&self, mut taken: Vec<(BatchName, bool)>, time: Time) -> Possibility {
+        if taken.is_empty() && time == self.graph.stream_time() {
+            return Possibility { taken, time, graph: self.graph.snapshot() };
         }
         let mut graph = self.graph.clone();
         taken.iter().filter(|(_, is_in)| *is_in).for_each(|(name, _)| graph.apply(&self.waiting[name].1, &[]));
         graph.apply(&Record::Advance(time), &[]);
-        Possibility { taken, graph: graph.snapshot() }
+        let has_tally =
+            |name| self.window.is_none_or(|window| self.waiting[&name].0.saturating_add(window) > graph.stream_time());
+        taken.retain(|&(name, _)| has_tally(name));
+        Possibility { taken, time, graph: graph.snapshot() }
     }
 }

@@ -1,7 +1,7 @@
 //! The time that writers put on their calls.
 //!
 //! It follows the real time, but never runs more than a second ahead of a batch that is still under way. So whenever
-//! the cluster first applies a batch, stream time is known to within that second.
+//! the cluster first applies a batch, stream time is known to within that second, unless full memory has moved it on.
 
 use std::time::Instant;
 

@@ -84,15 +84,16 @@ impl Recorder {
         let gateways: Vec<_> = plan.gateways.iter().map(|url| Gateway::new(url, plan.token.clone())).collect();
         let transcript = plan.history.as_deref().map(Transcript::create).transpose()?;
         let start = await_start(&plan, &gateways)?;
-        let Event::Start { window, edges, .. } = &start else { unreachable!("a history begins with its start") };
+        let Event::Start { window, unix_time, edges, .. } = &start else {
+            unreachable!("a history begins with its start")
+        };
         if let Some(short) = window.filter(|&window| window < load::WINDOW_MIN) {
             return Err(Error::ShortWindow(short));
         }
         if window.is_some() && edges.iter().any(|edge| edge.weight > 1) {
             return Err(Error::Occupied);
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
-        let now = edges.iter().map(|edge| edge.time).fold(now, Time::max);
+        let now = edges.iter().map(|edge| edge.time).fold(*unix_time, Time::max);
 
         let (events, history) = mpsc::channel();
         let shared = Arc::new(Shared::new(plan, gateways, *window, now, events));
@@ -166,7 +167,9 @@ fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
         // A call to oneself changes nothing, but its position comes after all that was acknowledged before.
         let cutoff = gateway.write("source,seq,op,src,dst,weight,time\naudit,0,insert,0,0,1,1\n")?;
         let (Tag { cutoff, .. }, edges, flagged) = gateway.graph(Tag { superstep: 0, cutoff })?;
-        Ok(Event::Start { gateways: plan.gateways.clone(), window: gateway.window()?, cutoff, edges, flagged })
+        let window = gateway.window()?;
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
+        Ok(Event::Start { gateways: plan.gateways.clone(), window, unix_time, cutoff, edges, flagged })
     };
     let deadline = Instant::now() + plan.patience;
     for gateway in gateways.iter().cycle() {

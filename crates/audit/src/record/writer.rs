@@ -73,7 +73,7 @@ pub fn write(shared: &Shared, writer: usize, rng: Rng) {
         let turn = Turn { name, time: shared.clock.lock().next(writer), has_baton: baton.is_some() };
         let batch = this.compose(turn, count);
         shared.record(Event::Sending { name, at: shared.now(), batch: batch.clone() });
-        let attempts = this.deliver(&batch);
+        let attempts = this.deliver(name, &batch);
         let position = attempts.iter().filter_map(|attempt| attempt.position.as_ref().ok().copied()).min();
         shared.record(Event::Sent { name, at: shared.now(), attempts });
         drop(baton);
@@ -125,7 +125,7 @@ impl Writer<'_> {
         }
     }
 
-    fn deliver(&mut self, batch: &Batch) -> Vec<Attempt> {
+    fn deliver(&mut self, name: BatchName, batch: &Batch) -> Vec<Attempt> {
         let shared = self.shared;
         let (csv, mut attempts) = (http::csv(batch), Vec::new());
         if self.rng.u8(..50) == 0 {
@@ -134,6 +134,7 @@ impl Writer<'_> {
             let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray] });
             attempts.push(shared.write(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
         }
+        let mut was_full = false;
         loop {
             let (first, second) = (self.gateway, (self.gateway + 1) % shared.gateways.len());
             let twice = self.rng.u8(..20) == 0;
@@ -142,6 +143,10 @@ impl Writer<'_> {
                 attempts.push(shared.write(first, &csv, false));
                 attempts.extend(twin.map(|twin| twin.join().expect("sending does not panic")));
             });
+            if !was_full && attempts.iter().any(Attempt::found_memory_full) {
+                was_full = true;
+                shared.record(Event::MemoryFull { name });
+            }
             let done = attempts.iter().any(|attempt| attempt.position.is_ok());
             if !done || self.rng.u8(..20) == 0 {
                 self.gateway = second;
