@@ -60,7 +60,7 @@ since it takes a graph that has halved, and its cost there has not been measured
 A year of stream time takes about ten seconds. Three things had to be got right before it could see anything:
 
 - **Whose memory.** The simulator's own records grow all year, so the test's allocator marks each block that is allocated while a node's code runs.
-- **Restarts hide leaks,** since every epoch starts afresh. So workers crash daily in the third and fourth months and never again, and one node of each kind never does.
+- **Restarts hide leaks,** since every epoch starts afresh. So workers crash daily early in the first month and in the third and fourth, and never again, and one node of each kind never does.
 - **Bounds must be reached early,** or a cache that is still filling looks like a leak. The test shrinks them.
 
 Its first run showed memory up 10% and the store up 15%. That was the test's own traffic, which left one more subscriber flagged each day. It found no growth in the engine
@@ -83,5 +83,37 @@ What does grow, grows by far more:
 
 After the year comes one busy day. Of the 11 to 14 MB that it takes, 1% stays; without the rebuilding above, 27% did.
 
-Still growing, and listed in [operations](../docs/operations.md#trimming): bulk imports' objects, audit files, and the nodes' output under `up`. Deleting an
+### What the allowances hid
+
+Those allowances were widened after the test had failed: 5% for everything failed one seed of eight, and 1% on memory failed six of sixteen.
+That is only right if the failures were noise, and nobody had shown that. So the same test was run for 36 months, and four seeds were read month by month.
+
+- **The store and the logs were noise.** Monthly means moved by up to 7% either way, with no trend. A mean depends on where the sweeps fall.
+- **Memory was not only noise.** Nearly every month after the fourth was above the second, by about 0.7%. Counting live blocks showed a step, from about
+  1,850 to about 2,020, across the months with recoveries. It looked like a leak for each epoch, but 261 restarts of workers left no more blocks than 58 did.
+  It is bounded, and the test had compared a cluster that had never recovered with one that had. I did not trace which structures hold those blocks.
+- **After that step,** seven months at the end of the third year held 1 to 5 kB more than seven in the first, of 1.75 MB, in all four seeds. Nearly as
+  many blocks were live, and single months differ by more than that. I could not tell it from buffers that reach their largest size late.
+
+So the test now has recoveries in its first month too, and it also compares like with like. After the second month and the last, the window is emptied, and
+each size is taken at its lowest over many checkpoints and trims. The checks of the means remain.
+
+| With an empty window | Last less second, 16 seeds | Allowed | What the mean alone allows |
+|---|--:|--:|--:|
+| Gaps in ids | 0 | 0 | 0 |
+| The control log's records | 0 | 0 | 12 |
+| Bytes of memory | -8,149 to 7,993 | 12,288 | 52,000 |
+| The store's bytes | -550 to 513 | 1,024 | 3,500 |
+| The workers' disks, in bytes | -30 to 44 | 100 | 1,000 |
+
+These limits were set from those seeds, and sixteen new ones then passed. The counts of objects and of updates have no steady floor (-12 to 8, and -4 to 7),
+so they keep only their means. A planted leak of 2 bytes for each wave that the lead makes now fails the test, with 24 kB, which is half of what the mean allows.
+So does one of 32 bytes on each node for each epoch. One of 8 bytes for each epoch still passes.
+
+### What still grows
+
+Under `up`, a node's output is copied and truncated at 16 MiB. A library that rotates is a writer, so the supervisor would have to read each node through a
+pipe, and a supervisor that stalled would stall them all. Audit files are the operator's to rotate, since none may be dropped unasked.
+
+Still growing, and listed in [operations](../docs/operations.md#trimming): bulk imports' objects and audit files. Deleting an
 import behind a trim needs a record of which objects those positions named, and a guard against the same object being logged again meanwhile.

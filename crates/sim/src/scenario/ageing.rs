@@ -37,6 +37,10 @@ const BUSY_DAY_CALLS: u64 = 2000;
 const KEPT_PERCENT_MAX: u64 = 3;
 /// A new epoch starts every worker afresh, which would hide a leak. So the year's last epoch lasts eight months.
 const MONTHS_WITH_RECOVERIES: Range<u32> = 2..4;
+/// Nodes remember their last few epochs, so the second month must have had as many before it.
+const FIRST_DAYS_WITH_RECOVERIES: u32 = 16;
+/// Enough batches for every kept checkpoint to be replaced, and both logs to be trimmed, several times over.
+const QUIET_BATCHES: usize = 120;
 
 /// The test of age.
 #[derive(Clone, Copy, Debug)]
@@ -52,16 +56,29 @@ pub struct Ageing {
 type Sizes = [(&'static str, u64, u64); 7];
 /// Which of them is the nodes' memory.
 const MEMORY: usize = 1;
+/// By how much each one's [`floor`] may differ by chance, in its own unit. The counts of objects and of updates have no
+/// steady floor, since they depend on where a sweep falls between two checkpoints, so only their means are judged.
+const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(1 << 10), None, Some(100), None, Some(0)];
 
 pub(crate) async fn run(world: &Arc<World>, ageing: Ageing) -> Verdict {
     let cluster = Cluster::start(world, setup());
     let (mut traffic, mut months) = (Traffic::new(world.dice(), ageing.closes_gaps), Vec::new());
+    let mut floors = Vec::new();
     for month in 0..MONTHS {
         let sizes = mean(&live_a_month(&cluster, ageing, &mut traffic, month).await?);
         tracing::info!("month {}: {sizes:?}", month + 1);
         months.push(sizes);
+        // Only here: a graph that is emptied in between might take a leak with it.
+        if month == 1 || month == MONTHS - 1 {
+            floors.push(floor(&cluster, ageing, &mut traffic, month).await?);
+        }
     }
     world.witness.count("epochs", cluster.control().epoch_number());
+    tracing::info!("the floors of the second month and the last: {floors:?}");
+    for (((what, second, _), (_, last, _)), noise) in floors[0].into_iter().zip(floors[1]).zip(FLOOR_NOISE) {
+        let is_no_larger = noise.is_none_or(|noise| last <= second + noise);
+        require!("ages well", is_no_larger, "{what} grew from {second} to {last}, with an empty window");
+    }
     let last_month = months[months.len() - 1];
     for ((what, second, noise), (_, last, _)) in months[1].into_iter().zip(last_month) {
         require!("ages well", last * 100 <= second * (100 + noise), "{what} grew from {second} to {last}");
@@ -101,6 +118,19 @@ async fn live_a_month(
     Ok(samples)
 }
 
+/// The least of each size while the window is empty. That compares like with like: the same graph, whatever the
+/// month's calls and placement were, and the same point in the cycle of checkpoints and trims.
+async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, month: u32) -> Result<Sizes, Violation> {
+    let (record, mut samples) = (traffic.pass_the_window(month), Vec::new());
+    for _ in 0..QUIET_BATCHES {
+        cluster.write(&GATEWAYS, &Write { record: record.clone(), object: None }).await;
+        cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.dice.f64())).await;
+        samples.push(measure(cluster, ageing, false).await?);
+    }
+    let least = |index: usize| samples.iter().map(|sizes| sizes[index]).min().expect("there are samples");
+    Ok(std::array::from_fn(least))
+}
+
 /// Whatever is bounded is given a bound that the first month reaches.
 fn setup() -> Setup {
     let settings = Settings {
@@ -125,7 +155,7 @@ async fn restart_something(cluster: &Arc<Cluster>, day: u32) {
     let (node, disk) = match day % MONTH_DAYS {
         10 => (COORDINATORS[0], Disk::Lost),
         20 => (GATEWAYS[1], Disk::Lost),
-        _ if MONTHS_WITH_RECOVERIES.contains(&(day / MONTH_DAYS)) => {
+        _ if day < FIRST_DAYS_WITH_RECOVERIES || MONTHS_WITH_RECOVERIES.contains(&(day / MONTH_DAYS)) => {
             (cluster.workers()[day as usize % 2], if day.is_multiple_of(3) { Disk::Lost } else { Disk::Intact })
         }
         _ => return,
@@ -173,17 +203,35 @@ struct Traffic {
     dice: Rng,
     closes_gaps: bool,
     next_seqs: [u64; SOURCES],
+    /// The time of day 0, which moves on by each silence.
+    origin: Time,
     /// Sent again all year, and never to be applied again.
     first_batch: Option<Record>,
 }
 
 impl Traffic {
     fn new(dice: Rng, closes_gaps: bool) -> Self {
-        Self { first_dice: dice.clone(), dice, closes_gaps, next_seqs: [0; SOURCES], first_batch: None }
+        Self {
+            first_dice: dice.clone(),
+            dice,
+            closes_gaps,
+            next_seqs: [0; SOURCES],
+            origin: 1_700_000_000,
+            first_batch: None,
+        }
     }
 
     fn begin_month(&mut self) {
         self.dice = self.first_dice.clone();
+    }
+
+    /// One call, after a silence at the end of this month that is longer than the window.
+    fn pass_the_window(&mut self, month: u32) -> Record {
+        self.origin += 10 * DAY;
+        let call = Edge { src: id(0), dst: id(1), weight: 1, time: self.origin + (month + 1) * MONTH_DAYS * DAY };
+        let source = Source::new("switch-0").expect("it is a valid name");
+        self.next_seqs[0] += 1;
+        Record::Batch(Batch::numbered(source, self.next_seqs[0] - 1, [Change::Insert(call)]))
     }
 
     /// One source's batch, and what follows it.
@@ -191,7 +239,7 @@ impl Traffic {
         // Half of the sources are silent at any time, each for longer than the window.
         let number = ((day % MONTH_DAYS) as usize / 5 + self.dice.usize(..SOURCES / 2)) % SOURCES;
         let source = Source::new(format!("switch-{number}")).expect("it is a valid name");
-        let (oldest, time) = (u64::from(day) * TURNOVER, 1_700_000_000 + day * DAY + part * DAY / BATCHES_PER_DAY);
+        let (oldest, time) = (u64::from(day) * TURNOVER, self.origin + day * DAY + part * DAY / BATCHES_PER_DAY);
         let mut changes = Vec::from_iter((0..BATCH_CALLS).map(|_| Change::Insert(self.call(oldest, time))));
         if day == BUSY_DAY {
             let strangers = (1 << 32) + u64::from(part) * 2 * BUSY_DAY_CALLS;
