@@ -38,3 +38,10 @@ whole time limit on a home that was cut off. It now starts again as soon as it h
 
 If all nodes move to one new store while the log is whole, it is accepted, since that is how an operator replaces a lost store. A bulk
 import that is made meanwhile stays in that store.
+
+## While no worker answers
+
+The first version refused every bulk chunk while the workers were frozen or lost, since they are most of the witnesses. Two older tests of back
+pressure found that. A gateway that hears none of them for a second now takes the coordinator's word, if that one's store has the newest checkpoint.
+To be misled, the gateway and the coordinator must share a copy that is as new as the last checkpoint, while every witness is down. The chunk is
+then in that copy, and the cluster halts and names it.

@@ -80,7 +80,24 @@ impl SharedStore {
             return Ok(());
         }
         let panel = self.panel().await;
+        if matches!(self.panels, Panels::Log(_)) && !self.hears_any(&panel.workers).await {
+            return self.confirm_by_coordinator(key, panel).await;
+        }
         ensure_not_replaced(self.compare(key, true, &panel).await?, &panel)
+    }
+
+    async fn hears_any(&self, workers: &[Address]) -> bool {
+        let answers = workers.iter().map(|to| ask::<u64>(&self.host, to, &ToWorker::Incarnation, PANEL_LIMIT));
+        FuturesUnordered::from_iter(answers).any(async |answer| answer.is_some()).await
+    }
+
+    /// Writes are taken while workers are away. The coordinator is then the only witness, and the newest checkpoint
+    /// is what ties its store to theirs.
+    async fn confirm_by_coordinator(&self, key: &str, panel: Panel) -> Result<(), StoreError> {
+        let search = Search { key: key.into(), landmarks: panel.landmarks.clone() };
+        let findings = self.vote(&search, &Panel { workers: Vec::new(), ..panel }).await;
+        let is_confirmed = decide(&findings) == Some(Finding { has_object: true, lag: 0 });
+        if is_confirmed { Ok(()) } else { Err(unavailable(UNCONFIRMED)) }
     }
 
     /// Succeeds if this store has the newest checkpoint, and no longer differs where it was found to. It writes nothing.
