@@ -63,3 +63,9 @@ seconds, so processors were being tried throughout. That is ten minutes of evide
 The limits, 80 ms and four times, were chosen and not tuned. What the checks cannot find is in [operations](../docs/operations.md#sick-workers).
 A coordinator that takes over starts the backing off afresh. A worker under a CPU quota may look well once it is idle, and is then kept out only by that
 backing off. A worker whose store is not the cluster's still falls silent by itself, so the status calls it `silent`, if it was ever heard.
+
+## A quarantine for what everyone did
+
+Doubling the quarantine broke an older fault test, which kills all three workers eight times over. Each time the first worker to be noticed
+took the blame, and it stayed out for 30, 60 and then 120 s. Capping the term would have brought back the loop that the doubling ends.
+Instead, absences are pardoned whenever most workers have just started. The test is unchanged.

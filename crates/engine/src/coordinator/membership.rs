@@ -90,6 +90,10 @@ impl Membership {
         let is_held =
             state.halt_in_force().is_some() && !current(state).iter().any(|member| self.roll.has_restarted(member));
         let fault = self.fault(state, now);
+        // What takes most workers down at once is not the fault of the one that was noticed first.
+        if self.roll.have_most_just_started(now) {
+            self.quarantine.pardon_absences();
+        }
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let members = self.choose(state, fault.is_some() || state.epoch.is_none(), now);
         let decision = match fault.or_else(|| self.improvement(state, &members, is_recovering)).filter(|_| !is_held) {

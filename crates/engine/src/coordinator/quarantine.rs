@@ -29,6 +29,7 @@ pub(super) struct Quarantine {
 #[derive(Debug, Default)]
 struct Record {
     strikes: u32,
+    was_estranged: bool,
     term: Duration,
     free_from: Duration,
 }
@@ -41,11 +42,17 @@ impl Quarantine {
         }
         self.records.retain(|_, record| now < record.free_from + FORGIVEN_AFTER);
         let record = self.records.entry(name.into()).or_default();
+        record.was_estranged |= offence == Offence::Estrangement;
         record.strikes += if offence == Offence::Estrangement { STRIKES_MAX } else { 1 };
         if record.strikes >= STRIKES_MAX {
             record.term = (record.term * 2).clamp(TERM, TERM_MAX);
         }
         record.free_from = now + record.term;
+    }
+
+    /// Forgets the offences of everyone who has only been absent.
+    pub(super) fn pardon_absences(&mut self) {
+        self.records.retain(|_, record| record.was_estranged);
     }
 
     /// Makes some time that has just passed count towards neither a term nor forgiveness.

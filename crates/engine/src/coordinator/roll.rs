@@ -30,6 +30,8 @@ pub(super) struct Roll {
 struct Heard {
     heartbeat: Heartbeat,
     at: Duration,
+    /// When this run was first heard.
+    since: Duration,
     /// The run that this one replaced, whose last heartbeats may still be on their way.
     predecessor: Option<u64>,
 }
@@ -60,7 +62,9 @@ impl Roll {
         if heartbeat.pace >= SLOW_SUPERSTEP {
             self.slow_until = now + SLOW_SPELL;
         }
-        self.heard.insert(name, Heard { heartbeat, at: now, predecessor });
+        let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
+        let since = same_run.map_or(now, |known| known.since);
+        self.heard.insert(name, Heard { heartbeat, at: now, since, predecessor });
     }
 
     /// Must be called often, so that the coordinator does not take a pause of its own for everyone else's death.
@@ -95,6 +99,10 @@ impl Roll {
     pub(super) fn is_silent(&self, name: &str, now: Duration) -> bool {
         let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
         now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
+    }
+
+    pub(super) fn have_most_just_started(&self, now: Duration) -> bool {
+        self.heard.values().filter(|heard| now - heard.since < self.failure_timeout).count() * 2 > self.heard.len()
     }
 
     pub(super) fn has_restarted(&self, member: &Member) -> bool {

@@ -187,6 +187,15 @@ fn only_a_worker_that_restarts_again_and_again_is_left_out_and_never_the_last() 
 }
 
 #[test]
+fn nobody_is_left_out_for_restarts_that_everyone_shares() {
+    let mut scene = Scene::running(3, "abc");
+    for _ in 0..6 {
+        "abc".chars().for_each(|name| scene.worker(name).member.incarnation += 1);
+        assert_eq!(scene.run("abc", 5), ["abc"]);
+    }
+}
+
+#[test]
 fn a_slow_recovery_is_not_cut_short_to_try_a_suspect_again() {
     for (is_serving, seconds) in [(true, 35), (false, 250)] {
         let mut scene = Scene::running(3, "abc");
