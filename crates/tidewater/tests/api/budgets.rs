@@ -92,8 +92,16 @@ async fn requests_that_wait_take_nothing_from_other_tokens() {
         stream
     };
     let _lookups = Vec::from_iter((0..150).map(|_| send("POST /v1/lookup?", 500 << 10)));
-    let _rings = Vec::from_iter((0..300).map(|_| send("GET /v1/rings?limit=1001&", 0)));
-    shared.exhaust("/v1/status?min_cutoff=999999&wait_ms=500", None, "reads that wait").await;
+    // A lookup that is refused for its body gives its place back, so no fixed number of these is sure to fill the share.
+    let mut rings = Vec::new();
+    loop {
+        rings.extend((0..50).map(|_| send("GET /v1/rings?limit=1001&", 0)));
+        let answer = shared.ask(&shared.greedy, "/v1/status?min_cutoff=999999&wait_ms=500", None).await;
+        if answer.status() == 429 && answer.text().await.unwrap().contains("reads that wait") {
+            break;
+        }
+        assert!(rings.len() < 1_000, "there is no end to its reads that wait");
+    }
 
     shared.assert_served("/v1/lookup", Some(&json!({ "ids": vec![u64::MAX; 10_000] }))).await;
     for path in ["/v1/export/edges", "/v1/log?cutoff=1", "/v1/rings?limit=1001"] {
