@@ -17,7 +17,7 @@ pub fn check(shell: &Shell) -> Result<()> {
     cmd!(shell, "{tools}/mypy").run()?;
     cmd!(shell, "{tools}/pytest").run()?;
 
-    let _audit = shell.push_dir("../audit");
+    let _audit = shell.push_dir("../testing/blackbox");
     cmd!(shell, "{tools}/ruff format --check").run()?;
     cmd!(shell, "{tools}/ruff check").run()?;
     Ok(cmd!(shell, "{tools}/python -m unittest").run()?)

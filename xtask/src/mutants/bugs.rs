@@ -29,7 +29,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A record is acknowledged before it is durable (in the simulator's own gateway)",
-        file: "crates/sim/src/client.rs",
+        file: "testing/sim/src/client.rs",
         find: "host.updates.append(write.record.encode()).await.ok()",
         replace: "let end = host.updates.end().await.ok()?; \
                   host.updates.append(write.record.encode()).await.ok().or(Some(end + 1))",

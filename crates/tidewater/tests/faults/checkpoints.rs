@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Signal, kill_process};
-use tidewater_audit::Check;
+use tidewater_checker::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
 use crate::site::{hold_still, with_credentials};

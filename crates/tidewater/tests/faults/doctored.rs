@@ -1,7 +1,7 @@
 //! Every check can fail: a true history is doctored in one way at a time, and the right check must object.
 
-use tidewater_audit::history::{self, Answer, Attempt, Event, Failure, Notice, Question, Read, Tables, Tag};
-use tidewater_audit::{Check, Judge, Plan};
+use tidewater_checker::history::{self, Answer, Attempt, Event, Failure, Notice, Question, Read, Tables, Tag};
+use tidewater_checker::{Check, Judge, Plan};
 use tidewater_harness::Cluster;
 
 use crate::BINARY;

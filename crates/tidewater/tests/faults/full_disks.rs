@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidewater_audit::Plan;
+use tidewater_checker::Plan;
 use tidewater_harness::{Cluster, Node, Ports, Process, wait_for};
 use tidewater_host::Store;
 use tidewater_storage::{StoreSpec, open_cache, open_store};

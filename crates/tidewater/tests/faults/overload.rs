@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use futures::future::try_join_all;
-use tidewater_audit::Plan;
+use tidewater_checker::Plan;
 use tidewater_client::{Client, Wanted};
 use tidewater_harness::{Cluster, Node, PATIENCE, wait_for};
 use tidewater_model::{Batch, Change, Edge, Source};

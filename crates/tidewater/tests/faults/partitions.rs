@@ -7,7 +7,7 @@ mod stale_leader;
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidewater_audit::Plan;
+use tidewater_checker::Plan;
 use tidewater_harness::{Process, wait_for};
 
 use crate::BINARY;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tempfile::NamedTempFile;
-use tidewater_audit::{Check, Plan, Progress, Recorder, Verdict};
+use tidewater_checker::{Check, Plan, Progress, Recorder, Verdict};
 use tidewater_harness::{Cluster, Node, wait_for};
 
 use crate::BINARY;

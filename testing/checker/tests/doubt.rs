@@ -1,8 +1,8 @@
 //! A batch whose first answer was lost may show early or not, but the judge allows no more than that.
 #![cfg(test)]
 
-use tidewater_audit::history::{Answer, Attempt, BatchName, Event, Failure, Question, Read, Scores, Tables, Tag};
-use tidewater_audit::{Check, Judge};
+use tidewater_checker::history::{Answer, Attempt, BatchName, Event, Failure, Question, Read, Scores, Tables, Tag};
+use tidewater_checker::{Check, Judge};
 use tidewater_model::{Batch, Change, Edge, Source};
 
 const NAME: BatchName = BatchName { writer: 0, index: 0 };

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tidewater_audit::{Error, Judge, Plan, Recorder, Verdict, history};
+use tidewater_checker::{Error, Judge, Plan, Recorder, Verdict, history};
 
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 

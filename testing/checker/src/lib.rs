@@ -5,13 +5,13 @@
 //! each. It recomputes the graph and the scores from what the clients sent, and never from the cluster's own log.
 //!
 //! ```no_run
-//! use tidewater_audit::{Plan, Recorder};
+//! use tidewater_checker::{Plan, Recorder};
 //!
 //! let recorder = Recorder::start(Plan::new(["http://127.0.0.1:7400", "http://127.0.0.1:7401"]))?;
 //! // Do the cluster some harm here.
 //! let verdict = recorder.finish()?;
 //! assert!(verdict.is_clean(), "{verdict}");
-//! # Ok::<(), tidewater_audit::Error>(())
+//! # Ok::<(), tidewater_checker::Error>(())
 //! ```
 
 pub mod history;
