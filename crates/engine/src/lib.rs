@@ -13,17 +13,17 @@
 
 mod calls;
 mod checkpoint;
-mod computation;
+mod compute;
 mod control;
 mod coordinator;
 mod epoch;
 mod error;
-mod exchange;
 mod health;
-mod lead;
+mod leader;
+mod peers;
 mod protocol;
+mod publish;
 mod reader;
-mod results;
 mod settings;
 mod shared_store;
 mod sickness;
@@ -33,20 +33,20 @@ mod turns;
 mod watched;
 mod worker;
 
-pub use computation::{Catalog, CatalogError};
+pub use compute::{Catalog, CatalogError};
 pub use control::{
     Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, Roster,
     SkipError, WorkerState,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Member};
-pub use exchange::{Route, Traffic};
 pub use health::{Dependency, Health, Monitor};
-pub use reader::{Answer, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
-pub use results::{
+pub use peers::{Route, Traffic};
+pub use publish::{
     Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, StreamTime, Summary, Threshold, VertexResult,
     WorkerReport,
 };
+pub use reader::{Answer, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
 pub use settings::{Limits, Settings};
 pub use shared_store::SharedStore;
 pub use sickness::Sickness;

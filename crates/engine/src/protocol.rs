@@ -7,7 +7,7 @@ use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 
 use crate::control::Summons;
-use crate::results::{PinId, PinnedQuery, Proof, Threshold};
+use crate::publish::{PinId, PinnedQuery, Proof, Threshold};
 use crate::shared_store::Search;
 use crate::sickness::CheckResults;
 use crate::{Halt, Intent, Member, SourceBudgets, SourcePage};

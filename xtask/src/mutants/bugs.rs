@@ -23,7 +23,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "Seen ids are left out of the checkpoint",
-        file: "crates/engine/src/lead/sequencer.rs",
+        file: "crates/engine/src/leader/sequencer.rs",
         find: "    pub sources: Arc<",
         replace: "    #[serde(skip)] pub sources: Arc<",
     },
@@ -48,13 +48,13 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A stale epoch's frame is accepted",
-        file: "crates/engine/src/exchange/mailbox.rs",
+        file: "crates/engine/src/peers/mailbox.rs",
         find: "let reached = if",
         replace: "let hop = Hop { epoch: hop.epoch.max(self.current.epoch), ..hop }; let reached = if",
     },
     Bug {
         name: "A deposed lead publishes",
-        file: "crates/engine/src/lead/mod.rs",
+        file: "crates/engine/src/leader/mod.rs",
         find: "Some(Err(EpochError::Superseded))",
         replace: "Some(Ok::<(), EpochError>(()))",
     },
@@ -66,7 +66,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A home answers from before the reader's superstep",
-        file: "crates/engine/src/results/shelf.rs",
+        file: "crates/engine/src/publish/shelf.rs",
         find: "self.complete(proof)\
                   .filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)",
         replace: "self.0.with(|state| state.completed.clone()).filter(|newest| newest.proof().epoch == proof.epoch)",
@@ -121,31 +121,31 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A vertex that moves in keeps the margins that were in its slot",
-        file: "crates/engine/src/computation/luggage.rs",
+        file: "crates/engine/src/compute/luggage.rs",
         find: "self.forget_margins(slot);",
         replace: "",
     },
     Bug {
         name: "A lost tie is weighed with its neighbour's new value",
-        file: "crates/engine/src/computation/margins.rs",
+        file: "crates/engine/src/compute/margins.rs",
         find: "work.changed.contains(other)",
         replace: "false",
     },
     Bug {
         name: "A lost tie is weighed with a starting value that an introduction has replaced",
-        file: "crates/engine/src/computation/mod.rs",
+        file: "crates/engine/src/compute/mod.rs",
         find: "self.work.due.extend(self.work.ties.iter().map(|change| change.slot));",
         replace: "",
     },
     Bug {
         name: "A new hub keeps its margins",
-        file: "crates/engine/src/computation/mod.rs",
+        file: "crates/engine/src/compute/mod.rs",
         find: "self.forget_margins(slot);",
         replace: "",
     },
     Bug {
         name: "A hub that is spared its neighbours' values is given a margin",
-        file: "crates/engine/src/computation/surroundings.rs",
+        file: "crates/engine/src/compute/surroundings.rs",
         find: "if self.is_deaf { 0 } else { margin }",
         replace: "margin",
     },
@@ -211,7 +211,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "An export leaves out the item after each page",
-        file: "crates/engine/src/results/pins.rs",
+        file: "crates/engine/src/publish/pins.rs",
         find: "items.next().map(",
         replace: "items.nth(1).map(",
     },

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use crate::exchange::Sum;
+use crate::peers::Sum;
 use crate::{ControlRecord, Epoch};
 
 /// A cut that every worker is to make at the end of a superstep.

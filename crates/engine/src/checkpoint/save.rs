@@ -12,7 +12,7 @@ use tidewater_model::format::append;
 
 use super::{Cut, FOLDER, Kind, Origin, Urgency, key, seal};
 use crate::Epoch;
-use crate::exchange::{Outbox, Sum};
+use crate::peers::{Outbox, Sum};
 use crate::tasks::{RETRY_PAUSE, Task};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);

@@ -27,7 +27,7 @@ pub use self::pin::{Pages, Pin};
 pub use self::time::Present;
 use crate::calls::ask;
 use crate::protocol::ToWorker;
-use crate::results::{News, Proof, Stamped};
+use crate::publish::{News, Proof, Stamped};
 use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
 use crate::turns::Turns;

@@ -16,7 +16,7 @@ use tidewater_programs::Row;
 use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Shared, Wanted};
 use crate::calls::ask;
 use crate::protocol::ToWorker;
-use crate::results::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
+use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
 use crate::tasks::{Task, race};
 use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 

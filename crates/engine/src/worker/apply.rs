@@ -15,8 +15,8 @@ use tidewater_model::{Change, Edge, Omission};
 use super::laps::{Laps, Pace};
 use super::run::Run;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
-use crate::lead::{AdmittedChunk, Agenda, Lead, Wave, address};
+use crate::leader::{AdmittedChunk, Agenda, Lead, Wave, address};
+use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {

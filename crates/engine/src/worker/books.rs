@@ -4,8 +4,8 @@ use tidewater_placement::Standing;
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::exchange::{Inbox, Lane, Outbox, Sum};
-use crate::lead::Agenda;
+use crate::leader::Agenda;
+use crate::peers::{Inbox, Lane, Outbox, Sum};
 use crate::{Stamp, Summary, Traffic, WorkerReport};
 
 /// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and

@@ -11,8 +11,8 @@ use tidewater_programs::HUB_DEGREE;
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
-use crate::results::Table;
+use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::publish::Table;
 
 /// Well above the degree for demotion, so that a vertex near the line does not go back and forth.
 const PROMOTION_DEGREE: usize = HUB_DEGREE + HUB_DEGREE / 4;

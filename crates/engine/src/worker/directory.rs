@@ -6,7 +6,7 @@ use tidewater_placement::Strategy;
 
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane};
+use crate::peers::{Drafts, Inbox, Lane};
 use crate::{Epoch, WorkerReport};
 
 /// New vertices stop joining a worker whose load is this many percent of the mean.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_host::Runtime;
 
-use crate::lead::Agenda;
+use crate::leader::Agenda;
 
 /// Supersteps that take longer than this are logged as information, and the others only for debugging.
 const SLOW: Duration = Duration::from_millis(500);

@@ -11,8 +11,8 @@ use tidewater_placement::{Offer, Request, Round, Standing};
 use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
-use crate::lead::{Agenda, Placing};
+use crate::leader::{Agenda, Placing};
+use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;

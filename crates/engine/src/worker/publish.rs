@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use super::run::Run;
 use crate::Summary;
-use crate::computation::Publication;
+use crate::compute::Publication;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox};
-use crate::lead::{Agenda, Lead};
-use crate::results::{Footprint, Published};
+use crate::leader::{Agenda, Lead};
+use crate::peers::{Drafts, Inbox, Lane, Outbox};
+use crate::publish::{Footprint, Published};
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.

@@ -18,9 +18,9 @@ use super::migrate::receive_parcels;
 use super::run::Run;
 use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Exchange, Lane, Outbox, Sum};
-use crate::lead::{Lead, Sequencer};
-use crate::results::Table;
+use crate::leader::{Lead, Sequencer};
+use crate::peers::{Drafts, Exchange, Lane, Outbox, Sum};
+use crate::publish::Table;
 use crate::{Checkpoint, Control, ControlState, Epoch, Layout, Member};
 
 /// What one worker reads from a checkpoint.

@@ -16,8 +16,8 @@ use tidewater_graph::{Renumbered, Slot};
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::exchange::{Inbox, Outbox, Sum};
-use crate::lead::Agenda;
+use crate::leader::Agenda;
+use crate::peers::{Inbox, Outbox, Sum};
 
 /// So few slots, or so little load, are never worth it.
 const TOLERATED: usize = 64;

@@ -13,10 +13,10 @@ use super::laps::Laps;
 use super::renumber::Renumbering;
 use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
-use crate::computation::Computation;
-use crate::exchange::Exchange;
-use crate::lead::Lead;
-use crate::results::{Published, Table};
+use crate::compute::Computation;
+use crate::leader::Lead;
+use crate::peers::Exchange;
+use crate::publish::{Published, Table};
 
 /// One worker's state in one epoch. None of it survives a failure, and none of it needs to.
 pub(super) struct Run {

@@ -12,7 +12,7 @@ use super::Shared;
 use super::checks::{call_back, reaches_logs};
 use crate::calls::{respond, serve};
 use crate::protocol::ToWorker;
-use crate::results::{News, PinId, PinnedQuery, Proof};
+use crate::publish::{News, PinId, PinnedQuery, Proof};
 use crate::turns::Turn;
 
 /// How long a watch is held before the reader is told that there is nothing new.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
-use crate::exchange::{Inbox, Outbox};
-use crate::lead::Agenda;
+use crate::leader::Agenda;
+use crate::peers::{Inbox, Outbox};
 
 impl Run {
     pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {

@@ -6,7 +6,7 @@ use futures::channel::oneshot;
 use tidewater_model::Position;
 
 use crate::Summary;
-use crate::results::{PINS_MAX, PinId};
+use crate::publish::{PINS_MAX, PinId};
 use crate::sources::Sources;
 use crate::watched::Watched;
 

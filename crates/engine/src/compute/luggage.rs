@@ -9,7 +9,7 @@ use tidewater_programs::{Program, Vote};
 
 use super::{Incremental, known_slot};
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox};
+use crate::peers::{Drafts, Inbox, Lane, Outbox};
 
 const MALFORMED: FormatError = FormatError::Malformed("letter");
 

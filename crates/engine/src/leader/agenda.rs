@@ -8,7 +8,7 @@ use tidewater_model::{Position, Superstep, Time};
 use super::AdmittedChunk;
 use crate::SourceFigures;
 use crate::checkpoint::Cut;
-use crate::results::{PinId, StreamTime};
+use crate::publish::{PinId, StreamTime};
 
 /// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
 #[derive(Debug, Serialize, Deserialize)]

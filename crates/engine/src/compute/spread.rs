@@ -10,7 +10,7 @@ use tidewater_programs::{Hubs, Nudge, Program, Totals};
 
 use super::tally::VoteChanges;
 use super::{Incremental, Keyed};
-use crate::exchange::{Drafts, Lane, Outbox, Sum};
+use crate::peers::{Drafts, Lane, Outbox, Sum};
 
 /// Once one slot in this many has changed, nearly every vertex is due anyway.
 pub(super) const SWEEP_SLOTS_PER_CHANGE: usize = 6;

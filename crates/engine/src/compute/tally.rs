@@ -6,7 +6,7 @@ use tidewater_graph::{Graph, Slot};
 use tidewater_model::hash::Map;
 use tidewater_programs::Vote;
 
-use crate::exchange::Drafts;
+use crate::peers::Drafts;
 
 /// The votes that a hub gets in one round.
 #[derive(Clone, Debug, Default)]

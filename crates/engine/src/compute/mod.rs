@@ -35,7 +35,7 @@ use self::spread::Audiences;
 use self::tally::Tally;
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::exchange::{Inbox, Lane, Outbox};
+use crate::peers::{Inbox, Lane, Outbox};
 
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
 pub(crate) trait Computation: Send {

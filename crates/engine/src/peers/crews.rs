@@ -74,7 +74,7 @@ pub(super) mod tests {
     use crate::Epoch;
 
     /// So many workers on each machine.
-    pub(in crate::exchange) fn members(machines: &[usize]) -> Vec<Member> {
+    pub(in crate::peers) fn members(machines: &[usize]) -> Vec<Member> {
         Epoch::on_machines(machines.iter().enumerate().flat_map(|(machine, &size)| vec![machine; size])).members
     }
 

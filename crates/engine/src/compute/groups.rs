@@ -12,7 +12,7 @@ use tidewater_programs::{Misfit, Program, Row, Schema};
 use super::Keyed;
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane};
+use crate::peers::{Drafts, Inbox, Lane};
 
 /// The results that one program changed on one worker.
 #[derive(Debug, Default)]

@@ -14,9 +14,9 @@ use tidewater_programs::{Row, Schema};
 
 use super::history::History;
 use super::{Layout, VertexResult};
-use crate::computation::RankChange;
+use crate::compute::RankChange;
 use crate::error::EpochError;
-use crate::exchange::{Inbox, Lane};
+use crate::peers::{Inbox, Lane};
 
 const PAGE_RECORDS: usize = 32;
 const OWNER_BYTES: usize = size_of::<u16>();

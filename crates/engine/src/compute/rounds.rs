@@ -8,7 +8,7 @@ use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
 
 impl<P: Program> Incremental<P> {
     /// Works out what this superstep's updates stir up, and introduces vertices to the workers of their new neighbours.

@@ -29,8 +29,8 @@ use self::waves::NextWave;
 pub(crate) use self::waves::address;
 use crate::checkpoint::Planner;
 use crate::error::EpochError;
-use crate::exchange::Inbox;
-use crate::results::PinId;
+use crate::peers::Inbox;
+use crate::publish::PinId;
 use crate::tasks::Task;
 use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, StreamTime, Summary};
 

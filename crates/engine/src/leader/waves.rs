@@ -10,7 +10,7 @@ use super::intake::Logged;
 use super::{IDLE_TICK, Lead, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::exchange::{Drafts, Lane, Outbox};
+use crate::peers::{Drafts, Lane, Outbox};
 use crate::tasks::race;
 
 /// A log's end may briefly seem to go back.
