@@ -4,7 +4,7 @@
 . "$(dirname "$0")/common.sh"
 
 for workers in ${WORKERS:-8 16 24 32 64 128 256 600 1000}; do
-    for route in ${ROUTES:-grid porters}; do
+    for route in ${ROUTES:-grid relays}; do
         start --workers "$workers" --route "$route" --placement hash --checkpoint-interval 1h
         run "floor-$route-$workers" 2000 $((workers > 256 ? 10 : 4)) --subscribers 20000 --reads 0
     done

@@ -328,7 +328,7 @@ fn resize(cluster: &Arc<Cluster>, count: usize) {
     workers.iter().skip(count).for_each(|&node| cluster.remove(node));
     (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
     let mut setup = cluster.setup.lock();
-    (setup.workers, setup.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Porters]));
+    (setup.workers, setup.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Relays]));
     dice.shuffle(&mut setup.settings.programs);
     drop(setup);
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));

@@ -37,7 +37,7 @@ impl Setup {
             window: pick(dice, [None, None, Some(1), Some(30), Some(200)]),
             programs,
             placement: if is_shuffled { Strategy::default() } else { pick(dice, Strategy::ALL) },
-            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid, Route::Porters]),
+            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid, Route::Relays]),
             checkpoint_interval: Duration::from_millis(pick(dice, [10, 300, 3000])),
             trim_after: pick(dice, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
             source_budgets: SourceBudgets::default(),

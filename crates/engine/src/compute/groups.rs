@@ -12,13 +12,13 @@ use tidewater_programs::{Misfit, Program, Row, Schema};
 use super::Keyed;
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Drafts, Inbox, Lane};
+use crate::peers::{Channel, Inbox, SendBuffers};
 
 /// The results that one program changed on one worker.
 #[derive(Debug, Default)]
 pub(crate) struct Publication {
     /// For each home: an id, then a packed row.
-    pub rows: Drafts,
+    pub rows: SendBuffers,
     pub ranks: Vec<RankChange>,
     /// If this is set, the rows are unfit to send.
     pub misfit: Option<Misfit>,
@@ -47,9 +47,9 @@ impl Publication {
 
 impl Writer<'_> {
     pub(super) fn row(&mut self, id: VertexId, row: &Row) {
-        let draft = self.publication.rows.to(self.homes.of(id));
-        draft.extend_from_slice(&id.to_le_bytes());
-        if let Err(misfit) = self.schema.pack(row, draft) {
+        let buffer = self.publication.rows.to(self.homes.of(id));
+        buffer.extend_from_slice(&id.to_le_bytes());
+        if let Err(misfit) = self.schema.pack(row, buffer) {
             self.publication.misfit = Some(misfit);
         }
     }
@@ -80,11 +80,11 @@ impl<P: Program> Groups<P> {
         writer: &mut Writer,
     ) -> Result<(), EpochError> {
         let mut news = Vec::new();
-        for letter in inbox.plain_items::<Keyed<u64>>(Lane::Leavers(number)) {
-            news.extend(letter?.iter().map(|&Keyed { id, data: key }| News { key, id, outcome: None }));
+        for message in inbox.plain_items::<Keyed<u64>>(Channel::Leavers(number)) {
+            news.extend(message?.iter().map(|&Keyed { id, data: key }| News { key, id, outcome: None }));
         }
-        for letter in inbox.plain_items::<Keyed<P::Outcome>>(Lane::Members(number)) {
-            for &Keyed { id, data } in letter? {
+        for message in inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)) {
+            for &Keyed { id, data } in message? {
                 let key = program.group(data).ok_or(EpochError::Inconsistent("a member of no group"))?;
                 news.push(News { key, id, outcome: Some(data) });
             }

@@ -9,9 +9,9 @@ use tidewater_programs::{Program, Vote};
 
 use super::{Incremental, known_slot};
 use crate::error::EpochError;
-use crate::peers::{Drafts, Inbox, Lane, Outbox};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
 
-const MALFORMED: FormatError = FormatError::Malformed("letter");
+const MALFORMED: FormatError = FormatError::Malformed("message");
 
 /// What only a vertex's owner has.
 #[derive(Serialize, Deserialize)]
@@ -24,10 +24,10 @@ struct Belongings {
 
 impl<P: Program> Incremental<P> {
     /// Writes each vertex's id and then runs of equal values, since most values settle within a round or two.
-    pub(super) fn write_all_rounds(&self, mut wanted: Vec<(Slot, Rank)>, partition: &Partition) -> Drafts {
+    pub(super) fn write_all_rounds(&self, mut wanted: Vec<(Slot, Rank)>, partition: &Partition) -> SendBuffers {
         wanted.sort_unstable();
         wanted.dedup();
-        let (mut drafts, mut history) = (Drafts::default(), Vec::new());
+        let (mut buffers, mut history) = (SendBuffers::default(), Vec::new());
         for (index, &(slot, rank)) in wanted.iter().enumerate() {
             if let Some(&(ahead, _)) = wanted.get(index + PREFETCH_BATCH / 4) {
                 partition.index().prefetch_id(ahead);
@@ -35,23 +35,23 @@ impl<P: Program> Incremental<P> {
             }
             history.clear();
             history.extend(self.values.iter().map(|values| values[slot as usize]));
-            drafts.write_plain(rank, &partition.id(slot));
+            buffers.write_plain(rank, &partition.id(slot));
             for run in history.chunk_by(PartialEq::eq) {
-                drafts.write_plain(rank, &(run.len() as u8));
-                drafts.write_plain(rank, &run[0]);
+                buffers.write_plain(rank, &(run.len() as u8));
+                buffers.write_plain(rank, &run[0]);
             }
         }
-        drafts
+        buffers
     }
 
     pub(super) fn read_all_rounds(
         &mut self,
-        lane: Lane,
+        channel: Channel,
         partition: &Partition,
         inbox: &Inbox,
     ) -> Result<(), EpochError> {
         let (rounds, mut ids, mut histories) = (self.values.len(), Vec::new(), Vec::new());
-        for (_, mut body) in inbox.letters(lane) {
+        for (_, mut body) in inbox.messages(channel) {
             while !body.is_empty() {
                 ids.push(take_plain::<VertexId>(&mut body)?);
                 while histories.len() < ids.len() * rounds {
@@ -79,7 +79,7 @@ impl<P: Program> Incremental<P> {
     }
 
     pub(super) fn pack_luggage(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
-        let (mut wanted, mut belongings) = (Vec::new(), Drafts::default());
+        let (mut wanted, mut belongings) = (Vec::new(), SendBuffers::default());
         for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
             let place = partition.place(slot);
             wanted.push((slot, place.owner()));
@@ -94,14 +94,14 @@ impl<P: Program> Incremental<P> {
             let tallies = tallies.iter().map(|tally| tally.votes().collect()).collect();
             belongings.write(place.owner(), &Belongings { id: partition.id(slot), outcome, tallies });
         }
-        outbox.post(Lane::Luggage(self.number), self.write_all_rounds(wanted, partition));
-        outbox.post(Lane::Belongings(self.number), belongings);
+        outbox.post(Channel::Luggage(self.number), self.write_all_rounds(wanted, partition));
+        outbox.post(Channel::Belongings(self.number), belongings);
     }
 
     pub(super) fn unpack_luggage(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         self.make_room(partition);
-        self.read_all_rounds(Lane::Luggage(self.number), partition, inbox)?;
-        for item in inbox.items(Lane::Belongings(self.number)) {
+        self.read_all_rounds(Channel::Luggage(self.number), partition, inbox)?;
+        for item in inbox.items(Channel::Belongings(self.number)) {
             let (_, Belongings { id, outcome, tallies }) = item?;
             let slot = known_slot(partition, id)?;
             self.outcomes[slot as usize] = take_plain(&mut outcome.as_slice())?;

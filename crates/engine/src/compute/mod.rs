@@ -35,7 +35,7 @@ use self::spread::Audiences;
 use self::tally::Tally;
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Inbox, Lane, Outbox};
+use crate::peers::{Channel, Inbox, Outbox};
 
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
 pub(crate) trait Computation: Send {
@@ -202,12 +202,12 @@ impl<P: Program> Computation for Incremental<P> {
             self.work.due.extend(self.work.ties.iter().map(|change| change.slot));
             let watchers = |&hub: &Slot| partition.watchers(hub).map(move |slot| (slot, partition.place(hub).owner()));
             let wanted: Vec<(Slot, Rank)> = former_hubs.iter().flat_map(watchers).collect();
-            outbox.post(Lane::Introductions(self.number), self.write_all_rounds(wanted, partition));
+            outbox.post(Channel::Introductions(self.number), self.write_all_rounds(wanted, partition));
         }
     }
 
     fn absorb_introductions(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        self.read_all_rounds(Lane::Introductions(self.number), partition, inbox)
+        self.read_all_rounds(Channel::Introductions(self.number), partition, inbox)
     }
 
     fn reclassify(&mut self, slot: Slot, partition: &Partition) {

@@ -8,7 +8,7 @@ use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
 use crate::error::EpochError;
-use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 
 impl<P: Program> Incremental<P> {
     /// Works out what this superstep's updates stir up, and introduces vertices to the workers of their new neighbours.
@@ -37,7 +37,7 @@ impl<P: Program> Incremental<P> {
         work.agitated = work.due.take_sorted();
         let vanished = work.agitated.extract_if(.., |slot| !partition.exists(*slot));
         work.vanished = vanished.filter(|&slot| !changes.created.contains(slot)).collect();
-        outbox.post(Lane::Introductions(self.number), self.write_all_rounds(strangers, partition));
+        outbox.post(Channel::Introductions(self.number), self.write_all_rounds(strangers, partition));
     }
 
     pub(super) fn compute_values(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
@@ -63,12 +63,12 @@ impl<P: Program> Incremental<P> {
             self.work.is_sweep |= change != 0;
         }
 
-        let letters: Vec<&[Keyed<P::Value>]> =
-            inbox.plain_items(Lane::Values(self.number)).collect::<Result<_, _>>()?;
-        let count: usize = letters.iter().map(|letter| letter.len()).sum();
+        let messages: Vec<&[Keyed<P::Value>]> =
+            inbox.plain_items(Channel::Values(self.number)).collect::<Result<_, _>>()?;
+        let count: usize = messages.iter().map(|message| message.len()).sum();
         self.work.is_sweep |= count * SWEEP_SLOTS_PER_CHANGE > partition.index().used_count();
         let (values, mut mirrors, mut olds) = (&mut self.values[round], Vec::new(), Vec::new());
-        for batch in letters.iter().flat_map(|letter| letter.chunks(PREFETCH_BATCH)) {
+        for batch in messages.iter().flat_map(|message| message.chunks(PREFETCH_BATCH)) {
             partition.index().prefetch(batch.iter().map(|item| item.id), |slot| prefetch(&values[slot as usize]));
             for &Keyed { id, data } in batch {
                 let slot = known_slot(partition, id)?;
@@ -83,7 +83,7 @@ impl<P: Program> Incremental<P> {
         self.work.changed.extend(mirrors);
 
         let mut hubs = Vec::new();
-        for item in inbox.items(Lane::Votes(self.number)) {
+        for item in inbox.items(Channel::Votes(self.number)) {
             let (_, (id, key, change)) = item?;
             let slot = known_slot(partition, id)?;
             // Votes may have been sent before the news that their hub is no longer one.
@@ -101,7 +101,7 @@ impl<P: Program> Incremental<P> {
     }
 
     pub(super) fn compute_outcomes(&mut self, partition: &Partition, outbox: &mut Outbox) {
-        let (mut members, mut leavers) = (Drafts::default(), Drafts::default());
+        let (mut members, mut leavers) = (SendBuffers::default(), SendBuffers::default());
         let homes = self.homes;
         let mut leave = |key: u64, slot: Slot| {
             leavers.write_plain(homes.of_group(key), &Keyed { id: partition.id(slot), data: key });
@@ -124,7 +124,7 @@ impl<P: Program> Incremental<P> {
             }
         }
         self.work.forget_superstep();
-        outbox.post(Lane::Members(self.number), members);
-        outbox.post(Lane::Leavers(self.number), leavers);
+        outbox.post(Channel::Members(self.number), members);
+        outbox.post(Channel::Leavers(self.number), leavers);
     }
 }

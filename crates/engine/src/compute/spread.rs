@@ -10,7 +10,7 @@ use tidewater_programs::{Hubs, Nudge, Program, Totals};
 
 use super::tally::VoteChanges;
 use super::{Incremental, Keyed};
-use crate::peers::{Drafts, Lane, Outbox, Sum};
+use crate::peers::{Channel, Outbox, SendBuffers, Sum};
 
 /// Once one slot in this many has changed, nearly every vertex is due anyway.
 pub(super) const SWEEP_SLOTS_PER_CHANGE: usize = 6;
@@ -42,7 +42,7 @@ pub(super) struct Audiences {
 /// What one round sends.
 #[derive(Default)]
 struct Sending {
-    values: Drafts,
+    values: SendBuffers,
     votes: VoteChanges,
     totals: Totals,
 }
@@ -101,8 +101,8 @@ impl<P: Program> Incremental<P> {
             work.changed.extend(slots);
         }
 
-        outbox.post(Lane::Values(self.number), sending.values);
-        outbox.post(Lane::Votes(self.number), sending.votes.combined(partition));
+        outbox.post(Channel::Values(self.number), sending.values);
+        outbox.post(Channel::Votes(self.number), sending.votes.combined(partition));
         (0..).zip(sending.totals).for_each(|(index, change)| outbox.add(Sum::Totals(self.number, index), change));
     }
 

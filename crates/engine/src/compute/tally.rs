@@ -6,7 +6,7 @@ use tidewater_graph::{Graph, Slot};
 use tidewater_model::hash::Map;
 use tidewater_programs::Vote;
 
-use crate::peers::Drafts;
+use crate::peers::SendBuffers;
 
 /// The votes that a hub gets in one round.
 #[derive(Clone, Debug, Default)]
@@ -79,11 +79,11 @@ impl VoteChanges {
     }
 
     /// One item for each hub and key, however many vertices had a say.
-    pub(super) fn combined(self, graph: &Graph) -> Drafts {
-        let mut drafts = Drafts::default();
+    pub(super) fn combined(self, graph: &Graph) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
         for ((hub, key), change) in self.0.into_iter().filter(|(_, change)| *change != 0) {
-            drafts.write(graph.place(hub).owner(), &(graph.id(hub), key, change));
+            buffers.write(graph.place(hub).owner(), &(graph.id(hub), key, change));
         }
-        drafts
+        buffers
     }
 }

@@ -10,7 +10,7 @@ use super::intake::Logged;
 use super::{IDLE_TICK, Lead, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Drafts, Lane, Outbox};
+use crate::peers::{Channel, Outbox, SendBuffers};
 use crate::tasks::race;
 
 /// A log's end may briefly seem to go back.
@@ -60,7 +60,7 @@ impl Lead {
         }
         self.waited += self.host.runtime.now() - began;
 
-        let mut updates = Drafts::default();
+        let mut updates = SendBuffers::default();
         self.desk.withdraw_sources();
         let mut wave = self.sequence(&mut updates)?;
         self.desk.show_sources(self.sequencer.position, &self.sequencer.sources);
@@ -73,8 +73,8 @@ impl Lead {
                 None => wave.agenda = Some(self.declare()),
             }
         }
-        let mut outbox = Outbox::of(Lane::Updates, updates);
-        outbox.broadcast(Lane::Agenda, &wave);
+        let mut outbox = Outbox::of(Channel::Updates, updates);
+        outbox.broadcast(Channel::Agenda, &wave);
         Ok(outbox)
     }
 
@@ -125,7 +125,7 @@ impl Lead {
 
     /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
     /// applied before chunks, so only one that touches no edge may follow a chunk.
-    fn sequence(&mut self, updates: &mut Drafts) -> Result<Wave, EpochError> {
+    fn sequence(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
         let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
@@ -159,6 +159,6 @@ impl Lead {
 }
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
-pub(crate) fn address(update: Change, updates: &mut Drafts, homes: Homes) {
+pub(crate) fn address(update: Change, updates: &mut SendBuffers, homes: Homes) {
     updates.write(homes.of(update.ends().1), &update);
 }

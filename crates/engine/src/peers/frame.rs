@@ -5,26 +5,26 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
-use super::mail::{Lane, Letter, Sums, add};
+use super::messages::{Channel, Message, Sums, add};
 use crate::protocol::Hop;
 
 const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 4 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {
-    pub letters: Vec<Letter>,
+    pub messages: Vec<Message>,
     pub sums: Sums,
 }
 
 impl Frame {
     pub(super) fn merge(&mut self, other: Self) {
-        self.letters.extend(other.letters);
+        self.messages.extend(other.messages);
         other.sums.into_iter().for_each(|(sum, amount)| add(&mut self.sums, sum, amount));
     }
 }
 
 #[derive(Debug)]
-pub(super) enum Message {
+pub(super) enum Packet {
     Frame(Hop, Rank, Frame),
     /// The sender has sent every frame up to this hop. One that has not arrived before this message never will.
     Progress(Hop, Rank),
@@ -40,14 +40,14 @@ pub(super) fn encode_frame<'a>(
     hop: Hop,
     from: Rank,
     sums: &Sums,
-    letters: impl Iterator<Item = &'a Letter> + Clone,
+    messages: impl Iterator<Item = &'a Message> + Clone,
 ) -> Bytes {
-    let size = letters.clone().map(|letter| letter.body.len() + 12).sum::<usize>() + 16 * sums.len() + 16;
+    let size = messages.clone().map(|message| message.body.len() + 12).sum::<usize>() + 16 * sums.len() + 16;
     MESSAGE.seal(size, |bytes| {
         append(bytes, &Header::Frame(hop, from, sums.clone()));
-        for letter in letters {
-            append(bytes, &(letter.lane, letter.from, letter.to, letter.body.len()));
-            bytes.extend_from_slice(&letter.body);
+        for message in messages {
+            append(bytes, &(message.channel, message.from, message.to, message.body.len()));
+            bytes.extend_from_slice(&message.body);
         }
     })
 }
@@ -56,17 +56,17 @@ pub(super) fn encode_progress(hop: Hop, from: Rank) -> Bytes {
     MESSAGE.encode(&Header::Progress(hop, from))
 }
 
-pub(super) fn decode(message: &Bytes) -> Result<Message, FormatError> {
+pub(super) fn decode(message: &Bytes) -> Result<Packet, FormatError> {
     let mut rest = MESSAGE.open(message)?;
     let (hop, sender, sums) = match take(&mut rest)? {
         Header::Frame(hop, sender, sums) => (hop, sender, sums),
-        Header::Progress(hop, sender) => return Ok(Message::Progress(hop, sender)),
+        Header::Progress(hop, sender) => return Ok(Packet::Progress(hop, sender)),
     };
-    let mut letters = Vec::new();
+    let mut messages = Vec::new();
     while !rest.is_empty() {
-        let (lane, from, to, length): (Lane, Rank, Option<Rank>, usize) = take(&mut rest)?;
+        let (channel, from, to, length): (Channel, Rank, Option<Rank>, usize) = take(&mut rest)?;
         let body = rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?;
-        letters.push(Letter { lane, from, to, body: message.slice_ref(body) });
+        messages.push(Message { channel, from, to, body: message.slice_ref(body) });
     }
-    Ok(Message::Frame(hop, sender, Frame { letters, sums }))
+    Ok(Packet::Frame(hop, sender, Frame { messages, sums }))
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_model::Rank;
 
 use super::Route;
-use super::frame::{self, Frame, Message};
+use super::frame::{self, Frame, Packet};
 use crate::protocol::Hop;
 use crate::watched::Watched;
 
@@ -35,8 +35,8 @@ struct State {
 impl Mailbox {
     pub(crate) fn receive(&self, message: &Bytes) {
         match frame::decode(message) {
-            Ok(Message::Frame(hop, from, frame)) => self.0.update_if(|state| state.file(hop, from, frame)),
-            Ok(Message::Progress(hop, from)) => self.0.with(|state| {
+            Ok(Packet::Frame(hop, from, frame)) => self.0.update_if(|state| state.file(hop, from, frame)),
+            Ok(Packet::Progress(hop, from)) => self.0.with(|state| {
                 if hop.epoch == state.current.epoch && hop >= state.current {
                     state.past_current.push(from);
                 }

@@ -4,10 +4,10 @@
 //! exchanges no message is in flight.
 //! A frame that a broken connection loses is sent again; if that keeps happening, the epoch ends.
 
-mod crews;
 mod frame;
-mod mail;
+mod host_groups;
 mod mailbox;
+mod messages;
 mod route;
 mod unsent;
 
@@ -19,10 +19,10 @@ use tidewater_host::Host;
 use tidewater_model::Rank;
 
 use self::frame::Frame;
-pub use self::mail::Traffic;
-pub(crate) use self::mail::{Drafts, Inbox, Lane, Outbox, Sum};
-use self::mail::{Letter, Sums};
 pub(crate) use self::mailbox::Mailbox;
+pub use self::messages::Traffic;
+pub(crate) use self::messages::{Channel, Inbox, Outbox, SendBuffers, Sum};
+use self::messages::{Message, Sums};
 use self::route::Leg;
 pub use self::route::Route;
 use self::unsent::Unsent;
@@ -88,7 +88,7 @@ impl Exchange {
             let is_last = frame.sums.remove(&Sum::Unsent).is_none();
             received.merge(frame);
             if is_last {
-                return Ok(Inbox::new(received.letters, received.sums));
+                return Ok(Inbox::new(received.messages, received.sums));
             }
         }
     }
@@ -97,10 +97,12 @@ impl Exchange {
     async fn travel(&mut self, leg: &Leg, outgoing: Frame) -> Result<Frame, EpochError> {
         self.hop.number += 1;
         let (mut shares, mut common) = (vec![Vec::new(); leg.receivers.len()], Vec::new());
-        for letter in outgoing.letters {
-            match letter.to {
-                None => common.push(letter),
-                Some(to) => shares[leg.choose(to).ok_or(EpochError::Inconsistent("a letter to nobody"))?].push(letter),
+        for message in outgoing.messages {
+            match message.to {
+                None => common.push(message),
+                Some(to) => {
+                    shares[leg.choose(to).ok_or(EpochError::Inconsistent("a message to nobody"))?].push(message)
+                }
             }
         }
         let (mut gathered, mut awaited) = (Frame::default(), leg.senders.len());
@@ -110,7 +112,7 @@ impl Exchange {
             let mut share = std::mem::take(&mut shares[index]);
             if leg.receivers[index] == self.rank {
                 share.extend_from_slice(&common);
-                (gathered, awaited) = (Frame { letters: share, sums: outgoing.sums.clone() }, awaited - 1);
+                (gathered, awaited) = (Frame { messages: share, sums: outgoing.sums.clone() }, awaited - 1);
             } else {
                 self.send(leg.receivers[index], &outgoing.sums, share.iter().chain(&common));
             }
@@ -124,20 +126,20 @@ impl Exchange {
             if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
-            if frame.letters.iter().any(|letter| letter.from >= self.epoch.members.len()) {
-                return Err(EpochError::Inconsistent("a letter from nobody"));
+            if frame.messages.iter().any(|message| message.from >= self.epoch.members.len()) {
+                return Err(EpochError::Inconsistent("a message from nobody"));
             }
             gathered.merge(frame);
         }
         Ok(gathered)
     }
 
-    fn send<'a>(&mut self, to: Rank, sums: &Sums, letters: impl Iterator<Item = &'a Letter> + Clone) {
-        let frame = frame::encode_frame(self.hop, self.rank, sums, letters.clone());
+    fn send<'a>(&mut self, to: Rank, sums: &Sums, messages: impl Iterator<Item = &'a Message> + Clone) {
+        let frame = frame::encode_frame(self.hop, self.rank, sums, messages.clone());
         let mut overhead = frame.len();
-        for letter in letters {
-            self.bytes_sent[letter.lane.traffic() as usize] += letter.body.len() as u64;
-            overhead -= letter.body.len();
+        for message in messages {
+            self.bytes_sent[message.channel.traffic() as usize] += message.body.len() as u64;
+            overhead -= message.body.len();
         }
         self.bytes_sent[Traffic::Control as usize] += overhead as u64;
         self.mailbox.keep(self.hop, to, frame.clone());

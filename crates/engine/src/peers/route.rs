@@ -1,16 +1,16 @@
 //! Who sends frames to whom.
 //!
 //! An exchange costs its frames far more than its bytes, and sent directly it is a frame for every pair of workers. So
-//! a large cluster passes letters on, in two or three *legs*. On every route there is exactly one path from each worker
+//! a large cluster passes messages on, in two or three *legs*. On every route there is exactly one path from each worker
 //! to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
-use super::crews::Crews;
+use super::host_groups::HostGroups;
 use crate::Member;
 
-/// Up to this many workers, passing letters on costs more than the frames that it saves. See `journal/routes.md`.
+/// Up to this many workers, passing messages on costs more than the frames that it saves. See `journal/routes.md`.
 const DIRECT_WORKERS_MAX: usize = 16;
 /// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
 const GRID_WORKERS_MAX: usize = 32;
@@ -26,9 +26,9 @@ pub enum Route {
     Direct,
     /// Two legs: along a row of workers, and then along a column.
     Grid,
-    /// Three legs: to a porter on the same machine, to one on the addressee's, and from there to the addressee. Only
+    /// Three legs: to a relay on the same machine, to one on the addressee's, and from there to the addressee. Only
     /// the second crosses the network, with one frame for each pair of machines.
-    Porters,
+    Relays,
 }
 
 /// One worker's part in one leg. It is among both its own receivers and its own senders, or neither.
@@ -37,7 +37,7 @@ pub(super) struct Leg {
     /// In order of rank, as the senders are.
     pub receivers: Vec<Rank>,
     pub senders: Vec<Rank>,
-    /// By addressee, which of the receivers gets the letter. `None` if no such letter comes this way.
+    /// By addressee, which of the receivers gets the message. `None` if no such message comes this way.
     choices: Vec<Option<u16>>,
 }
 
@@ -48,10 +48,10 @@ impl Route {
         let count = members.len();
         match self {
             Self::Auto if count <= DIRECT_WORKERS_MAX => Self::Direct.legs(members, rank),
-            Self::Auto if count <= GRID_WORKERS_MAX && !Crews::are_machines(members) => grid(count, rank),
+            Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => grid(count, rank),
             Self::Direct => vec![Leg::new(count, Some, 0..count)],
             Self::Grid => grid(count, rank),
-            Self::Auto | Self::Porters => porters(&Crews::new(members), rank),
+            Self::Auto | Self::Relays => relays(&HostGroups::new(members), rank),
         }
     }
 }
@@ -65,7 +65,7 @@ impl Leg {
         Self { choices: (0..count).map(choice).collect(), receivers, senders: senders.collect() }
     }
 
-    /// Which of the receivers takes a letter on towards `addressee`.
+    /// Which of the receivers takes a message on towards `addressee`.
     pub(super) fn choose(&self, addressee: Rank) -> Option<usize> {
         self.choices.get(addressee).copied().flatten().map(usize::from)
     }
@@ -84,14 +84,14 @@ fn grid(count: usize, rank: Rank) -> Vec<Leg> {
     ]
 }
 
-fn porters(crews: &Crews, rank: Rank) -> Vec<Leg> {
-    let (count, own) = (crews.worker_count(), crews.of(rank));
-    let (is_porter, crewmates) = (crews.porters(own).any(|porter| porter == rank), crews.workers(own));
-    let counterpart = |other| (crews.porter(own, other) == rank).then(|| crews.porter(other, own));
+fn relays(groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+    let (count, own) = (groups.worker_count(), groups.of(rank));
+    let (is_relay, group_members) = (groups.relays(own).any(|relay| relay == rank), groups.workers(own));
+    let counterpart = |other| (groups.relay(own, other) == rank).then(|| groups.relay(other, own));
     vec![
-        Leg::new(count, |to| Some(crews.porter(own, crews.of(to))), crewmates.clone().filter(|_| is_porter)),
-        Leg::new(count, |to| counterpart(crews.of(to)), (0..crews.count()).filter_map(counterpart)),
-        Leg::new(count, |to| (is_porter && crewmates.contains(&to)).then_some(to), crews.porters(own)),
+        Leg::new(count, |to| Some(groups.relay(own, groups.of(to))), group_members.clone().filter(|_| is_relay)),
+        Leg::new(count, |to| counterpart(groups.of(to)), (0..groups.count()).filter_map(counterpart)),
+        Leg::new(count, |to| (is_relay && group_members.contains(&to)).then_some(to), groups.relays(own)),
     ]
 }
 
@@ -100,14 +100,14 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
-    use super::super::crews::tests::members;
+    use super::super::host_groups::tests::members;
     use super::*;
 
     proptest! {
         #[test]
         fn every_worker_reaches_every_other_by_exactly_one_path(
             machines in prop_oneof![vec(1..3_usize, 1..40), vec(1..12_usize, 1..12), vec(1..70_usize, 1..3)],
-            route in prop::sample::select(&[Route::Direct, Route::Grid, Route::Porters]),
+            route in prop::sample::select(&[Route::Direct, Route::Grid, Route::Relays]),
         ) {
             let members = members(&machines);
             let everyone: Vec<Rank> = (0..members.len()).collect();
@@ -134,10 +134,10 @@ mod tests {
     }
 
     #[test]
-    fn porters_send_one_frame_for_each_pair_of_machines() {
+    fn relays_send_one_frame_for_each_pair_of_machines() {
         let members = members(&[14; 42]);
         let crossing = |rank: Rank| {
-            let receivers = Route::Porters.legs(&members, rank).into_iter().flat_map(|leg| leg.receivers);
+            let receivers = Route::Relays.legs(&members, rank).into_iter().flat_map(|leg| leg.receivers);
             receivers.filter(|&receiver| members[receiver].machine != members[rank].machine).count()
         };
         assert_eq!((0..members.len()).map(crossing).sum::<usize>(), 42 * 41);

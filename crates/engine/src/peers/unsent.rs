@@ -6,33 +6,33 @@ use tidewater_model::Rank;
 use tidewater_model::hash::mix;
 
 use super::frame::Frame;
-use super::mail::{Letter, Outbox, Sum, Sums, add};
+use super::messages::{Message, Outbox, Sum, Sums, add};
 
 pub(super) struct Unsent {
-    letters: VecDeque<Letter>,
+    messages: VecDeque<Message>,
     bytes: usize,
     sums: Sums,
 }
 
 impl Unsent {
     pub(super) fn new(outbox: Outbox, from: Rank) -> Self {
-        let letters: VecDeque<_> =
-            outbox.letters.into_iter().map(|(lane, to, body)| Letter { lane, from, to, body }).collect();
-        Self { bytes: letters.iter().map(|letter| letter.body.len()).sum(), letters, sums: outbox.sums }
+        let messages: VecDeque<_> =
+            outbox.messages.into_iter().map(|(channel, to, body)| Message { channel, from, to, body }).collect();
+        Self { bytes: messages.iter().map(|message| message.body.len()).sum(), messages, sums: outbox.sums }
     }
 
-    /// Takes whole letters until there are `bytes_max`. The sums say whether any are left.
+    /// Takes whole messages until there are `bytes_max`. The sums say whether any are left.
     pub(super) fn take(&mut self, bytes_max: usize) -> Frame {
         if self.bytes > bytes_max {
-            // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Letters to
+            // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Messages to
             // one addressee keep their order.
-            let turn = |letter: &Letter| letter.to.map(|to| mix((letter.from << 16 | to) as u64));
-            self.letters.make_contiguous().sort_by_key(turn);
+            let turn = |message: &Message| message.to.map(|to| mix((message.from << 16 | to) as u64));
+            self.messages.make_contiguous().sort_by_key(turn);
         }
         let (mut frame, left) = (Frame::default(), self.bytes.saturating_sub(bytes_max));
-        while let Some(letter) = self.letters.pop_front_if(|_| self.bytes > left) {
-            self.bytes -= letter.body.len();
-            frame.letters.push(letter);
+        while let Some(message) = self.messages.pop_front_if(|_| self.bytes > left) {
+            self.bytes -= message.body.len();
+            frame.messages.push(message);
         }
         frame.sums = std::mem::take(&mut self.sums);
         add(&mut frame.sums, Sum::Unsent, self.bytes as u64);
@@ -42,7 +42,7 @@ impl Unsent {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Drafts, Lane};
+    use super::super::{Channel, SendBuffers};
     use super::*;
 
     #[test]
@@ -50,9 +50,9 @@ mod tests {
         let mut outbox = Outbox::default();
         outbox.add(Sum::Moves, 7_u64);
         for number in 0..3_u8 {
-            let mut drafts = Drafts::default();
-            (0..10).for_each(|to| drafts.write_plain(to, &[number; 10]));
-            outbox.post(Lane::Updates, drafts);
+            let mut buffers = SendBuffers::default();
+            (0..10).for_each(|to| buffers.write_plain(to, &[number; 10]));
+            outbox.post(Channel::Updates, buffers);
         }
         let mut unsent = Unsent::new(outbox, 4);
         let frames: Vec<Frame> = (0..3).map(|_| unsent.take(100)).collect();
@@ -61,8 +61,8 @@ mod tests {
         assert_eq!(sums(Sum::Unsent), [Some(200), Some(100), None]);
         assert_eq!(sums(Sum::Moves), [Some(7), None, None]);
         for to in 0..10 {
-            let letters = frames.iter().flat_map(|frame| &frame.letters).filter(|letter| letter.to == Some(to));
-            assert_eq!(letters.map(|letter| letter.body[0]).collect::<Vec<_>>(), [0, 1, 2]);
+            let messages = frames.iter().flat_map(|frame| &frame.messages).filter(|message| message.to == Some(to));
+            assert_eq!(messages.map(|message| message.body[0]).collect::<Vec<_>>(), [0, 1, 2]);
         }
     }
 }

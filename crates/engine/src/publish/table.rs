@@ -16,7 +16,7 @@ use super::history::History;
 use super::{Layout, VertexResult};
 use crate::compute::RankChange;
 use crate::error::EpochError;
-use crate::peers::{Inbox, Lane};
+use crate::peers::{Channel, Inbox};
 
 const PAGE_RECORDS: usize = 32;
 const OWNER_BYTES: usize = size_of::<u16>();
@@ -104,7 +104,7 @@ impl Table {
 
     /// Takes in a superstep's changes. A vertex is in the table for as long as some worker says that it holds it.
     pub(crate) fn absorb(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for batch in inbox.batches::<(VertexId, bool)>(Lane::Owners) {
+        for batch in inbox.batches::<(VertexId, bool)>(Channel::Owners) {
             let (owner, batch) = batch?;
             self.prefetch(batch.iter().map(|&(id, _)| id));
             for (id, is_held) in batch {
@@ -117,10 +117,10 @@ impl Table {
             }
         }
         for program in 0..self.fields.len() {
-            for (_, body) in inbox.letters(Lane::Rows(program as u8)) {
+            for (_, body) in inbox.messages(Channel::Rows(program as u8)) {
                 self.absorb_rows(program, body)?;
             }
-            for item in inbox.items(Lane::Ranks(program as u8)) {
+            for item in inbox.items(Channel::Ranks(program as u8)) {
                 let (_, RankChange { key, old_rank, new_rank, summary }) = item?;
                 self.rankings[program].remove_mut(&(Reverse(old_rank), key));
                 if new_rank > 0 {
@@ -145,7 +145,7 @@ impl Table {
     fn absorb_rows(&mut self, program: usize, body: &[u8]) -> Result<(), EpochError> {
         let item_bytes = size_of::<VertexId>() + self.fields[program].len();
         if !body.len().is_multiple_of(item_bytes) {
-            return Err(FormatError::Malformed("letter").into());
+            return Err(FormatError::Malformed("message").into());
         }
         for batch in body.chunks(item_bytes * PREFETCH_BATCH) {
             let items = batch.chunks(item_bytes).filter_map(<[u8]>::split_first_chunk);

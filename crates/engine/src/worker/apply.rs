@@ -16,7 +16,7 @@ use super::laps::{Laps, Pace};
 use super::run::Run;
 use crate::error::EpochError;
 use crate::leader::{AdmittedChunk, Agenda, Lead, Wave, address};
-use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
@@ -25,7 +25,7 @@ impl Run {
         let mut is_first = true;
         loop {
             let mut inbox = self.await_wave().await?;
-            let wave = inbox.items::<Wave>(Lane::Agenda).next();
+            let wave = inbox.items::<Wave>(Channel::Agenda).next();
             let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no agenda"))??;
             if std::mem::take(&mut is_first) {
                 self.laps = Laps::start(&self.shared.host.runtime);
@@ -40,18 +40,18 @@ impl Run {
             if let Some(agenda) = wave.agenda.take_if(|agenda| !agenda.has_news) {
                 return Ok(agenda);
             }
-            let mut updates = Drafts::default();
+            let mut updates = SendBuffers::default();
             self.place_callees(inbox, &mut updates)?;
             if !wave.chunks.is_empty() {
                 let rows = self.read_chunk(wave.chunks.get(self.partition.rank())).await?;
-                inbox = self.exchange.exchange(Outbox::of(Lane::Updates, rows)).await?;
+                inbox = self.exchange.exchange(Outbox::of(Channel::Updates, rows)).await?;
                 self.place_callees(inbox, &mut updates)?;
             }
-            inbox = self.exchange.exchange(Outbox::of(Lane::Updates, updates)).await?;
-            let mut outbox = Outbox::of(Lane::Updates, self.place_callers(inbox)?);
-            let mut remainders = Drafts::default();
+            inbox = self.exchange.exchange(Outbox::of(Channel::Updates, updates)).await?;
+            let mut outbox = Outbox::of(Channel::Updates, self.place_callers(inbox)?);
+            let mut remainders = SendBuffers::default();
             self.partition.advance(wave.times, |owner, remainder| remainders.write(owner, &remainder));
-            outbox.post(Lane::Remainders, remainders);
+            outbox.post(Channel::Remainders, remainders);
             inbox = self.exchange.exchange(outbox).await?;
             self.accept_remainders(&inbox)?;
             self.change_partition(inbox)?;
@@ -87,8 +87,8 @@ impl Run {
         Ok(inbox)
     }
 
-    async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<Drafts, EpochError> {
-        let mut updates = Drafts::default();
+    async fn read_chunk(&mut self, assignment: Option<&AdmittedChunk>) -> Result<SendBuffers, EpochError> {
+        let mut updates = SendBuffers::default();
         if let Some(admitted) = assignment {
             let edges = fetch_chunk(&self.shared.host, admitted).await?;
             admitted.sequence(edges).for_each(|update| address(update, &mut updates, self.epoch.homes()));
@@ -96,8 +96,8 @@ impl Run {
         Ok(updates)
     }
 
-    fn place_callees(&mut self, inbox: Inbox, updates: &mut Drafts) -> Result<(), FormatError> {
-        for batch in inbox.batches::<Change>(Lane::Updates) {
+    fn place_callees(&mut self, inbox: Inbox, updates: &mut SendBuffers) -> Result<(), FormatError> {
+        for batch in inbox.batches::<Change>(Channel::Updates) {
             let (_, batch) = batch?;
             self.directory.prefetch(batch.iter().map(|update| update.ends().1));
             for update in batch {
@@ -110,9 +110,9 @@ impl Run {
         Ok(())
     }
 
-    fn place_callers(&mut self, inbox: Inbox) -> Result<Drafts, FormatError> {
-        let mut updates = Drafts::default();
-        for batch in inbox.batches::<(Change, Place)>(Lane::Updates) {
+    fn place_callers(&mut self, inbox: Inbox) -> Result<SendBuffers, FormatError> {
+        let mut updates = SendBuffers::default();
+        for batch in inbox.batches::<(Change, Place)>(Channel::Updates) {
             let (_, batch) = batch?;
             self.directory.prefetch(batch.iter().map(|(update, _)| update.ends().0));
             for (update, callee) in batch {
@@ -135,7 +135,7 @@ impl Run {
     }
 
     fn accept_remainders(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for batch in inbox.batches::<Remainder>(Lane::Remainders) {
+        for batch in inbox.batches::<Remainder>(Channel::Remainders) {
             let (_, batch) = batch?;
             self.partition.prefetch_for_change(batch.iter().flat_map(|edge| [edge.src, edge.dst]));
             if !batch.into_iter().all(|remainder| self.partition.accept_remainder(remainder)) {
@@ -147,7 +147,7 @@ impl Run {
 
     fn change_partition(&mut self, inbox: Inbox) -> Result<(), FormatError> {
         let partition = &mut self.partition;
-        for batch in inbox.batches::<(Change, Place, Place)>(Lane::Updates) {
+        for batch in inbox.batches::<(Change, Place, Place)>(Channel::Updates) {
             let (_, batch) = batch?;
             partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(update.ends())));
             for (change, caller, callee) in batch {

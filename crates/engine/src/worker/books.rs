@@ -5,7 +5,7 @@ use tidewater_placement::Standing;
 use super::run::Run;
 use crate::error::EpochError;
 use crate::leader::Agenda;
-use crate::peers::{Inbox, Lane, Outbox, Sum};
+use crate::peers::{Channel, Inbox, Outbox, Sum};
 use crate::{Stamp, Summary, Traffic, WorkerReport};
 
 /// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
@@ -29,7 +29,7 @@ impl Run {
         let waited = self.exchange.waited() + self.lead.as_ref().map(|lead| lead.waited()).unwrap_or_default();
         let busy_milliseconds = (runtime.now() - self.epoch_began).saturating_sub(waited).as_millis() as u64;
         outbox.broadcast(
-            Lane::Reports,
+            Channel::Reports,
             &WorkerReport { standing, resident_mebibytes: resident_bytes >> 20, room_mebibytes, busy_milliseconds },
         );
 
@@ -51,7 +51,7 @@ impl Run {
         if inbox.sum(Sum::OwnersByOwners) != inbox.sum(Sum::OwnersByHomes) {
             return Err(EpochError::Inconsistent("some vertex is lost, doubled, or not where its home says"));
         }
-        let reports = inbox.items(Lane::Reports).map(|item| item.map(|(_, report)| report));
+        let reports = inbox.items(Channel::Reports).map(|item| item.map(|(_, report)| report));
         let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
         if workers.len() != self.epoch.members.len() {
             return Err(EpochError::Inconsistent("there is not one report from each worker"));

@@ -11,7 +11,7 @@ use tidewater_programs::HUB_DEGREE;
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 use crate::publish::Table;
 
 /// Well above the degree for demotion, so that a vertex near the line does not go back and forth.
@@ -29,7 +29,7 @@ impl Run {
             self.round(round, Outbox::default()).await?;
         }
         let mut outbox = self.promotions();
-        outbox.post(Lane::Vanished, self.vanished());
+        outbox.post(Channel::Vanished, self.vanished());
         self.round(last, outbox).await.map(drop)
     }
 
@@ -40,7 +40,7 @@ impl Run {
             computation.compute(round, &self.partition, &mut outbox);
         }
         let inbox = self.exchange.exchange(outbox).await?;
-        let reclassified = self.absorb_places(Lane::Places, &inbox)?;
+        let reclassified = self.absorb_places(Channel::Places, &inbox)?;
         for computation in &mut self.computations {
             for &slot in reclassified.iter().filter(|&&slot| self.partition.owns(slot)) {
                 computation.reclassify(slot, &self.partition);
@@ -75,19 +75,19 @@ impl Run {
     pub(super) async fn review_all_hubs(&mut self) -> Result<(), EpochError> {
         let outbox = self.promotions();
         let inbox = self.exchange.exchange(outbox).await?;
-        self.absorb_places(Lane::Places, &inbox).map(drop)
+        self.absorb_places(Channel::Places, &inbox).map(drop)
     }
 
     fn demotions(&self) -> Outbox {
         let shrunk = self.touched_where(|is_hub, degree| is_hub && degree <= HUB_DEGREE);
-        let mut outbox = Outbox::of(Lane::Places, self.announce(&shrunk, false));
+        let mut outbox = Outbox::of(Channel::Places, self.announce(&shrunk, false));
         outbox.add(Sum::Demotions, shrunk.len() as u64);
         outbox
     }
 
     fn promotions(&self) -> Outbox {
         let grown = self.touched_where(|is_hub, degree| !is_hub && degree > PROMOTION_DEGREE);
-        Outbox::of(Lane::Places, self.announce(&grown, true))
+        Outbox::of(Channel::Places, self.announce(&grown, true))
     }
 
     fn touched_where(&self, test: impl Fn(bool, usize) -> bool) -> Vec<Slot> {
@@ -96,29 +96,29 @@ impl Run {
     }
 
     /// Hubs have neighbours nearly everywhere, and so do their former ties' mirrors, so every worker is told.
-    fn announce(&self, slots: &[Slot], is_hub: bool) -> Drafts {
-        let mut drafts = Drafts::default();
+    fn announce(&self, slots: &[Slot], is_hub: bool) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
         for &slot in slots {
             let vertex = End { id: self.partition.id(slot), place: Place::new(self.partition.rank(), is_hub) };
-            (0..self.epoch.members.len()).for_each(|rank| drafts.write(rank, &vertex));
+            (0..self.epoch.members.len()).for_each(|rank| buffers.write(rank, &vertex));
         }
-        drafts
+        buffers
     }
 
-    fn vanished(&self) -> Drafts {
-        let mut drafts = Drafts::default();
+    fn vanished(&self) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
         for slot in self.touched_where(|_, degree| degree == 0).into_iter().filter(|&slot| !self.partition.exists(slot))
         {
-            drafts.write(self.epoch.homes().of(self.partition.id(slot)), &self.partition.id(slot));
+            buffers.write(self.epoch.homes().of(self.partition.id(slot)), &self.partition.id(slot));
         }
-        drafts
+        buffers
     }
 
     /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
-    pub(super) fn absorb_places(&mut self, lane: Lane, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
-        self.directory.absorb(lane, inbox)?;
+    pub(super) fn absorb_places(&mut self, channel: Channel, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
+        self.directory.absorb(channel, inbox)?;
         let (partition, mut slots) = (&mut self.partition, Vec::new());
-        for batch in inbox.batches::<End>(lane) {
+        for batch in inbox.batches::<End>(channel) {
             let (from, batch) = batch?;
             partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
             for End { id, place } in batch {

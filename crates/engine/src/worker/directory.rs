@@ -6,7 +6,7 @@ use tidewater_placement::Strategy;
 
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Drafts, Inbox, Lane};
+use crate::peers::{Channel, Inbox, SendBuffers};
 use crate::{Epoch, WorkerReport};
 
 /// New vertices stop joining a worker whose load is this many percent of the mean.
@@ -31,11 +31,11 @@ impl Directory {
         Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
     }
 
-    /// Letters that tell vertices' homes where they are.
-    pub(super) fn announce(vertices: impl Iterator<Item = End>, homes: Homes) -> Drafts {
-        let mut drafts = Drafts::default();
-        vertices.for_each(|vertex| drafts.write(homes.of(vertex.id), &vertex));
-        drafts
+    /// Messages that tell vertices' homes where they are.
+    pub(super) fn announce(vertices: impl Iterator<Item = End>, homes: Homes) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
+        vertices.for_each(|vertex| buffers.write(homes.of(vertex.id), &vertex));
+        buffers
     }
 
     /// The wrapping sum of [`owner_checksum`] over the entries.
@@ -75,16 +75,16 @@ impl Directory {
         }
     }
 
-    /// Takes in the new places on a lane, which may be meant for mirrors too, and forgets the vertices that vanished.
-    pub(super) fn absorb(&mut self, lane: Lane, inbox: &Inbox) -> Result<(), EpochError> {
+    /// Takes in the new places on a channel, which may be meant for mirrors too, and forgets the vertices that vanished.
+    pub(super) fn absorb(&mut self, channel: Channel, inbox: &Inbox) -> Result<(), EpochError> {
         let (rank, homes) = (self.rank, self.homes);
-        for batch in inbox.batches::<End>(lane) {
+        for batch in inbox.batches::<End>(channel) {
             let (_, batch) = batch?;
             let homed = batch.iter().filter(|vertex| homes.of(vertex.id) == rank);
             self.prefetch(homed.clone().map(|vertex| vertex.id));
             homed.for_each(|vertex| self.set(vertex.id, Some(vertex.place)));
         }
-        for item in inbox.items(Lane::Vanished) {
+        for item in inbox.items(Channel::Vanished) {
             self.set(item?.1, None);
         }
         if let Some(old_slots) = self.index.shrink() {

@@ -12,7 +12,7 @@ use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
 use crate::leader::{Agenda, Placing};
-use crate::peers::{Drafts, Inbox, Lane, Outbox, Sum};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
@@ -46,22 +46,22 @@ impl Run {
     /// Returns this worker's granted moves, and how many offers were granted in the whole cluster.
     async fn negotiate(&mut self, round: Round<'_>) -> Result<(Vec<(Slot, Rank)>, u64), EpochError> {
         let offers = self.policy.offer(&self.partition, round);
-        let mut requests = Drafts::default();
+        let mut requests = SendBuffers::default();
         offers.iter().enumerate().for_each(|(number, offer)| requests.write(offer.to, &(number, offer.request)));
-        let inbox = self.exchange.exchange(Outbox::of(Lane::Offers, requests)).await?;
+        let inbox = self.exchange.exchange(Outbox::of(Channel::Offers, requests)).await?;
 
-        let asked = inbox.items::<(usize, Request)>(Lane::Offers).collect::<Result<Vec<_>, _>>()?;
+        let asked = inbox.items::<(usize, Request)>(Channel::Offers).collect::<Result<Vec<_>, _>>()?;
         let verdicts = self.policy.grant(&asked.iter().map(|(_, (_, request))| *request).collect::<Vec<_>>(), round);
-        let (mut grants, mut outbox) = (Drafts::default(), Outbox::default());
+        let (mut grants, mut outbox) = (SendBuffers::default(), Outbox::default());
         for ((from, (number, _)), _) in asked.iter().zip(verdicts).filter(|(_, is_granted)| *is_granted) {
             grants.write(*from, number);
             outbox.add(Sum::Granted, true);
         }
-        outbox.post(Lane::Grants, grants);
+        outbox.post(Channel::Grants, grants);
         let inbox = self.exchange.exchange(outbox).await?;
 
         let mut moves = Vec::new();
-        for item in inbox.items::<usize>(Lane::Grants) {
+        for item in inbox.items::<usize>(Channel::Grants) {
             let offer = offers.get(item?.1).ok_or(EpochError::Inconsistent("a grant for no offer"))?;
             let Offer { to, vertices, .. } = offer;
             moves.extend(vertices.iter().map(|&slot| (slot, *to)));
@@ -75,7 +75,7 @@ impl Run {
 
     /// Tells each moving vertex's home, its owner, and every worker that mirrors it.
     async fn announce_moves(&mut self, moves: &[(Slot, Rank)]) -> Result<(), EpochError> {
-        let (partition, mut drafts, mut audience) = (&self.partition, Drafts::default(), Vec::new());
+        let (partition, mut buffers, mut audience) = (&self.partition, SendBuffers::default(), Vec::new());
         let slots: Vec<Slot> = moves.iter().map(|&(slot, _)| slot).collect();
         for (slot, &(_, to)) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(moves) {
             assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
@@ -84,10 +84,10 @@ impl Run {
             audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));
             audience.sort_unstable();
             audience.dedup();
-            audience.drain(..).for_each(|rank| drafts.write(rank, &vertex));
+            audience.drain(..).for_each(|rank| buffers.write(rank, &vertex));
         }
-        let inbox = self.exchange.exchange(Outbox::of(Lane::Moves, drafts)).await?;
-        let moved = self.absorb_places(Lane::Moves, &inbox)?;
+        let inbox = self.exchange.exchange(Outbox::of(Channel::Moves, buffers)).await?;
+        let moved = self.absorb_places(Channel::Moves, &inbox)?;
         if moves.iter().any(|&(slot, to)| self.partition.place(slot).owner() != to) {
             return Err(EpochError::Inconsistent("a vertex was announced to go where it was not sent"));
         }
@@ -98,7 +98,7 @@ impl Run {
     }
 
     async fn ship(&mut self, departing: &[Slot]) -> Result<(), EpochError> {
-        let (mut outbox, mut parcels) = (Outbox::default(), Drafts::default());
+        let (mut outbox, mut parcels) = (Outbox::default(), SendBuffers::default());
         for computation in &mut self.computations {
             computation.pack(departing, &self.partition, &mut outbox);
         }
@@ -110,7 +110,7 @@ impl Run {
             }
         }
         self.moves += departing.len() as u64;
-        outbox.post(Lane::Parcels, parcels);
+        outbox.post(Channel::Parcels, parcels);
         let inbox = self.exchange.exchange(outbox).await?;
 
         self.arrived.extend(receive_parcels(&mut self.partition, &inbox)?);
@@ -125,7 +125,7 @@ impl Run {
 /// Takes in the vertices that have been sent here, and returns their slots.
 pub(super) fn receive_parcels(partition: &mut Partition, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
     let mut slots = Vec::new();
-    for parcels in inbox.batches::<Parcel>(Lane::Parcels) {
+    for parcels in inbox.batches::<Parcel>(Channel::Parcels) {
         let (_, parcels) = parcels?;
         for batch in parcels.chunks(PREFETCH_VERTICES) {
             partition.prefetch_for_arrival(batch);

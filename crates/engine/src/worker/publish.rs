@@ -7,38 +7,38 @@ use crate::Summary;
 use crate::compute::Publication;
 use crate::error::EpochError;
 use crate::leader::{Agenda, Lead};
-use crate::peers::{Drafts, Inbox, Lane, Outbox};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
 use crate::publish::{Footprint, Published};
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
     pub(super) fn address_results(&mut self) -> Result<Outbox, EpochError> {
-        let mut outbox = Outbox::of(Lane::Owners, self.holdings().with_copies(&self.backups));
+        let mut outbox = Outbox::of(Channel::Owners, self.holdings().with_copies(&self.backups));
         for (computation, number) in self.computations.iter_mut().zip(0..) {
             let (Publication { rows, ranks, misfit }, mut ranking) =
-                (computation.take_publication(), Drafts::default());
+                (computation.take_publication(), SendBuffers::default());
             if let Some(misfit) = misfit {
                 return Err(EpochError::Misfit { program: computation.schema().name.clone(), misfit });
             }
             ranks.iter().for_each(|change| ranking.write(self.epoch.ranking_home(), change));
-            outbox.post(Lane::Rows(number), rows.with_copies(&self.backups));
-            outbox.post(Lane::Ranks(number), ranking.with_copies(&self.backups));
+            outbox.post(Channel::Rows(number), rows.with_copies(&self.backups));
+            outbox.post(Channel::Ranks(number), ranking.with_copies(&self.backups));
         }
         Ok(outbox)
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
-    fn holdings(&mut self) -> Drafts {
-        let (partition, mut drafts) = (&self.partition, Drafts::default());
+    fn holdings(&mut self) -> SendBuffers {
+        let (partition, mut buffers) = (&self.partition, SendBuffers::default());
         let changes = partition.changes();
         let gained = changes.created.as_slice().iter().chain(&self.arrived).filter(|&&slot| partition.exists(slot));
         let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
         for &slot in gained.chain(vanished) {
             let id = partition.id(slot);
-            drafts.write(self.epoch.homes().of(id), &(id, partition.exists(slot)));
+            buffers.write(self.epoch.homes().of(id), &(id, partition.exists(slot)));
         }
         self.arrived = Vec::new();
-        drafts
+        buffers
     }
 
     /// Frees what this superstep's updates left unused, and tells the policy where to look.

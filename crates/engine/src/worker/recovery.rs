@@ -19,7 +19,7 @@ use super::run::Run;
 use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::error::EpochError;
 use crate::leader::{Lead, Sequencer};
-use crate::peers::{Drafts, Exchange, Lane, Outbox, Sum};
+use crate::peers::{Channel, Exchange, Outbox, SendBuffers, Sum};
 use crate::publish::Table;
 use crate::{Checkpoint, Control, ControlState, Epoch, Layout, Member};
 
@@ -28,7 +28,7 @@ struct Inheritance {
     /// The vertices that stay with it.
     graph: Graph,
     /// The ones that it read on behalf of others.
-    parcels: Drafts,
+    parcels: SendBuffers,
     /// Only meaningful on the lead.
     sequencer: Sequencer,
 }
@@ -49,7 +49,7 @@ impl Run {
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.homes());
-        directory.absorb(Lane::Places, &exchange.exchange(Outbox::of(Lane::Places, owned)).await?)?;
+        directory.absorb(Channel::Places, &exchange.exchange(Outbox::of(Channel::Places, owned)).await?)?;
         laps.end("directory");
         laps.log_loading(partition.counts().vertices);
 
@@ -112,7 +112,7 @@ async fn inherit(
         match read_share(&loader, checkpoint, epoch, rank, laps).await {
             Ok(Inheritance { graph, parcels, sequencer }) => {
                 prepared = Some(take_charge(graph, sequencer));
-                outbox.post(Lane::Parcels, parcels);
+                outbox.post(Channel::Parcels, parcels);
                 laps.end("index");
             }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
@@ -182,7 +182,7 @@ async fn read_share(
 
 impl Inheritance {
     fn nothing(rank: Rank) -> Self {
-        Self { graph: Graph::new(rank), parcels: Drafts::default(), sequencer: Sequencer::default() }
+        Self { graph: Graph::new(rank), parcels: SendBuffers::default(), sequencer: Sequencer::default() }
     }
 }
 

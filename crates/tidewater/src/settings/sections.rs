@@ -47,7 +47,7 @@ pub struct Engine {
     #[arg(long, env = "TIDEWATER_PLACEMENT")]
     pub placement: Option<Written<Strategy>>,
     /// How workers reach each other:
-    /// direct, grid (in two legs), porters (in three) or auto (by their number) [default: auto]
+    /// direct, grid (in two legs), relays (in three) or auto (by their number) [default: auto]
     #[arg(long, env = "TIDEWATER_ROUTE", value_parser = by_name::<Route>)]
     pub route: Option<Route>,
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]

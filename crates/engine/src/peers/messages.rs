@@ -10,9 +10,9 @@ use tidewater_graph::PREFETCH_BATCH;
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
-/// What a letter is about. A number is a program's position in the settings.
+/// What a message is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum Channel {
     Agenda,
     Updates,
     /// What is left of edges whose calls have ended.
@@ -64,7 +64,7 @@ impl Traffic {
     }
 }
 
-impl Lane {
+impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
             Self::Updates | Self::Remainders | Self::Places | Self::Vanished => Traffic::Updates,
@@ -117,8 +117,8 @@ pub(super) fn add(sums: &mut Sums, sum: Sum, amount: u64) {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Letter {
-    pub lane: Lane,
+pub(super) struct Message {
+    pub channel: Channel,
     pub from: Rank,
     /// `None` for everyone.
     pub to: Option<Rank>,
@@ -127,9 +127,9 @@ pub(super) struct Letter {
 
 /// A run of items being written for each worker.
 #[derive(Debug, Default)]
-pub(crate) struct Drafts(Vec<Vec<u8>>);
+pub(crate) struct SendBuffers(Vec<Vec<u8>>);
 
-impl Drafts {
+impl SendBuffers {
     #[inline]
     pub(crate) fn to(&mut self, rank: Rank) -> &mut Vec<u8> {
         if rank >= self.0.len() {
@@ -150,12 +150,12 @@ impl Drafts {
         self.to(rank).extend_from_slice(bytemuck::bytes_of(item));
     }
 
-    /// Gives each worker's draft to its backup too.
+    /// Gives each worker's buffer to its backup too.
     pub(crate) fn with_copies(self, backups: &[Option<Rank>]) -> Self {
         let mut copied = Self(self.0.clone());
-        for (draft, backup) in self.0.iter().zip(backups) {
+        for (buffer, backup) in self.0.iter().zip(backups) {
             if let Some(backup) = backup {
-                copied.to(*backup).extend_from_slice(draft);
+                copied.to(*backup).extend_from_slice(buffer);
             }
         }
         copied
@@ -165,27 +165,27 @@ impl Drafts {
 /// What one worker puts into an exchange.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
-    pub(super) letters: Vec<(Lane, Option<Rank>, Bytes)>,
+    pub(super) messages: Vec<(Channel, Option<Rank>, Bytes)>,
     pub(super) sums: Sums,
 }
 
 impl Outbox {
-    pub(crate) fn of(lane: Lane, drafts: Drafts) -> Self {
+    pub(crate) fn of(channel: Channel, buffers: SendBuffers) -> Self {
         let mut outbox = Self::default();
-        outbox.post(lane, drafts);
+        outbox.post(channel, buffers);
         outbox
     }
 
-    pub(crate) fn post(&mut self, lane: Lane, drafts: Drafts) {
-        let written = drafts.0.into_iter().enumerate().filter(|(_, draft)| !draft.is_empty());
-        self.letters.extend(written.map(|(rank, draft)| (lane, Some(rank), draft.into())));
+    pub(crate) fn post(&mut self, channel: Channel, buffers: SendBuffers) {
+        let written = buffers.0.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
+        self.messages.extend(written.map(|(rank, buffer)| (channel, Some(rank), buffer.into())));
     }
 
     /// Sends one item to every worker, this one included.
-    pub(crate) fn broadcast(&mut self, lane: Lane, item: &impl Serialize) {
+    pub(crate) fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
         let mut body = Vec::new();
         append(&mut body, item);
-        self.letters.push((lane, None, body.into()));
+        self.messages.push((channel, None, body.into()));
     }
 
     pub(crate) fn add(&mut self, sum: Sum, amount: impl Into<u64>) {
@@ -193,43 +193,43 @@ impl Outbox {
     }
 }
 
-/// What one worker gets out of an exchange. Each lane is in the order of the senders' ranks, and then as written.
+/// What one worker gets out of an exchange. Each channel is in the order of the senders' ranks, and then as written.
 #[derive(Debug)]
 pub(crate) struct Inbox {
-    letters: Vec<Letter>,
+    messages: Vec<Message>,
     sums: Sums,
 }
 
 impl Inbox {
-    pub(super) fn new(mut letters: Vec<Letter>, sums: Sums) -> Self {
-        letters.sort_by_key(|letter| (letter.lane, letter.from));
-        Self { letters, sums }
+    pub(super) fn new(mut messages: Vec<Message>, sums: Sums) -> Self {
+        messages.sort_by_key(|message| (message.channel, message.from));
+        Self { messages, sums }
     }
 
     pub(crate) fn sum(&self, sum: Sum) -> u64 {
         self.sums.get(&sum).copied().unwrap_or(0)
     }
 
-    pub(crate) fn letters(&self, lane: Lane) -> impl Iterator<Item = (Rank, &[u8])> {
-        let first = self.letters.partition_point(|letter| letter.lane < lane);
-        let letters = self.letters[first..].iter().take_while(move |letter| letter.lane == lane);
-        letters.map(|letter| (letter.from, &*letter.body))
+    pub(crate) fn messages(&self, channel: Channel) -> impl Iterator<Item = (Rank, &[u8])> {
+        let first = self.messages.partition_point(|message| message.channel < channel);
+        let messages = self.messages[first..].iter().take_while(move |message| message.channel == channel);
+        messages.map(|message| (message.from, &*message.body))
     }
 
     /// Each item with its sender.
     pub(crate) fn items<T: DeserializeOwned>(
         &self,
-        lane: Lane,
+        channel: Channel,
     ) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
-        self.letters(lane).flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
+        self.messages(channel).flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
     }
 
-    /// A lane's items a few at a time, so that what they refer to can be prefetched. Each batch has one sender.
+    /// A channel's items a few at a time, so that what they refer to can be prefetched. Each batch has one sender.
     pub(crate) fn batches<T: DeserializeOwned>(
         &self,
-        lane: Lane,
+        channel: Channel,
     ) -> impl Iterator<Item = Result<(Rank, Vec<T>), FormatError>> {
-        self.letters(lane).flat_map(|(from, body)| {
+        self.messages(channel).flat_map(|(from, body)| {
             pieces(body, move |body| {
                 let mut batch = Vec::with_capacity(PREFETCH_BATCH);
                 while !body.is_empty() && batch.len() < PREFETCH_BATCH {
@@ -240,13 +240,14 @@ impl Inbox {
         })
     }
 
-    /// The items of a lane, a letter at a time. They must be packed, so that any address will do.
-    pub(crate) fn plain_items<T: Pod>(&self, lane: Lane) -> impl Iterator<Item = Result<&[T], FormatError>> {
-        self.letters(lane).map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("letter")))
+    /// The items of a channel, a message at a time. They must be packed, so that any address will do.
+    pub(crate) fn plain_items<T: Pod>(&self, channel: Channel) -> impl Iterator<Item = Result<&[T], FormatError>> {
+        self.messages(channel)
+            .map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("message")))
     }
 }
 
-/// Reads a letter piece by piece, to its end or its first error.
+/// Reads a message piece by piece, to its end or its first error.
 fn pieces<T>(
     mut body: &[u8],
     read: impl Fn(&mut &[u8]) -> Result<T, FormatError>,

@@ -1,4 +1,4 @@
-//! Workers that share their dealings with the rest: a *crew*, which is usually a machine, and its few *porters*.
+//! Workers that share their dealings with the rest: a *crew*, which is usually a machine, and its few *relays*.
 
 use std::ops::Range;
 
@@ -11,9 +11,9 @@ const MACHINE_WORKERS_MIN: usize = 3;
 
 /// A division of the workers into runs of ranks.
 #[derive(Debug)]
-pub(super) struct Crews(Vec<Range<Rank>>);
+pub(super) struct HostGroups(Vec<Range<Rank>>);
 
-impl Crews {
+impl HostGroups {
     /// Whether there are several machines, with enough workers on them to make crews.
     pub(super) fn are_machines(members: &[Member]) -> bool {
         (2..=members.len() / MACHINE_WORKERS_MIN).contains(&machine_sizes(members).len())
@@ -24,13 +24,13 @@ impl Crews {
         let (count, root) = (members.len(), members.len().isqrt());
         let (machines, size_max) =
             if Self::are_machines(members) { (machine_sizes(members), 2 * root) } else { (vec![count], root) };
-        let (mut crews, mut first) = (Vec::new(), 0);
+        let (mut groups, mut first) = (Vec::new(), 0);
         for size in machines {
             let parts = size.div_ceil(size_max);
-            crews.extend((0..parts).map(|part| first + size * part / parts..first + size * (part + 1) / parts));
+            groups.extend((0..parts).map(|part| first + size * part / parts..first + size * (part + 1) / parts));
             first += size;
         }
-        Self(crews)
+        Self(groups)
     }
 
     pub(super) fn count(&self) -> usize {
@@ -43,24 +43,24 @@ impl Crews {
 
     /// The crew that a worker is in.
     pub(super) fn of(&self, rank: Rank) -> usize {
-        self.0.partition_point(|crew| crew.end <= rank)
+        self.0.partition_point(|group| group.end <= rank)
     }
 
-    pub(super) fn workers(&self, crew: usize) -> Range<Rank> {
-        self.0[crew].clone()
+    pub(super) fn workers(&self, group: usize) -> Range<Rank> {
+        self.0[group].clone()
     }
 
-    /// Each porter more costs two frames for every worker of the crew, and takes a share of the letters off the others.
+    /// Each relay more costs two frames for every worker of the crew, and takes a share of the messages off the others.
     /// They are the crew's last workers, since the lead is the first.
-    pub(super) fn porters(&self, crew: usize) -> Range<Rank> {
-        let workers = self.workers(crew);
+    pub(super) fn relays(&self, group: usize) -> Range<Rank> {
+        let workers = self.workers(group);
         workers.end - workers.len().isqrt().min(self.count())..workers.end
     }
 
-    /// The worker of `crew` that sends to the `other` crew, and hears from it.
-    pub(super) fn porter(&self, crew: usize, other: usize) -> Rank {
-        let porters = self.porters(crew);
-        porters.start + other % porters.len()
+    /// The worker of `group` that sends to the `other` crew, and hears from it.
+    pub(super) fn relay(&self, group: usize, other: usize) -> Rank {
+        let relays = self.relays(group);
+        relays.start + other % relays.len()
     }
 }
 
@@ -79,7 +79,7 @@ pub(super) mod tests {
     }
 
     fn sizes(machines: &[usize]) -> Vec<usize> {
-        Crews::new(&members(machines)).0.iter().map(Range::len).collect()
+        HostGroups::new(&members(machines)).0.iter().map(Range::len).collect()
     }
 
     #[test]
