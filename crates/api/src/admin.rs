@@ -69,5 +69,5 @@ pub struct Recomputation {
     /// A checksum of every result as it was being served, in hexadecimal.
     pub incremental_digest: String,
     /// The same of the run from scratch. It must be equal.
-    pub afresh_digest: String,
+    pub full_run_digest: String,
 }

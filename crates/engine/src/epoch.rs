@@ -42,14 +42,14 @@ pub struct Epoch {
 
 impl Epoch {
     /// The worker that reads the update log and declares supersteps.
-    pub const LEAD: Rank = 0;
+    pub const LEADER: Rank = 0;
 
     #[inline]
     pub(crate) fn homes(&self) -> Homes {
         Homes { key: self.home_key, count: self.members.len() }
     }
 
-    /// The worker that keeps the rankings. The lead has enough to do.
+    /// The worker that keeps the rankings. The leader has enough to do.
     pub(crate) fn ranking_home(&self) -> Rank {
         self.members.len() - 1
     }
@@ -68,11 +68,11 @@ impl Epoch {
         (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / WITNESSES + 1)
     }
 
-    /// The workers that must find what `rank` has stored: the lead, so that all use one store, and one on another
-    /// machine, which may have mounted it differently. The lead has none, and puts its objects to a vote.
+    /// The workers that must find what `rank` has stored: the leader, so that all use one store, and one on another
+    /// machine, which may have mounted it differently. The leader has none, and puts its objects to a vote.
     pub(crate) fn guarantors(&self, rank: Rank) -> impl Iterator<Item = Rank> {
-        let remote = self.backup(rank).filter(|&peer| peer != Self::LEAD);
-        [Self::LEAD].into_iter().chain(remote).filter(move |_| rank != Self::LEAD)
+        let remote = self.backup(rank).filter(|&peer| peer != Self::LEADER);
+        [Self::LEADER].into_iter().chain(remote).filter(move |_| rank != Self::LEADER)
     }
 
     /// [`Epoch::backup`] of every home.

@@ -80,13 +80,13 @@ pub(crate) enum ToWorker {
     Ranking { proof: Proof, program: usize, limit: usize },
     /// The `Crossings` up to the proof's superstep, or likewise `None`.
     Crossings { proof: Proof, threshold: Threshold, after: Superstep },
-    /// For the lead: run a superstep that every worker pins. Its `PinId` and `Summary`, or `None`.
-    Pin { epoch: u64, is_afresh: bool },
+    /// For the leader: run a superstep that every worker pins. Its `PinId` and `Summary`, or `None`.
+    Pin { epoch: u64, is_full_run: bool },
     /// What the query says, or `None` if the pin is gone.
     Pinned { pin: PinId, query: PinnedQuery },
     /// Whether both logs answer it just now, as a `bool`.
     ReachesLogs,
-    /// For the lead: a position that is at least this one, and the `Verdict` as of it; or `None` after a while.
+    /// For the leader: a position that is at least this one, and the `Verdict` as of it; or `None` after a while.
     Judge { position: Position, intent: Intent, budgets: SourceBudgets },
     /// Likewise a `Vec<SourceReport>`.
     Sources { position: Position, page: SourcePage },

@@ -24,7 +24,7 @@ pub struct Settings {
     /// If set, the log is trimmed behind the oldest kept checkpoint, once that is this old. The checkpoints then hold
     /// the only copy of acknowledged updates, so they are read back as they are written.
     pub trim_after: Option<Duration>,
-    /// What writers may make the lead remember.
+    /// What writers may make the leader remember.
     pub source_budgets: SourceBudgets,
     /// Bounds that only tests have a reason to change.
     pub limits: Limits,
@@ -48,12 +48,12 @@ impl Default for Settings {
 /// Bounds on queues and on the work of one step. Tests shrink them, to reach with small graphs what large ones reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
-    /// The most updates that the lead reads ahead, and so about the most that one wave routes.
+    /// The most updates that the leader reads ahead, and so about the most that one wave routes.
     pub wave_updates_max: u64,
     /// A superstep that computes afresh goes back to the log for more at most this often, imports aside.
     pub helpings_max: usize,
     /// A backlog below this is always applied incrementally.
-    pub afresh_updates_min: u64,
+    pub full_run_updates_min: u64,
     /// About the most that a worker puts into an exchange at once.
     pub instalment_bytes_max: usize,
     /// A journal may always grow to this size.
@@ -77,7 +77,7 @@ impl Default for Limits {
         Self {
             wave_updates_max: 2_000_000,
             helpings_max: 64,
-            afresh_updates_min: 50_000,
+            full_run_updates_min: 50_000,
             instalment_bytes_max: 8 << 20,
             journal_bytes_min: 32 << 20,
             base_part_bytes: 2 << 20,

@@ -22,7 +22,7 @@ pub(crate) struct CheckResults {
     pub network: Option<Duration>,
     /// Zero or [`FAILED`], since supersteps do not wait for a slow store.
     pub store: Option<Duration>,
-    /// Likewise. Only a lead needs the logs, so other workers pass without asking them.
+    /// Likewise. Only a leader needs the logs, so other workers pass without asking them.
     pub logs: Option<Duration>,
     /// How much of its memory limit it uses; 0 if it has none.
     pub memory_percent: u64,
@@ -39,7 +39,7 @@ pub enum Sickness {
     Unreachable,
     /// It cannot reach the store.
     NoStore,
-    /// It could not reach the logs when it was the lead, and still cannot.
+    /// It could not reach the logs when it was the leader, and still cannot.
     NoLogs,
 }
 

@@ -1,7 +1,7 @@
 //! Whether a write's ids are its sender's to use, and within their budgets.
 //!
-//! Only the lead knows, and an ordinary write must not wait for it. So a gateway asks once for each source, and keeps
-//! the permit until a superstep's figures cast doubt on it. A refusal always comes from the lead, and from after a
+//! Only the leader knows, and an ordinary write must not wait for it. So a gateway asks once for each source, and keeps
+//! the permit until a superstep's figures cast doubt on it. A refusal always comes from the leader, and from after a
 //! record that was logged for the purpose, so it is never out of date and two tokens cannot both win a source.
 
 use std::collections::HashMap;
@@ -16,8 +16,8 @@ use tidewater_model::{Record, Source, SourceChange, Superstep};
 
 use crate::refusal::Refusal;
 
-/// How long a request waits for one answer from the lead.
-pub const LEAD_LIMIT: Duration = Duration::from_secs(4);
+/// How long a request waits for one answer from the leader.
+pub const LEADER_LIMIT: Duration = Duration::from_secs(4);
 /// Without tokens there are no owners, so a new source need not wait while the budget is this many times what is used.
 const HEADROOM: u64 = 10;
 const RESERVED_PREFIX: &str = "reserved:";
@@ -44,9 +44,9 @@ struct Permit {
 #[derive(Debug, PartialEq, Eq)]
 enum Opinion {
     Permitted,
-    /// Whatever the lead knows already may be enough to permit it.
+    /// Whatever the leader knows already may be enough to permit it.
     Doubtful,
-    /// The lead must first catch up with this gateway's own writes.
+    /// The leader must first catch up with this gateway's own writes.
     TooFarAhead,
 }
 
@@ -82,7 +82,7 @@ impl Permits {
             return Err(foreign(source));
         }
         let judge = async |position| {
-            let verdict = reader.judge(intent.clone(), budgets, position, LEAD_LIMIT).await;
+            let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
             verdict.map_err(|_| Refusal::unavailable("the workers cannot vouch for this source just now; try again"))
         };
         let known = if opinion == Opinion::Doubtful { Some(judge(declared).await?) } else { None };

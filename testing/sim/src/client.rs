@@ -24,7 +24,7 @@ pub(crate) enum Question {
     Ranking(usize),
     Export,
     /// An export of a superstep that is computed from scratch.
-    ExportAfresh,
+    ExportFullRun,
 }
 
 impl Cluster {
@@ -94,7 +94,7 @@ async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answ
             return seen(reader.ranking("fraud", limit, wanted).await?, |rows| Seen::Ranking(limit, rows));
         }
         Question::Export => reader.pin(wanted).await?,
-        Question::ExportAfresh => reader.pin_afresh(wanted).await?,
+        Question::ExportFullRun => reader.pin_full_run(wanted).await?,
     };
     let (mut results, mut edges, mut owners) =
         try_join!(pin.results().try_concat(), pin.edges().try_concat(), pin.owners().try_concat())?;

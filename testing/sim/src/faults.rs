@@ -224,7 +224,7 @@ impl Fault {
 /// One node, favouring those with a special job; or a machine, or everything.
 fn victims(cluster: &Cluster, dice: &mut Rng) -> Vec<usize> {
     let (all, control) = (cluster.nodes_where(|_| true), cluster.control());
-    let lead = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEAD].name);
+    let lead = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
     let machine = cluster.node(any(&all, dice)).machine;
     match dice.u8(..12) {
         0..3 => vec![any(&cluster.workers(), dice)],

@@ -60,7 +60,7 @@ impl Load {
             let (min_superstep, min_cutoff) = pick(&mut dice, [(0, 0), (0, 0), (seen, 0), (0, written)]);
             let wanted = Wanted { min_superstep, min_cutoff, wait: Duration::from_millis(pick(&mut dice, [0, 500])) };
             let question = match dice.u8(..60) {
-                0 => Question::ExportAfresh,
+                0 => Question::ExportFullRun,
                 1..5 => Question::Export,
                 5..15 => Question::Summary,
                 15..25 => Question::Ranking(pick(&mut dice, [2, usize::MAX])),

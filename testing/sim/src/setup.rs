@@ -53,7 +53,7 @@ fn limits(dice: &mut Rng, shape: Shape) -> Limits {
     let mut limits = Limits::default();
     limits.wave_updates_max = pick(dice, [1, 50, limits.wave_updates_max]);
     limits.helpings_max = pick(dice, [1, 3, limits.helpings_max]);
-    limits.afresh_updates_min = pick(dice, [10, limits.afresh_updates_min, limits.afresh_updates_min]);
+    limits.full_run_updates_min = pick(dice, [10, limits.full_run_updates_min, limits.full_run_updates_min]);
     limits.journal_bytes_min = pick(dice, [0, 1000, limits.journal_bytes_min]);
     limits.deltas_max = pick(dice, [1, 4, limits.deltas_max]);
     limits.snapshot_records = pick(dice, [5, limits.snapshot_records]);

@@ -54,7 +54,7 @@ fn a_worker_that_its_peers_cannot_reach_is_left_out_and_nobody_else() {
 
 #[test]
 fn a_lead_that_alone_cannot_reach_the_logs_makes_way() {
-    passes(Scenario::StrandedLead, 40, &["leads that made way"]);
+    passes(Scenario::StrandedLeader, 40, &["leads that made way"]);
 }
 
 #[test]

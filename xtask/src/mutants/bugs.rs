@@ -53,7 +53,7 @@ pub const BUGS: &[Bug] = &[
         replace: "let hop = Hop { epoch: hop.epoch.max(self.current.epoch), ..hop }; let reached = if",
     },
     Bug {
-        name: "A deposed lead publishes",
+        name: "A deposed leader publishes",
         file: "crates/engine/src/leader/mod.rs",
         find: "Some(Err(EpochError::Superseded))",
         replace: "Some(Ok::<(), EpochError>(()))",

@@ -73,7 +73,7 @@ impl<'a> Loader<'a> {
         Ok(Stored { rank, base, deltas })
     }
 
-    /// What the lead saved of its own.
+    /// What the leader saved of its own.
     pub(crate) async fn sequencer<T: DeserializeOwned>(&self, checkpoint: &Checkpoint) -> Result<T, EpochError> {
         Ok(take(&mut &*self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
     }

@@ -1,6 +1,6 @@
 //! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
 //!
-//! Every few seconds the lead calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins
+//! Every few seconds the leader calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins
 //! its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint,
 //! which counts only once the control log says so.
 //! Deltas go on being added to the old base while a new one is on its way.
@@ -47,10 +47,10 @@ fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
     format!("{FOLDER}/{}-{:016x}/{cut}.{name}", epoch.number, epoch.nonce)
 }
 
-/// Objects by which to tell that a store holds a checkpoint: the lead's last delta, if there is one, and its base.
+/// Objects by which to tell that a store holds a checkpoint: the leader's last delta, if there is one, and its base.
 pub(crate) fn landmarks(Checkpoint { epoch, base, head, .. }: &Checkpoint) -> impl Iterator<Item = String> {
-    let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(Epoch::LEAD)));
-    delta.into_iter().chain([key(epoch, *base, Kind::Base(Epoch::LEAD, 0))])
+    let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(Epoch::LEADER)));
+    delta.into_iter().chain([key(epoch, *base, Kind::Base(Epoch::LEADER, 0))])
 }
 
 /// An object holds its own name, so that a whole one in the wrong place is noticed too. Its contents are compressed.

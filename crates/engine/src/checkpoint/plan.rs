@@ -1,4 +1,4 @@
-//! When to cut, and when a checkpoint is whole. The lead decides, from sums that ride on every superstep.
+//! When to cut, and when a checkpoint is whole. The leader decides, from sums that ride on every superstep.
 
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ impl Planner {
         }
     }
 
-    /// Whether the lead is waiting to hear that something has been saved, which it hears only in a superstep.
+    /// Whether the leader is waiting to hear that something has been saved, which it hears only in a superstep.
     pub(crate) fn is_waiting(&self) -> bool {
         !self.is_head_saved || self.saved_base < self.base
     }

@@ -66,7 +66,7 @@ impl Saver {
         }
     }
 
-    /// Starts to save a tidy partition, and on the lead the sequencer's state.
+    /// Starts to save a tidy partition, and on the leader the sequencer's state.
     pub(crate) fn cut(
         &mut self,
         cut: Cut,

@@ -1,11 +1,11 @@
 //! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
 
-mod agenda;
 mod catch_up;
-mod desk;
-mod flood;
+mod full_run;
 mod intake;
 mod pacing;
+mod pin_requests;
+mod plan;
 mod sequencer;
 mod waves;
 
@@ -16,14 +16,14 @@ use std::time::Duration;
 use tidewater_host::Host;
 use tidewater_model::Position;
 
-pub(crate) use self::agenda::{Agenda, Wave};
 use self::catch_up::CatchUp;
-pub(crate) use self::desk::Desk;
-use self::desk::PinRequest;
-use self::flood::Flood;
+use self::full_run::FullRun;
 use self::intake::{Intake, Logged};
 use self::pacing::Pacing;
 pub(crate) use self::pacing::Placing;
+use self::pin_requests::PinRequest;
+pub(crate) use self::pin_requests::PinRequests;
+pub(crate) use self::plan::{SuperstepPlan, Wave};
 pub(crate) use self::sequencer::{AdmittedChunk, Sequencer};
 use self::waves::NextWave;
 pub(crate) use self::waves::address;
@@ -34,14 +34,14 @@ use crate::publish::PinId;
 use crate::tasks::Task;
 use crate::{Control, ControlRecord, ControlState, Declaration, Epoch, StreamTime, Summary};
 
-/// How often an idle lead looks for a reason to run a superstep that brings no updates.
+/// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
 
-pub(crate) struct Lead {
+pub(crate) struct Leader {
     host: Host,
     epoch: Arc<Epoch>,
     control: Control,
-    desk: Arc<Desk>,
+    pin_queue: Arc<PinRequests>,
     intake: Intake,
     /// Records that have been taken from the intake for the present superstep.
     backlog: VecDeque<Logged>,
@@ -53,7 +53,7 @@ pub(crate) struct Lead {
     committing: Option<Task>,
     /// The present superstep. It has a flood if it computes afresh.
     next_wave: NextWave,
-    flood: Option<Flood>,
+    full_run: Option<FullRun>,
     helping_updates: u64,
     pin_requests: Vec<PinRequest>,
     pins_granted: u64,
@@ -66,30 +66,30 @@ pub(crate) struct Lead {
     waited: Duration,
 }
 
-impl Lead {
+impl Leader {
     pub(crate) fn new(
         host: &Host,
         epoch: &Arc<Epoch>,
         state: ControlState,
         sequencer: Sequencer,
         edges: u64,
-        desk: &Arc<Desk>,
+        pin_queue: &Arc<PinRequests>,
     ) -> Self {
-        desk.open_for(Some(epoch.number));
+        pin_queue.open_for(Some(epoch.number));
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             declared: state.declared,
             intake: Intake::start(host, &sequencer, &state, epoch.settings.limits.wave_updates_max),
             control: Control::resume(host, state),
-            desk: Arc::clone(desk),
+            pin_queue: Arc::clone(pin_queue),
             backlog: VecDeque::new(),
             sequencer,
             planner: Planner::new(epoch),
             declaring: None,
             committing: None,
             next_wave: NextWave::Idle,
-            flood: None,
+            full_run: None,
             helping_updates: 0,
             pin_requests: Vec::new(),
             pins_granted: 0,
@@ -101,7 +101,7 @@ impl Lead {
         }
     }
 
-    /// How long the lead has waited for work and for the control log.
+    /// How long the leader has waited for work and for the control log.
     pub(crate) fn waited(&self) -> Duration {
         self.waited
     }
@@ -153,36 +153,36 @@ impl Lead {
     }
 
     /// Fixes the cutoff. The declaration is logged while the workers compute.
-    fn declare(&mut self) -> Agenda {
+    fn declare(&mut self) -> SuperstepPlan {
         let Sequencer { position: cutoff, log_checksum, .. } = self.sequencer;
         let (epoch, superstep) = (self.epoch.number, self.declared.superstep + 1);
         self.next_wave = NextWave::Idle;
         let now = self.host.runtime.now();
-        let has_news = self.flood.is_some() || cutoff > self.declared.cutoff;
+        let has_news = self.full_run.is_some() || cutoff > self.declared.cutoff;
         if has_news {
             self.pacing.note_news(now);
         }
-        if self.flood.is_some() {
+        if self.full_run.is_some() {
             self.catch_up = CatchUp::BEGUN;
         }
-        if self.flood.as_ref().is_some_and(|flood| flood.is_large(&self.epoch)) {
+        if self.full_run.as_ref().is_some_and(|full_run| full_run.is_large(&self.epoch)) {
             self.planner.note_import();
         }
         // Placement and checkpoints wait for the catching up. An import's does not,
         // and floods without end must not put one off for ever.
         let is_behind = self.catch_up.is_under_way();
-        let may_cut = !is_behind || self.planner.is_urgent() || (self.flood.is_some() && self.previous.is_some());
+        let may_cut = !is_behind || self.planner.is_urgent() || (self.full_run.is_some() && self.previous.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
         let newest =
             self.control.read(|state| state.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
-        Agenda {
+        SuperstepPlan {
             superstep,
             cutoff,
             sources: self.sequencer.sources.figures(self.epoch.settings.source_budgets),
             stream_time: StreamTime { time: self.sequencer.stream_time(), is_advanced: self.sequencer.is_advanced() },
             has_news,
-            has_import: self.flood.as_ref().is_some_and(Flood::has_import),
+            has_import: self.full_run.as_ref().is_some_and(FullRun::has_import),
             pins: (self.pins_granted + 1..)
                 .take(self.pin_requests.len())
                 .map(|number| PinId { epoch, number })

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidewater_model::{Change, Position, Record, Update};
 
-use super::flood::{Flood, is_flood};
+use super::full_run::{FullRun, is_large_backlog};
 use super::intake::Logged;
-use super::{IDLE_TICK, Lead, Wave};
+use super::{IDLE_TICK, Leader, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::{Channel, Outbox, SendBuffers};
@@ -27,12 +27,12 @@ pub(super) enum NextWave {
     Gathering(Duration),
 }
 
-impl Lead {
+impl Leader {
     /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
     /// there is something to do.
     pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
-        // A lead that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
+        // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
         if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_epoch_after(self.epoch.number).await? {
             return Err(EpochError::Superseded);
         }
@@ -45,8 +45,8 @@ impl Lead {
             NextWave::Idle => {
                 self.await_work().await?;
                 self.take_helping();
-                self.pin_requests = self.desk.take();
-                self.flood = self.should_start_afresh().then(|| Flood::new(self.edges, self.host.runtime.now()));
+                self.pin_requests = self.pin_queue.take();
+                self.full_run = self.should_run_in_full().then(|| FullRun::new(self.edges, self.host.runtime.now()));
             }
             NextWave::Gathering(until) => {
                 let more = self.host.runtime.within(until.saturating_sub(began), self.intake.wait(Position::MAX));
@@ -61,20 +61,24 @@ impl Lead {
         self.waited += self.host.runtime.now() - began;
 
         let mut updates = SendBuffers::default();
-        self.desk.withdraw_sources();
+        self.pin_queue.withdraw_sources();
         let mut wave = self.sequence(&mut updates)?;
-        self.desk.show_sources(self.sequencer.position, &self.sequencer.sources);
+        self.pin_queue.show_sources(self.sequencer.position, &self.sequencer.sources);
         if self.backlog.is_empty() && self.sequencer.position < self.declared.cutoff {
             self.await_declared_records().await?;
         } else if self.backlog.is_empty() {
             let now = self.host.runtime.now();
-            match self.flood.as_mut().and_then(|flood| flood.ask_for_more(self.helping_updates, &self.epoch, now)) {
+            match self
+                .full_run
+                .as_mut()
+                .and_then(|full_run| full_run.ask_for_more(self.helping_updates, &self.epoch, now))
+            {
                 Some(until) => self.next_wave = NextWave::Gathering(until),
-                None => wave.agenda = Some(self.declare()),
+                None => wave.plan = Some(self.declare()),
             }
         }
         let mut outbox = Outbox::of(Channel::Updates, updates);
-        outbox.broadcast(Channel::Agenda, &wave);
+        outbox.broadcast(Channel::Plan, &wave);
         Ok(outbox)
     }
 
@@ -84,7 +88,7 @@ impl Lead {
         };
         self.intake.check()?;
         while !self.pacing.wants_superstep(self.migration_cap(), self.host.runtime.now()) {
-            let news = race(self.intake.wait(Position::MAX), self.desk.wait().map(Ok));
+            let news = race(self.intake.wait(Position::MAX), self.pin_queue.wait().map(Ok));
             if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
                 return outcome;
             }
@@ -118,9 +122,9 @@ impl Lead {
         self.helping_updates = self.backlog.iter().map(|logged| logged.record.updates()).sum();
     }
 
-    fn should_start_afresh(&self) -> bool {
-        let is_asked_for = self.pin_requests.iter().any(|request| request.is_afresh);
-        self.previous.is_none() || is_asked_for || is_flood(self.helping_updates, self.edges, &self.epoch)
+    fn should_run_in_full(&self) -> bool {
+        let is_asked_for = self.pin_requests.iter().any(|request| request.is_full_run);
+        self.previous.is_none() || is_asked_for || is_large_backlog(self.helping_updates, self.edges, &self.epoch)
     }
 
     /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
@@ -139,13 +143,15 @@ impl Lead {
             if logged.position == self.declared.cutoff && self.sequencer.log_checksum != self.declared.log_checksum {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
             }
-            self.flood.iter_mut().for_each(|flood| flood.note_updates(logged.record.updates()));
+            self.full_run.iter_mut().for_each(|full_run| full_run.note_updates(logged.record.updates()));
             match logged.record {
                 Record::Batch(batch) => {
                     self.sequencer.admit_batch(&batch, |update| address(update, updates, homes));
                 }
                 Record::Bulk(chunk) => {
-                    self.flood.iter_mut().for_each(|flood| flood.note_import(chunk.rows, self.host.runtime.now()));
+                    self.full_run
+                        .iter_mut()
+                        .for_each(|full_run| full_run.note_import(chunk.rows, self.host.runtime.now()));
                     chunks.extend(self.sequencer.admit_chunk(chunk));
                 }
                 Record::Source(change) => self.sequencer.change_source(change),
@@ -154,7 +160,7 @@ impl Lead {
             }
         }
         let times = time_before..self.sequencer.stream_time();
-        Ok(Wave { is_afresh: self.flood.is_some(), chunks, times, agenda: None })
+        Ok(Wave { is_full_run: self.full_run.is_some(), chunks, times, plan: None })
     }
 }
 

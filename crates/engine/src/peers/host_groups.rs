@@ -51,7 +51,7 @@ impl HostGroups {
     }
 
     /// Each relay more costs two frames for every worker of the crew, and takes a share of the messages off the others.
-    /// They are the crew's last workers, since the lead is the first.
+    /// They are the crew's last workers, since the leader is the first.
     pub(super) fn relays(&self, group: usize) -> Range<Rank> {
         let workers = self.workers(group);
         workers.end - workers.len().isqrt().min(self.count())..workers.end

@@ -13,7 +13,7 @@ use tidewater_model::format::{FormatError, append, take};
 /// What a message is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Channel {
-    Agenda,
+    Plan,
     Updates,
     /// What is left of edges whose calls have ended.
     Remainders,
@@ -50,7 +50,7 @@ pub enum Traffic {
     Results,
     /// Deciding on moves, and making them.
     Migration,
-    /// Agendas, reports, and the frames around everything.
+    /// Plans, reports, and the frames around everything.
     Control,
 }
 
@@ -73,7 +73,7 @@ impl Channel {
             Self::Offers | Self::Grants | Self::Moves | Self::Parcels | Self::Luggage(_) | Self::Belongings(_) => {
                 Traffic::Migration
             }
-            Self::Agenda | Self::Reports => Traffic::Control,
+            Self::Plan | Self::Reports => Traffic::Control,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
-//! Every worker pins the same superstep because the lead's agenda says so. A pin costs only the pages that change while
+//! Every worker pins the same superstep because the leader's plan says so. A pin costs only the pages that change while
 //! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it also gives way
 //! when memory is short.
 

@@ -39,7 +39,7 @@ const WATCH_LIMIT: Duration = Duration::from_millis(1200);
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// Requests for pins that the lead has yet to answer, whether or not anyone still wants them.
+/// Requests for pins that the leader has yet to answer, whether or not anyone still wants them.
 const PIN_REQUESTS_MAX: usize = 16;
 
 /// How recent an answer must be.

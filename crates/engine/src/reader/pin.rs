@@ -20,10 +20,10 @@ use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
 use crate::tasks::{Task, race};
 use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 
-/// The lead answers when the next superstep completes, and that may be a long one.
+/// The leader answers when the next superstep completes, and that may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(120);
 /// On billions of edges, a superstep from scratch takes minutes.
-const AFRESH_LIMIT: Duration = Duration::from_secs(900);
+const FULL_RUN_LIMIT: Duration = Duration::from_secs(900);
 const QUERY_LIMIT: Duration = Duration::from_secs(10);
 /// An export asks at least this many workers at once, so that it does not spend its time on round trips.
 const WORKERS_AT_ONCE_MIN: usize = 4;
@@ -60,18 +60,18 @@ impl Reader {
     }
 
     /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
-    pub async fn pin_afresh(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+    pub async fn pin_full_run(&self, wanted: Wanted) -> Result<Pin, ReadError> {
         self.request_pin(wanted, true).await
     }
 
-    async fn request_pin(&self, wanted: Wanted, is_afresh: bool) -> Result<Pin, ReadError> {
+    async fn request_pin(&self, wanted: Wanted, is_full_run: bool) -> Result<Pin, ReadError> {
         let (shared, runtime) = (&self.shared, &self.shared.host.runtime);
         let began = runtime.now();
         loop {
             let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
             // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
             let (turn, (sender, outcome)) = (shared.pin_requests.take().await, oneshot::channel());
-            let asking = Arc::clone(shared).ask_lead_to_pin(layout, is_afresh);
+            let asking = Arc::clone(shared).ask_leader_to_pin(layout, is_full_run);
             runtime.spawn(asking.map(move |pin| drop((sender.send(pin), turn))).boxed());
             if let Ok(Some(pin)) = outcome.await {
                 return Ok(pin);
@@ -85,13 +85,13 @@ impl Reader {
 }
 
 impl Shared {
-    async fn ask_lead_to_pin(self: Arc<Self>, layout: Arc<Layout>, is_afresh: bool) -> Option<Pin> {
-        let (epoch, lead) = (layout.epoch.number, &layout.epoch.members[Epoch::LEAD].address);
-        let request = ToWorker::Pin { epoch, is_afresh };
-        let limit = if is_afresh { AFRESH_LIMIT } else { PINNING_LIMIT };
+    async fn ask_leader_to_pin(self: Arc<Self>, layout: Arc<Layout>, is_full_run: bool) -> Option<Pin> {
+        let (epoch, leader) = (layout.epoch.number, &layout.epoch.members[Epoch::LEADER].address);
+        let request = ToWorker::Pin { epoch, is_full_run };
+        let limit = if is_full_run { FULL_RUN_LIMIT } else { PINNING_LIMIT };
         let superseded = self.control.epoch_after(epoch).map(|_| None);
         let granted: Option<Option<(PinId, Arc<Summary>)>> =
-            race(superseded, ask(&self.host, lead, &request, limit)).await;
+            race(superseded, ask(&self.host, leader, &request, limit)).await;
         let (id, summary) = granted.flatten()?;
         self.raise_floor(&layout, summary.stamp);
         Some(Pin::new(Handle { host: self.host.clone(), layout, id }, summary))

@@ -1,4 +1,4 @@
-//! Asking the lead about sources. It answers as soon as it has read far enough, without waiting for the superstep.
+//! Asking the leader about sources. It answers as soon as it has read far enough, without waiting for the superstep.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ impl Reader {
         position: Position,
         wait: Duration,
     ) -> Result<Verdict, ReadError> {
-        Ok(self.ask_lead(ToWorker::Judge { position, intent, budgets }, wait).await?.1)
+        Ok(self.ask_leader(ToWorker::Judge { position, intent, budgets }, wait).await?.1)
     }
 
     /// A page of the list of sources, and the position that it is as of: this one or a later one.
@@ -29,10 +29,10 @@ impl Reader {
         position: Position,
         wait: Duration,
     ) -> Result<(Position, Vec<SourceReport>), ReadError> {
-        self.ask_lead(ToWorker::Sources { position, page }, wait).await
+        self.ask_leader(ToWorker::Sources { position, page }, wait).await
     }
 
-    async fn ask_lead<T: DeserializeOwned>(
+    async fn ask_leader<T: DeserializeOwned>(
         &self,
         request: ToWorker,
         wait: Duration,
@@ -41,7 +41,8 @@ impl Reader {
         let deadline = host.runtime.now() + wait;
         loop {
             if let Some(epoch) = self.control().read(|state| state.epoch.clone())
-                && let Some(Some(answer)) = ask(host, &epoch.members[Epoch::LEAD].address, &request, WATCH_LIMIT).await
+                && let Some(Some(answer)) =
+                    ask(host, &epoch.members[Epoch::LEADER].address, &request, WATCH_LIMIT).await
             {
                 return Ok(answer);
             }

@@ -14,7 +14,7 @@ use crate::checkpoint::landmarks;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Panel {
     pub position: Position,
-    /// The lead, and a few workers that are spread over the machines.
+    /// The leader, and a few workers that are spread over the machines.
     pub workers: Vec<Address>,
     pub coordinator: Option<Address>,
     /// Objects of the kept checkpoints, newest first.

@@ -18,7 +18,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Position, Source, SourceChange, reserve
 use self::seen::Seen;
 pub use self::verdict::{Intent, Verdict};
 
-/// What writers may make the lead remember.
+/// What writers may make the leader remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceBudgets {
     /// A source with more gaps than this may open no more. It is at least [`SourceBudgets::GAPS_MIN`].

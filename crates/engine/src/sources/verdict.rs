@@ -16,7 +16,7 @@ pub struct Intent {
     runs: BTreeMap<Source, Vec<RangeInclusive<u64>>>,
 }
 
-/// What the lead says to an [`Intent`].
+/// What the leader says to an [`Intent`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Verdict {

@@ -1,6 +1,6 @@
 //! Getting each update to the owners of its two ends.
 //!
-//! An update travels from the lead to its callee's home, on to its caller's home, and from there to both owners,
+//! An update travels from the leader to its callee's home, on to its caller's home, and from there to both owners,
 //! picking up each end's place on the way.
 //! All updates of one edge take the same path, so they stay in the order of the log.
 //!
@@ -15,30 +15,30 @@ use tidewater_model::{Change, Edge, Omission};
 use super::laps::{Laps, Pace};
 use super::run::Run;
 use crate::error::EpochError;
-use crate::leader::{AdmittedChunk, Agenda, Lead, Wave, address};
+use crate::leader::{AdmittedChunk, Leader, SuperstepPlan, Wave, address};
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 use crate::tasks::RETRY_PAUSE;
 
 impl Run {
     /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
-    pub(super) async fn apply_updates(&mut self) -> Result<Agenda, EpochError> {
+    pub(super) async fn apply_updates(&mut self) -> Result<SuperstepPlan, EpochError> {
         let mut is_first = true;
         loop {
             let mut inbox = self.await_wave().await?;
-            let wave = inbox.items::<Wave>(Channel::Agenda).next();
-            let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the lead gave no agenda"))??;
+            let wave = inbox.items::<Wave>(Channel::Plan).next();
+            let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the leader gave no plan"))??;
             if std::mem::take(&mut is_first) {
                 self.laps = Laps::start(&self.shared.host.runtime);
                 self.shared.note_pace(Pace::begin);
-                if wave.is_afresh {
+                if wave.is_full_run {
                     // Or it would have to be told of a whole import, change by change.
                     self.finish_renumbering().await?;
                     self.forget_results()?;
                 }
             }
 
-            if let Some(agenda) = wave.agenda.take_if(|agenda| !agenda.has_news) {
-                return Ok(agenda);
+            if let Some(plan) = wave.plan.take_if(|plan| !plan.has_news) {
+                return Ok(plan);
             }
             let mut updates = SendBuffers::default();
             self.place_callees(inbox, &mut updates)?;
@@ -56,21 +56,21 @@ impl Run {
             self.accept_remainders(&inbox)?;
             self.change_partition(inbox)?;
 
-            if let Some(agenda) = wave.agenda {
-                if wave.is_afresh {
+            if let Some(plan) = wave.plan {
+                if wave.is_full_run {
                     self.fallback = None;
                     self.review_all_hubs().await?;
                 }
-                return Ok(agenda);
+                return Ok(plan);
             }
         }
     }
 
     /// The next wave. A replay that stands in for a checkpoint ends the epoch here, once that is quicker to load.
     async fn await_wave(&mut self) -> Result<Inbox, EpochError> {
-        let reached = self.lead.as_ref().map(Lead::position);
-        let wave = match &mut self.lead {
-            Some(lead) => lead.next_wave().await,
+        let reached = self.leader.as_ref().map(Leader::position);
+        let wave = match &mut self.leader {
+            Some(leader) => leader.next_wave().await,
             None => Ok(Outbox::default()),
         };
         let Some(fallback) = &self.fallback else { return self.exchange.exchange(wave?).await };

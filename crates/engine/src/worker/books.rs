@@ -4,7 +4,7 @@ use tidewater_placement::Standing;
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::leader::Agenda;
+use crate::leader::SuperstepPlan;
 use crate::peers::{Channel, Inbox, Outbox, Sum};
 use crate::{Stamp, Summary, Traffic, WorkerReport};
 
@@ -26,7 +26,7 @@ impl Run {
         let resident_bytes = runtime.resident_bytes();
         let limit = self.shared.config.memory_limit;
         let room_mebibytes = limit.map(|limit| limit.saturating_sub(resident_bytes) >> 20);
-        let waited = self.exchange.waited() + self.lead.as_ref().map(|lead| lead.waited()).unwrap_or_default();
+        let waited = self.exchange.waited() + self.leader.as_ref().map(|leader| leader.waited()).unwrap_or_default();
         let busy_milliseconds = (runtime.now() - self.epoch_began).saturating_sub(waited).as_millis() as u64;
         outbox.broadcast(
             Channel::Reports,
@@ -44,7 +44,7 @@ impl Run {
     }
 
     /// Checks that every edge is held once at each end, and every vertex once, where its home says. Then sums up.
-    pub(super) fn balance_books(&mut self, agenda: &Agenda, inbox: &Inbox) -> Result<Summary, EpochError> {
+    pub(super) fn balance_books(&mut self, plan: &SuperstepPlan, inbox: &Inbox) -> Result<Summary, EpochError> {
         if inbox.sum(Sum::EdgesOut) != inbox.sum(Sum::EdgesIn) {
             return Err(EpochError::Inconsistent("the two ends of some edge differ"));
         }
@@ -59,9 +59,9 @@ impl Run {
         self.directory.allot_vacancies(&workers);
         let vertices = workers.iter().map(|worker| worker.standing.vertices).sum();
         Ok(Summary {
-            stamp: Stamp { superstep: agenda.superstep, cutoff: agenda.cutoff, vertices },
-            sources: agenda.sources.clone(),
-            stream_time: agenda.stream_time,
+            stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices },
+            sources: plan.sources.clone(),
+            stream_time: plan.stream_time,
             edge_checksum: inbox.sum(Sum::EdgesOut),
             moves: inbox.sum(Sum::Moves),
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),

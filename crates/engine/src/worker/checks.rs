@@ -112,31 +112,31 @@ impl Shared {
         }
     }
 
-    /// Other workers do not connect to the logs, so a lead that fails has a few of them try, to compare itself with.
+    /// Other workers do not connect to the logs, so a leader that fails has a few of them try, to compare itself with.
     async fn check_logs(&self) -> Infallible {
         let mut has_failed = false;
         let led = |status: &mut Status| {
-            status.control.epoch.clone().filter(|epoch| epoch.members.get(Epoch::LEAD) == Some(&self.config.member))
+            status.control.epoch.clone().filter(|epoch| epoch.members.get(Epoch::LEADER) == Some(&self.config.member))
         };
         loop {
             self.note_check(|checks| checks.logs = Some(result(has_failed)));
             let (cutoff, had_failed) = (self.shelf.cutoff(), has_failed);
             self.host.runtime.sleep(PAUSE * 2).await;
             has_failed = match self.status.with(led) {
-                // A cutoff that moves shows that both logs work, so a busy lead asks nothing.
+                // A cutoff that moves shows that both logs work, so a busy leader asks nothing.
                 Some(_) if self.shelf.cutoff() != cutoff => false,
                 Some(epoch) => !reaches_logs(&self.host).await && self.has_peer_with_logs(&epoch).await,
                 None => had_failed && !reaches_logs(&self.host).await,
             };
             if has_failed && !had_failed {
-                tracing::warn!("this lead cannot reach the logs, though its peers can");
+                tracing::warn!("this leader cannot reach the logs, though its peers can");
             }
         }
     }
 
     async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
         let question = |peer: usize| ask(&self.host, &epoch.members[peer].address, &ToWorker::ReachesLogs, LIMIT);
-        join_all(epoch.witnesses(&[Epoch::LEAD]).map(question)).await.contains(&Some(true))
+        join_all(epoch.witnesses(&[Epoch::LEADER]).map(question)).await.contains(&Some(true))
     }
 }
 

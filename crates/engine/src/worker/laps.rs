@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_host::Runtime;
 
-use crate::leader::Agenda;
+use crate::leader::SuperstepPlan;
 
 /// Supersteps that take longer than this are logged as information, and the others only for debugging.
 const SLOW: Duration = Duration::from_millis(500);
@@ -35,8 +35,8 @@ impl Laps {
         tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.laps);
     }
 
-    pub(super) fn log(&self, agenda: &Agenda) {
-        let (superstep, cut, laps) = (agenda.superstep, agenda.cut, &self.laps);
+    pub(super) fn log(&self, plan: &SuperstepPlan) {
+        let (superstep, cut, laps) = (plan.superstep, plan.cut, &self.laps);
         if self.elapsed() > SLOW {
             tracing::info!(superstep, ?cut, "a slow superstep: {laps:.1?}");
         } else {

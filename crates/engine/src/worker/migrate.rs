@@ -11,18 +11,18 @@ use tidewater_placement::{Offer, Request, Round, Standing};
 use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
-use crate::leader::{Agenda, Placing};
+use crate::leader::{Placing, SuperstepPlan};
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
 
 impl Run {
-    pub(super) async fn migrate(&mut self, agenda: &Agenda, summary: &Summary) -> Result<Placing, EpochError> {
+    pub(super) async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<Placing, EpochError> {
         if self.renumbering.is_some() {
             return Ok(Placing::Renumbering);
         }
-        if agenda.load_allowance == 0 {
+        if plan.load_allowance == 0 {
             return Ok(Placing::PutOff);
         }
         let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
@@ -30,7 +30,7 @@ impl Run {
         self.is_placing = self.policy.wants_round(&standings);
         let mut granted_anywhere = 0;
         if self.is_placing {
-            let Agenda { load_allowance, effort, .. } = *agenda;
+            let SuperstepPlan { load_allowance, effort, .. } = *plan;
             let round = Round { rank: self.partition.rank(), standings: &standings, load_allowance, effort };
             let moves;
             (moves, granted_anywhere) = self.negotiate(round).await?;

@@ -29,7 +29,7 @@ use self::run::Run;
 use crate::calls::ask;
 use crate::control::Summons;
 use crate::error::EpochError;
-use crate::leader::Desk;
+use crate::leader::PinRequests;
 use crate::peers::Mailbox;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator, Trouble};
 use crate::publish::{Pinned, Pins, Shelf};
@@ -77,7 +77,7 @@ struct Shared {
     config: WorkerConfig,
     status: Watched<Status>,
     mailbox: Arc<Mailbox>,
-    desk: Arc<Desk>,
+    pin_queue: Arc<PinRequests>,
     shelf: Shelf,
     pins: Pins,
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
@@ -101,11 +101,11 @@ struct Status {
 impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
-        let (status, mailbox, desk, shelf, pins) = Default::default();
+        let (status, mailbox, pin_queue, shelf, pins) = Default::default();
         let (scans, alert_searches) = (Turns::new(1), Turns::new(1));
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let host = Host { store: store.clone(), ..host };
-        Self(Arc::new(Shared { host, store, config, status, mailbox, desk, shelf, pins, scans, alert_searches }))
+        Self(Arc::new(Shared { host, store, config, status, mailbox, pin_queue, shelf, pins, scans, alert_searches }))
     }
 
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
@@ -131,7 +131,7 @@ impl Worker {
                 std::future::pending().await
             })
             .await;
-            shared.desk.open_for(None);
+            shared.pin_queue.open_for(None);
         }
     }
 }
@@ -145,7 +145,7 @@ impl Shared {
         self.store.rely_on(epoch.guarantors(rank).map(|peer| epoch.members[peer].address.clone()).collect());
         let Err(error) = self.run_epoch(&epoch, rank, control).await;
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
-        self.desk.open_for(None);
+        self.pin_queue.open_for(None);
         let suspect = match error {
             EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
             EpochError::CutOff => Some(self.config.member.name.clone()),

@@ -6,7 +6,7 @@ use super::run::Run;
 use crate::Summary;
 use crate::compute::Publication;
 use crate::error::EpochError;
-use crate::leader::{Agenda, Lead};
+use crate::leader::{Leader, SuperstepPlan};
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
 use crate::publish::{Footprint, Published};
 
@@ -48,11 +48,11 @@ impl Run {
         self.policy.notice(&self.partition, &changed);
     }
 
-    pub(super) fn save(&mut self, agenda: &Agenda) {
-        if let Some(cut) = agenda.cut {
-            self.saver.cut(cut, &mut self.partition, self.lead.as_ref().map(Lead::sequencer));
+    pub(super) fn save(&mut self, plan: &SuperstepPlan) {
+        if let Some(cut) = plan.cut {
+            self.saver.cut(cut, &mut self.partition, self.leader.as_ref().map(Leader::sequencer));
         }
-        self.saver.clear_cache_before(agenda.committed_base);
+        self.saver.clear_cache_before(plan.committed_base);
     }
 
     /// Brings this home's table up to date, and returns a copy for readers.
@@ -68,11 +68,11 @@ impl Run {
         Ok(Arc::new(Published { summary: Arc::clone(summary), table }))
     }
 
-    /// Lets go of the pins that memory is too short for, and makes those that the agenda asks for.
-    pub(super) fn tend_pins(&self, agenda: &Agenda, published: &Arc<Published>) {
+    /// Lets go of the pins that memory is too short for, and makes those that the plan asks for.
+    pub(super) fn tend_pins(&self, plan: &SuperstepPlan, published: &Arc<Published>) {
         let (shared, summary) = (&self.shared, &published.summary);
         let resident_bytes = summary.workers[self.partition.rank()].resident_mebibytes << 20;
-        let now = Footprint { at: shared.host.runtime.now(), cutoff: agenda.cutoff, resident_bytes };
+        let now = Footprint { at: shared.host.runtime.now(), cutoff: plan.cutoff, resident_bytes };
         if let Some(limit) = shared.config.memory_limit {
             let costly = shared.pins.take_costly(now, limit, summary.is_memory_full);
             if !costly.is_empty() {
@@ -80,7 +80,7 @@ impl Run {
             }
             shared.free(costly);
         }
-        shared.pins.add(&agenda.pins, published, &self.partition, now);
+        shared.pins.add(&plan.pins, published, &self.partition, now);
     }
 
     /// Keeps the table of the superstep before, unless a reader still has it, to make the next copy from.

@@ -18,7 +18,7 @@ use super::migrate::receive_parcels;
 use super::run::Run;
 use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::error::EpochError;
-use crate::leader::{Lead, Sequencer};
+use crate::leader::{Leader, Sequencer};
 use crate::peers::{Channel, Exchange, Outbox, SendBuffers, Sum};
 use crate::publish::Table;
 use crate::{Checkpoint, Control, ControlState, Epoch, Layout, Member};
@@ -29,7 +29,7 @@ struct Inheritance {
     graph: Graph,
     /// The ones that it read on behalf of others.
     parcels: SendBuffers,
-    /// Only meaningful on the lead.
+    /// Only meaningful on the leader.
     sequencer: Sequencer,
 }
 
@@ -45,7 +45,7 @@ impl Run {
         let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
         let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
 
-        let (partition, lead, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
+        let (partition, leader, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.homes());
@@ -57,7 +57,7 @@ impl Run {
             shared: Arc::clone(shared),
             epoch: Arc::clone(epoch),
             exchange,
-            lead,
+            leader,
             partition,
             computations: Vec::new(),
             saver: Saver::new(host, epoch),
@@ -86,7 +86,7 @@ impl Run {
 /// Takes over the newest checkpoint that every worker can read its share of, or else the empty graph.
 ///
 /// Spares are the last to be ready, since nothing is in their caches. So everyone does all that it can before it waits
-/// to hear whether the others could read theirs, and the lead starts on the log.
+/// to hear whether the others could read theirs, and the leader starts on the log.
 async fn inherit(
     shared: &Shared,
     epoch: &Arc<Epoch>,
@@ -94,12 +94,12 @@ async fn inherit(
     control: &ControlState,
     exchange: &mut Exchange,
     laps: &mut Laps,
-) -> Result<(Partition, Option<Lead>, Option<Fallback>), EpochError> {
+) -> Result<(Partition, Option<Leader>, Option<Fallback>), EpochError> {
     let take_charge = |graph, sequencer| {
         let partition = Partition::new(graph, epoch.settings.window.map(Window::new));
         let edges = partition.counts().edges_out * epoch.members.len() as u64;
-        let lead = || Lead::new(&shared.host, epoch, control.clone(), sequencer, edges, &shared.desk);
-        (partition, (rank == Epoch::LEAD).then(lead))
+        let leader = || Leader::new(&shared.host, epoch, control.clone(), sequencer, edges, &shared.pin_queue);
+        (partition, (rank == Epoch::LEADER).then(leader))
     };
     let loader = Loader::new(&shared.host, &control.checkpoints);
     // The newest checkpoint that may well be sound, and what this worker lacked of it.
@@ -128,18 +128,18 @@ async fn inherit(
         outbox.add(Sum::AwaitingStore, awaited.is_some());
         let inbox = exchange.exchange(outbox).await?;
         laps.end("agree");
-        if let Some((mut partition, lead)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
+        if let Some((mut partition, leader)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
             receive_parcels(&mut partition, &inbox)?;
             laps.end("parcels");
-            return Ok((partition, lead, fall_back(checkpoint.cutoff, passed_over)));
+            return Ok((partition, leader, fall_back(checkpoint.cutoff, passed_over)));
         }
         if inbox.sum(Sum::AwaitingStore) == inbox.sum(Sum::FailedLoads) {
             passed_over.get_or_insert((checkpoint.cutoff, awaited));
         }
     }
     let Inheritance { graph, sequencer, .. } = Inheritance::nothing(rank);
-    let (partition, lead) = take_charge(graph, sequencer);
-    Ok((partition, lead, fall_back(0, passed_over)))
+    let (partition, leader) = take_charge(graph, sequencer);
+    Ok((partition, leader, fall_back(0, passed_over)))
 }
 
 async fn read_share(
@@ -174,7 +174,7 @@ async fn read_share(
             share.graph = graph;
         }
     }
-    if rank == Epoch::LEAD {
+    if rank == Epoch::LEADER {
         share.sequencer = loader.sequencer(checkpoint).await?;
     }
     Ok(share)

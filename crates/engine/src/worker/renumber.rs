@@ -16,7 +16,7 @@ use tidewater_graph::{Renumbered, Slot};
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::leader::Agenda;
+use crate::leader::SuperstepPlan;
 use crate::peers::{Inbox, Outbox, Sum};
 
 /// So few slots, or so little load, are never worth it.
@@ -49,21 +49,21 @@ impl Run {
     }
 
     /// Begins or finishes, as all the workers' reports say.
-    pub(super) async fn renumber(&mut self, agenda: &Agenda, reports: &Inbox) -> Result<(), EpochError> {
+    pub(super) async fn renumber(&mut self, plan: &SuperstepPlan, reports: &Inbox) -> Result<(), EpochError> {
         if self.renumbering.is_some() {
             if reports.sum(Sum::RenumberingsBehind) == 0 {
                 self.finish_renumbering().await?;
             }
         } else if reports.sum(Sum::RenumberingsDue) > 0 {
-            self.begin_renumbering(agenda);
+            self.begin_renumbering(plan);
         }
         Ok(())
     }
 
-    fn begin_renumbering(&mut self, agenda: &Agenda) {
+    fn begin_renumbering(&mut self, plan: &SuperstepPlan) {
         // Readers are told that placement is at work until the stall of adopting is over.
         self.is_placement_undecided = true;
-        if agenda.has_import {
+        if plan.has_import {
             let old_slots = self.partition.renumber();
             return self.follow_renumbering(&old_slots);
         }

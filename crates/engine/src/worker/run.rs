@@ -14,7 +14,7 @@ use super::renumber::Renumbering;
 use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
 use crate::compute::Computation;
-use crate::leader::Lead;
+use crate::leader::Leader;
 use crate::peers::Exchange;
 use crate::publish::{Published, Table};
 
@@ -24,7 +24,7 @@ pub(super) struct Run {
     pub epoch: Arc<Epoch>,
     pub exchange: Exchange,
     /// Only on worker 0.
-    pub lead: Option<Lead>,
+    pub leader: Option<Leader>,
 
     /// As an owner: the vertices, each program's values for them, and their checkpoints.
     pub partition: Partition,

@@ -69,14 +69,16 @@ impl Shared {
                 self.in_background(turn, search).await
             }
             ToWorker::Judge { position, intent, budgets } => {
-                let verdict = self.desk.consult(position, |sources| sources.judge(&intent, budgets));
+                let verdict = self.pin_queue.consult(position, |sources| sources.judge(&intent, budgets));
                 respond(&self.host.runtime.within(WATCH_HOLD, verdict).await)
             }
             ToWorker::Sources { position, page } => {
-                let reports = self.desk.consult(position, |sources| sources.list(&page));
+                let reports = self.pin_queue.consult(position, |sources| sources.list(&page));
                 respond(&self.host.runtime.within(WATCH_HOLD, reports).await)
             }
-            ToWorker::Pin { epoch, is_afresh } => respond(&self.desk.pin(epoch, is_afresh, self.pins.count()).await),
+            ToWorker::Pin { epoch, is_full_run } => {
+                respond(&self.pin_queue.pin(epoch, is_full_run, self.pins.count()).await)
+            }
             ToWorker::Pinned { pin, query } => self.query_pin(pin, query).await,
         }
     }

@@ -118,11 +118,11 @@ pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recompu
     // Each pin is let go before the next, so that workers never hold two whole tables for it.
     let digest = async |pin: Pin| pin.digest().await.map(|digest| (pin.stamp().cutoff, format!("{digest:016x}")));
     let (cutoff, incremental_digest) = digest(reader.pin(wanted).await?).await?;
-    let (afresh_cutoff, afresh_digest) = digest(reader.pin_afresh(wanted).await?).await?;
-    if afresh_cutoff != cutoff {
+    let (full_run_cutoff, full_run_digest) = digest(reader.pin_full_run(wanted).await?).await?;
+    if full_run_cutoff != cutoff {
         return Err(Refusal::new(StatusCode::CONFLICT, "updates came between the two runs; stop the writers first"));
     }
-    Ok(Json(Recomputation { cutoff, incremental_digest, afresh_digest }))
+    Ok(Json(Recomputation { cutoff, incremental_digest, full_run_digest }))
 }
 
 async fn change_orders(shared: &Shared, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {

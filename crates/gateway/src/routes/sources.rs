@@ -13,7 +13,7 @@ use tidewater_model::{RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
 
 use super::writes::change_source;
 use crate::http::{Query, Upload};
-use crate::permits::{LEAD_LIMIT, reserved_source};
+use crate::permits::{LEADER_LIMIT, reserved_source};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::security::audit::Deed;
@@ -35,7 +35,7 @@ pub async fn list(
 ) -> Result<Json<SourceList>, Refusal> {
     let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, shared.host.updates.end().await?);
     let (position, mut reports) =
-        shared.reader(LEAD_LIMIT).await?.sources(page, min_cutoff.max(end), LEAD_LIMIT).await?;
+        shared.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
     if caller.ensure_role(Role::Writer).is_err() {
         reports.retain(|report| report.owner == caller.name);

@@ -90,9 +90,9 @@ async fn an_analyst_flags_looks_and_exports() {
 
     let digests = || json(&cluster, &["verify", "--afresh"]);
     let flagged = digests();
-    assert_eq!(flagged["incremental_digest"], flagged["afresh_digest"]);
+    assert_eq!(flagged["incremental_digest"], flagged["full_run_digest"]);
     await_position(&cluster, json(&cluster, &["unflag", "6"])["position"].as_u64().unwrap()).await;
-    assert_ne!(digests()["afresh_digest"], flagged["afresh_digest"]);
+    assert_ne!(digests()["full_run_digest"], flagged["full_run_digest"]);
 
     run(&cluster, &["verify", "--cutoff", &cutoff, "--out", "past.csv"]).unwrap();
     let past = fs::read_to_string(cluster.dir().join("past.csv")).unwrap();

@@ -88,7 +88,7 @@ fn the_store_freezes_and_dies() {
         let trial = Trial::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, &store]);
         let lose_a_disk = |when: &str| {
             trial.end(&trial.await_workers(3)[0], Node::wipe);
-            trial.carry_on(&format!("wiping the lead {when}"));
+            trial.carry_on(&format!("wiping the leader {when}"));
         };
         let stored = || files(disk.path()).into_iter().any(|file| is_volume_with_checkpoints(&file));
         wait_for("a checkpoint in the store", || stored().then_some(()));

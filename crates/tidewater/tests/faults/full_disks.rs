@@ -38,7 +38,7 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
             trial.endure(200);
             trial.carry_on(&format!("filling every {role} disk"));
             trial.end(&trial.workers()[0], Node::kill);
-            trial.carry_on("killing the lead as well");
+            trial.carry_on("killing the leader as well");
         }
         of("worker").chain(of("store")).for_each(SmallDisk::free);
         trial.end(&trial.workers()[0], Node::kill);

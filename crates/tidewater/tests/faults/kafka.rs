@@ -33,7 +33,7 @@ fn brokers_and_a_controller_come_back_with_empty_or_old_disks() {
 
     trial.node(&trial.workers()[0]).kill();
     trial.node(&brokers[1]).wipe();
-    trial.carry_on("wiping a broker and killing the lead");
+    trial.carry_on("wiping a broker and killing the leader");
     trial.node(&trial.named("controller")[0]).wipe();
     trial.carry_on("wiping a controller");
     trial.endure(1500);

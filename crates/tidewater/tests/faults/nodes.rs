@@ -21,7 +21,7 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
         node.kill();
     };
 
-    for (rank, who) in [(0, "the lead"), (2, "a worker")] {
+    for (rank, who) in [(0, "the leader"), (2, "a worker")] {
         for (harm, what) in
             [(&Node::kill as &dyn Fn(&Node), "killing"), (&Node::wipe, "wiping"), (&restore, "restoring")]
         {
@@ -43,11 +43,11 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
 #[test]
 fn stale_coordinators_leads_and_gateways_thaw() {
     let trial = Trial::start(&["--workers=3", "--spares=1", ALWAYS_CHECKPOINTING]);
-    // One of the two was in charge when it froze. It wakes beside the lead that it chose, epochs later.
+    // One of the two was in charge when it froze. It wakes beside the leader that it chose, epochs later.
     for coordinator in trial.named("coordinator") {
         let stale = [trial.node(&coordinator), trial.node(&trial.workers()[0])];
         stale.iter().for_each(Node::freeze);
-        trial.carry_on(&format!("freezing {coordinator} and the lead"));
+        trial.carry_on(&format!("freezing {coordinator} and the leader"));
         trial.end(&trial.await_workers(3)[1], Node::kill);
         trial.carry_on("killing a worker as well");
         stale.iter().for_each(Node::thaw);
@@ -61,14 +61,14 @@ fn stale_coordinators_leads_and_gateways_thaw() {
 
     let stale = [trial.node("gateway-0"), trial.node(&trial.workers()[0])];
     stale.iter().for_each(Node::freeze);
-    trial.carry_on_somewhere("freezing a gateway and the lead");
+    trial.carry_on_somewhere("freezing a gateway and the leader");
     stale.iter().for_each(Node::thaw);
     trial.carry_on("thawing them");
 
     // A gateway that starts with no memory, beside a worker that wakes with old results, must not go back.
     let stale = trial.node(&trial.workers()[0]);
     stale.freeze();
-    trial.carry_on("freezing the lead");
+    trial.carry_on("freezing the leader");
     trial.end("gateway-0", Node::kill);
     trial.end("gateway-1", Node::wipe);
     stale.thaw();

@@ -33,11 +33,11 @@ fn workers_coordinators_and_gateways_are_cut_off() {
         };
         let lead = &*whole().remove(0);
         cut(&[lead], &everyone());
-        clients.carry_on("isolating the lead");
+        clients.carry_on("isolating the leader");
 
         let lead = &*whole().remove(0);
         deafen(&[lead], &everyone());
-        clients.carry_on("the lead hears nobody");
+        clients.carry_on("the leader hears nobody");
 
         let worker = &*whole().remove(2);
         deafen(&everyone(), &[worker]);
@@ -45,7 +45,7 @@ fn workers_coordinators_and_gateways_are_cut_off() {
 
         let lead = &*whole().remove(0);
         cut(&[lead], &COORDINATORS);
-        clients.carry_on("the lead has all but the coordinators");
+        clients.carry_on("the leader has all but the coordinators");
         clients.endure(LONG_ENOUGH);
 
         // From here on, supersteps are allowed to pause until the cut heals.
@@ -63,11 +63,11 @@ fn workers_coordinators_and_gateways_are_cut_off() {
         cut(&half(0), &half(1));
         clients.endure(2 * LONG_ENOUGH);
 
-        // A gateway and the lead that it knows cannot learn that the others have gone on.
+        // A gateway and the leader that it knows cannot learn that the others have gone on.
         let lead = &*whole().remove(0);
         let past = [GATEWAYS[0], lead];
         cut(&past, &Vec::from_iter(everyone().into_iter().filter(|name| !past.contains(name))));
-        clients.carry_on_somewhere("isolating a gateway with the lead");
+        clients.carry_on_somewhere("isolating a gateway with the leader");
         whole();
         clients.acquit();
     });

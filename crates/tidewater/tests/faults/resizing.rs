@@ -13,7 +13,7 @@ fn workers_are_retired_and_added_and_everything_crashes_onto_other_numbers() {
     let workers = trial.await_workers(4);
     trial.order(&["retire", &workers[0]]);
     trial.end(&workers[1], Node::kill);
-    trial.carry_on("retiring the lead and killing another");
+    trial.carry_on("retiring the leader and killing another");
     assert!(!trial.await_workers(3).contains(&workers[0]));
 
     let disk = tempfile::tempdir().unwrap();

@@ -76,7 +76,7 @@ impl Clients {
         });
     }
 
-    /// The names of the workers that share the graph, the lead first.
+    /// The names of the workers that share the graph, the leader first.
     pub fn workers(&self) -> Vec<String> {
         let status = wait_for("a status", || {
             let cutoff = self.progress().acknowledged;

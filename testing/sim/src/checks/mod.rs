@@ -24,7 +24,7 @@ const EXCUSES: [(&str, &str); 14] = [
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("a later epoch has been claimed", "epochs given up: superseded"),
-    ("this lead cannot reach the logs", "leads that made way"),
+    ("this leader cannot reach the logs", "leads that made way"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
     ("is now the better way to recover", "replays given up for a checkpoint"),

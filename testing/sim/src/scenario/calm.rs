@@ -1,6 +1,6 @@
 //! A run without faults, in which every single superstep is exported and checked.
 //!
-//! A pin is asked for as soon as a superstep is declared. The request reaches the lead before that superstep can end,
+//! A pin is asked for as soon as a superstep is declared. The request reaches the leader before that superstep can end,
 //! so it pins the next, and none slips through. In the end the graph is emptied, to show that nothing stays behind.
 
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     }
     for _ in 0..SUPERSTEPS {
         let subscriber = Question::Vertex(Stream::subscriber(setup.shape, &mut dice));
-        let export = if dice.u8(..40) == 0 { Question::ExportAfresh } else { Question::Export };
+        let export = if dice.u8(..40) == 0 { Question::ExportFullRun } else { Question::Export };
         let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
         let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];
         step(cluster, &mut position, writes, questions).await?;

@@ -35,8 +35,8 @@ pub enum Scenario {
     LostMachine,
     /// A worker that its peers cannot reach is left out, and nobody else is
     EstrangedWorker,
-    /// A lead that cannot reach the logs is left out, unless nobody can
-    StrandedLead,
+    /// A leader that cannot reach the logs is left out, unless nobody can
+    StrandedLeader,
     /// A worker or a machine that is slow, or cut off from the store, is replaced once, and is back when it is well
     SickWorker,
     /// A new worker that cannot be reached, or cannot reach the store, is never let in
@@ -101,7 +101,7 @@ impl Scenario {
             Self::Storm => storm::run(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::EstrangedWorker => nodes::estranged_worker(load).await,
-            Self::StrandedLead => nodes::stranded_lead(load).await,
+            Self::StrandedLeader => nodes::stranded_leader(load).await,
             Self::SickWorker => sickness::sick_worker(load).await,
             Self::SickNewcomer => sickness::sick_newcomer(load).await,
             Self::NobodySick => sickness::nobody_sick(load).await,

@@ -57,10 +57,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     if arguments.afresh {
         let both = client.recompute().await?;
-        arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, afresh_digest }| {
-            format!("At cutoff {cutoff} the results' digest was {incremental_digest}, and from scratch it is {afresh_digest}.")
+        arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, full_run_digest }| {
+            format!("At cutoff {cutoff} the results' digest was {incremental_digest}, and from scratch it is {full_run_digest}.")
         })?;
-        ensure!(both.incremental_digest == both.afresh_digest, "the incremental results were wrong");
+        ensure!(both.incremental_digest == both.full_run_digest, "the incremental results were wrong");
         return Ok(());
     }
     let verdict = verify(&client, Wanted::including(arguments.min_cutoff)).await?;

@@ -90,8 +90,8 @@ pub(crate) async fn estranged_worker(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// The logs are lost to everyone, which costs no epoch, and then to the lead's machine, which is left out meanwhile.
-pub(crate) async fn stranded_lead(load: &Load) -> Verdict {
+/// The logs are lost to everyone, which costs no epoch, and then to the leader's machine, which is left out meanwhile.
+pub(crate) async fn stranded_leader(load: &Load) -> Verdict {
     let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
     let epoch = warm_up(load).await?.layout.epoch.clone();
     let logs = pick(&mut dice, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL]);
@@ -99,8 +99,8 @@ pub(crate) async fn stranded_lead(load: &Load) -> Verdict {
     Fault::between(logs, !logs, effect).during(cluster, load.during(cluster.world.sleep(A_WHILE * 4))).await;
     undisturbed(load, epoch.number).await?;
 
-    let beside_lead = epoch.members.iter().filter(|member| member.machine == epoch.members[Epoch::LEAD].machine);
-    let names: Vec<&String> = beside_lead.take(epoch.members.len() - 1).map(|member| &member.name).collect();
+    let beside_leader = epoch.members.iter().filter(|member| member.machine == epoch.members[Epoch::LEADER].machine);
+    let names: Vec<&String> = beside_leader.take(epoch.members.len() - 1).map(|member| &member.name).collect();
     let stranded = cluster.nodes_where(|_| true).into_iter().filter(|&node| names.contains(&&name(node)));
     let going_on = async {
         let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;

@@ -54,7 +54,7 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         undisturbed(load, after.number).await
     };
     fault.during(cluster, replacing).await?;
-    world.witness.count("sick leads", sick.iter().any(|&node| name(node) == before.members[Epoch::LEAD].name));
+    world.witness.count("sick leads", sick.iter().any(|&node| name(node) == before.members[Epoch::LEADER].name));
     world.witness.count("sick machines", sick.len() > 1);
     world.witness.count("sick workers replaced by spares", spares > 0);
     recovery(load).await

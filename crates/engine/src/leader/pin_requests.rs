@@ -1,4 +1,4 @@
-//! Where readers ask the lead for a pinned superstep, and about sources.
+//! Where readers ask the leader for a pinned superstep, and about sources.
 
 use std::sync::Arc;
 
@@ -11,19 +11,19 @@ use crate::sources::Sources;
 use crate::watched::Watched;
 
 pub(super) struct PinRequest {
-    pub is_afresh: bool,
+    pub is_full_run: bool,
     pub reply: oneshot::Sender<(PinId, Arc<Summary>)>,
 }
 
 /// It outlives epochs, but takes requests only for the one that this worker leads.
 #[derive(Default)]
-pub(crate) struct Desk {
+pub(crate) struct PinRequests {
     pins: Watched<(Option<u64>, Vec<PinRequest>)>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,
 }
 
-impl Desk {
+impl PinRequests {
     /// Refuses whatever is waiting, and from now on takes requests for `epoch`.
     pub(crate) fn open_for(&self, epoch: Option<u64>) {
         self.pins.with(|pins| *pins = (epoch, Vec::new()));
@@ -34,12 +34,12 @@ impl Desk {
         self.sources.update(|shown| *shown = Some((position, Arc::clone(sources))));
     }
 
-    /// Lets the lead change them without making a copy.
+    /// Lets the leader change them without making a copy.
     pub(super) fn withdraw_sources(&self) {
         self.sources.with(|shown| *shown = None);
     }
 
-    /// Waits until the lead has taken in the log up to `position`, and looks at the sources.
+    /// Waits until the leader has taken in the log up to `position`, and looks at the sources.
     pub(crate) async fn consult<T>(&self, position: Position, look: impl Fn(&Sources) -> T) -> (Position, T) {
         let look =
             |(reached, sources): &(Position, Arc<Sources>)| (*reached >= position).then(|| (*reached, look(sources)));
@@ -47,11 +47,11 @@ impl Desk {
     }
 
     /// Waits for the next superstep to complete with a pin. `pins_held` counts against the limit.
-    pub(crate) async fn pin(&self, epoch: u64, is_afresh: bool, pins_held: usize) -> Option<(PinId, Arc<Summary>)> {
+    pub(crate) async fn pin(&self, epoch: u64, is_full_run: bool, pins_held: usize) -> Option<(PinId, Arc<Summary>)> {
         let (reply, outcome) = oneshot::channel();
         self.pins.update(|(open_for, requests)| {
             if *open_for == Some(epoch) && pins_held + requests.len() < PINS_MAX {
-                requests.push(PinRequest { is_afresh, reply });
+                requests.push(PinRequest { is_full_run, reply });
             }
         });
         outcome.await.ok()

@@ -1,4 +1,4 @@
-//! What the lead tells every worker.
+//! What the leader tells every worker.
 
 use std::ops::Range;
 
@@ -14,18 +14,18 @@ use crate::publish::{PinId, StreamTime};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Wave {
     /// Whether this superstep computes everything anew, as it must after a recovery and had better after an import.
-    pub is_afresh: bool,
+    pub is_full_run: bool,
     /// By rank, the chunk that each worker is to read.
     pub chunks: Vec<AdmittedChunk>,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,
     /// Comes with the last wave.
-    pub agenda: Option<Agenda>,
+    pub plan: Option<SuperstepPlan>,
 }
 
 /// What to do once the updates are applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Agenda {
+pub(crate) struct SuperstepPlan {
     pub superstep: Superstep,
     pub cutoff: Position,
     pub sources: SourceFigures,

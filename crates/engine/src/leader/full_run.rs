@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::Epoch;
 
 /// A backlog of one update for every so many edges is quicker to compute from scratch.
-const AFRESH_EDGES_PER_UPDATE: u64 = 16;
+const FULL_RUN_EDGES_PER_UPDATE: u64 = 16;
 /// With one update for every so many edges, replaying it would take about as long as loading the whole graph.
 const LARGE_EDGES_PER_UPDATE: u64 = 4;
 /// An import is taken to be over once it has paused for this long for each edge of a worker. That is about what
@@ -20,13 +20,13 @@ const HOLD_MAX: Duration = Duration::from_secs(15);
 const FIRST_HOLD_MAX: Duration = Duration::from_secs(300);
 
 /// Whether so many updates to a graph of so many edges are quicker to compute from scratch than incrementally.
-pub(super) fn is_flood(updates: u64, edges: u64, epoch: &Epoch) -> bool {
-    updates > epoch.settings.limits.afresh_updates_min.max(edges / AFRESH_EDGES_PER_UPDATE)
+pub(super) fn is_large_backlog(updates: u64, edges: u64, epoch: &Epoch) -> bool {
+    updates > epoch.settings.limits.full_run_updates_min.max(edges / FULL_RUN_EDGES_PER_UPDATE)
 }
 
 /// What a superstep that computes afresh has let in so far.
 #[derive(Debug)]
-pub(super) struct Flood {
+pub(super) struct FullRun {
     began: Duration,
     edges_before: u64,
     updates: u64,
@@ -36,7 +36,7 @@ pub(super) struct Flood {
     helpings: usize,
 }
 
-impl Flood {
+impl FullRun {
     pub(super) fn new(edges_before: u64, now: Duration) -> Self {
         Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: now, helpings: 0 }
     }
@@ -51,7 +51,7 @@ impl Flood {
 
     /// Whether it is an import in effect, be it of chunks or of batches, and whether new or replayed.
     pub(super) fn is_large(&self, epoch: &Epoch) -> bool {
-        self.updates > epoch.settings.limits.afresh_updates_min.max(self.edges_before / LARGE_EDGES_PER_UPDATE)
+        self.updates > epoch.settings.limits.full_run_updates_min.max(self.edges_before / LARGE_EDGES_PER_UPDATE)
     }
 
     pub(super) fn note_import(&mut self, rows: u64, now: Duration) {
@@ -69,7 +69,8 @@ impl Flood {
         }
         // Each helping is what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
         self.helpings += 1;
-        (updates > limits.afresh_updates_min && self.helpings < limits.helpings_max && now < held_until).then_some(now)
+        (updates > limits.full_run_updates_min && self.helpings < limits.helpings_max && now < held_until)
+            .then_some(now)
     }
 }
 
@@ -95,19 +96,19 @@ mod tests {
 
     #[test]
     fn an_import_is_waited_for_until_it_pauses() {
-        let mut flood = Flood::new(2 * ROWS, Duration::ZERO);
-        flood.note_import(ROWS, SECOND);
-        assert_eq!(flood.ask_for_more(ROWS, &epoch(), SECOND), Some(4 * SECOND));
-        assert_eq!(flood.ask_for_more(0, &epoch(), 4 * SECOND), None);
+        let mut full_run = FullRun::new(2 * ROWS, Duration::ZERO);
+        full_run.note_import(ROWS, SECOND);
+        assert_eq!(full_run.ask_for_more(ROWS, &epoch(), SECOND), Some(4 * SECOND));
+        assert_eq!(full_run.ask_for_more(0, &epoch(), 4 * SECOND), None);
     }
 
     #[test]
     fn an_endless_import_or_stream_does_not_starve_the_results() {
         let seconds_held = |edges_before, rows| {
-            let mut flood = Flood::new(edges_before, Duration::ZERO);
+            let mut full_run = FullRun::new(edges_before, Duration::ZERO);
             (0..1_000).map(|second| second * SECOND).find(|&now| {
-                flood.note_import(rows, now);
-                flood.ask_for_more(ROWS, &epoch(), now).is_none()
+                full_run.note_import(rows, now);
+                full_run.ask_for_more(ROWS, &epoch(), now).is_none()
             })
         };
         assert_eq!(seconds_held(0, ROWS), Some(FIRST_HOLD_MAX));
