@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 
-use crate::control::Summons;
+use crate::control::EpochAssignment;
 use crate::publish::{PinId, PinnedQuery, Proof, Threshold};
 use crate::shared_store::Search;
 use crate::sickness::CheckResults;
@@ -51,7 +51,7 @@ pub(crate) struct Heartbeat {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
-    pub summons: Option<Summons>,
+    pub assignment: Option<EpochAssignment>,
     /// Whether members should try their processors. All do or none, or their results could not be compared.
     pub is_trial_wanted: bool,
 }

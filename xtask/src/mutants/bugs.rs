@@ -37,8 +37,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Results are published before all have finished",
         file: "crates/engine/src/worker/superstep.rs",
-        find: "self.shared.shelf.stage(Arc::clone(&published));",
-        replace: "self.shared.shelf.stage(Arc::clone(&published)); self.shared.shelf.complete(published.proof());",
+        find: "self.shared.versions.stage(Arc::clone(&published));",
+        replace: "self.shared.versions.stage(Arc::clone(&published)); self.shared.versions.complete(published.proof());",
     },
     Bug {
         name: "A stale epoch's declaration is accepted",
@@ -66,7 +66,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A home answers from before the reader's superstep",
-        file: "crates/engine/src/publish/shelf.rs",
+        file: "crates/engine/src/publish/versions.rs",
         find: "self.complete(proof)\
                   .filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)",
         replace: "self.0.with(|state| state.completed.clone()).filter(|newest| newest.proof().epoch == proof.epoch)",
@@ -187,7 +187,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "Nobody is asked for a trial of the processor",
-        file: "crates/engine/src/coordinator/roll.rs",
+        file: "crates/engine/src/coordinator/detector.rs",
         find: "now < self.slow_until",
         replace: "false",
     },

@@ -17,7 +17,7 @@ use tidewater_model::format::{Format, FormatError, append, take};
 pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
 use self::plan::Urgency;
-pub(crate) use self::plan::{Cut, Planner};
+pub(crate) use self::plan::{Barrier, Planner};
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};
 

@@ -10,7 +10,7 @@ use crate::{ControlRecord, Epoch};
 
 /// A cut that every worker is to make at the end of a superstep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Cut {
+pub(crate) struct Barrier {
     /// Counted from 1 in each epoch.
     pub number: u64,
     pub base: Option<Urgency>,
@@ -97,7 +97,7 @@ impl Planner {
     }
 
     /// The cut to make in the superstep with this cutoff, if one is due.
-    pub(crate) fn cut(&mut self, cutoff: Position, now: Duration) -> Option<Cut> {
+    pub(crate) fn cut(&mut self, cutoff: Position, now: Duration) -> Option<Barrier> {
         if !self.is_due(cutoff, now) {
             return None;
         }
@@ -109,7 +109,7 @@ impl Planner {
         if let Some(urgency) = base {
             (self.base, self.is_base_urgent, self.has_import) = (self.head, urgency == Urgency::Urgent, false);
         }
-        Some(Cut { number: self.head, base })
+        Some(Barrier { number: self.head, base })
     }
 
     pub(crate) fn note_moves(&mut self) {

@@ -10,7 +10,7 @@ use tidewater_graph::{Graph, Journal, Partition};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::append;
 
-use super::{Cut, FOLDER, Kind, Origin, Urgency, key, seal};
+use super::{Barrier, FOLDER, Kind, Origin, Urgency, key, seal};
 use crate::Epoch;
 use crate::peers::{Outbox, Sum};
 use crate::tasks::{RETRY_PAUSE, Task};
@@ -69,7 +69,7 @@ impl Saver {
     /// Starts to save a tidy partition, and on the leader the sequencer's state.
     pub(crate) fn cut(
         &mut self,
-        cut: Cut,
+        cut: Barrier,
         partition: &mut Partition,
         sequencer: Option<impl Serialize + Send + 'static>,
     ) {
@@ -139,7 +139,7 @@ impl Saver {
         self.base.as_ref().map_or(0, |base| base.progress.bytes.load(Ordering::Relaxed))
     }
 
-    fn depot(&self, cut: Cut) -> Depot {
+    fn depot(&self, cut: Barrier) -> Depot {
         Depot {
             host: self.host.clone(),
             epoch: Arc::clone(&self.epoch),

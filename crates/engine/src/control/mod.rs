@@ -1,8 +1,8 @@
 //! Following the control log, and writing to it.
 
+mod assignment;
 mod retention;
 mod state;
-mod summons;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +11,11 @@ use tidewater_host::{Entry, Host, Log, LogError};
 use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
+pub(crate) use self::assignment::EpochAssignment;
 pub use self::retention::Retention;
 pub use self::state::{
     Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, Roster, SkipError, WorkerState,
 };
-pub(crate) use self::summons::Summons;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
 

@@ -13,8 +13,8 @@ use tidewater_model::Superstep;
 use tidewater_model::hash::Map;
 
 use super::diagnosis::{Diagnoses, Report};
+use super::failure_detector::FailureDetector;
 use super::quarantine::{Offence, Quarantine};
-use super::roll::Roll;
 use crate::protocol::{Heartbeat, Trouble};
 use crate::sickness::FAILED;
 use crate::worker::MEMORY_FULL_PERCENT;
@@ -36,7 +36,7 @@ pub(super) enum Decision {
 
 #[derive(Debug)]
 pub(super) struct Membership {
-    pub roll: Roll,
+    pub detector: FailureDetector,
     expected_workers: usize,
     quarantine: Quarantine,
     diagnoses: Diagnoses,
@@ -55,9 +55,9 @@ struct Recovery {
 
 impl Membership {
     pub(super) fn new(expected_workers: usize, failure_timeout: Duration, now: Duration) -> Self {
-        let (roll, quarantine) = (Roll::new(failure_timeout, now), Quarantine::default());
+        let (detector, quarantine) = (FailureDetector::new(failure_timeout, now), Quarantine::default());
         Self {
-            roll,
+            detector,
             expected_workers,
             quarantine,
             diagnoses: Diagnoses::default(),
@@ -69,9 +69,9 @@ impl Membership {
 
     /// The active coordinator calls this often, and a standby never does.
     pub(super) fn decide(&mut self, state: &ControlState, now: Duration) -> Decision {
-        self.roll.note_running(now);
+        self.detector.note_running(now);
         let elapsed = now - std::mem::replace(&mut self.last_decision, now);
-        let was_paused = elapsed > self.roll.failure_timeout / 4;
+        let was_paused = elapsed > self.detector.failure_timeout / 4;
         if was_paused {
             self.waiting_since = now;
         }
@@ -88,10 +88,10 @@ impl Membership {
         }
 
         let is_held =
-            state.halt_in_force().is_some() && !current(state).iter().any(|member| self.roll.has_restarted(member));
+            state.halt_in_force().is_some() && !current(state).iter().any(|member| self.detector.has_restarted(member));
         let fault = self.fault(state, now);
         // What takes most workers down at once is not the fault of the one that was noticed first.
-        if self.roll.have_most_just_started(now) {
+        if self.detector.have_most_just_started(now) {
             self.quarantine.pardon_absences();
         }
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
@@ -116,7 +116,7 @@ impl Membership {
             let name = &member.name;
             let worker_state = match self.sickness(member) {
                 _ if state.orders.retired.contains(name) => WorkerState::Retired,
-                _ if self.roll.is_silent(name, now) => WorkerState::Silent,
+                _ if self.detector.is_silent(name, now) => WorkerState::Silent,
                 Some(sickness) => WorkerState::Sick(sickness),
                 None if at_work.contains(&**name) => return None,
                 None if self.quarantine.holds(name, now) => WorkerState::Quarantined,
@@ -124,23 +124,23 @@ impl Membership {
             };
             Some((name.clone(), worker_state))
         };
-        (now - self.roll.listening_since >= GATHERING).then(|| self.roll.known().filter_map(describe).collect())
+        (now - self.detector.listening_since >= GATHERING).then(|| self.detector.known().filter_map(describe).collect())
     }
 
     fn examine(&mut self, state: &ControlState, is_recovering: bool, elapsed: Duration, now: Duration) {
         // Workers check the network against members, so the results mean little while some of those are gone.
-        if current(state).iter().any(|member| self.roll.is_silent(&member.name, now)) {
+        if current(state).iter().any(|member| self.detector.is_silent(&member.name, now)) {
             return;
         }
         let at_work = names(current(state));
-        let reports = self.roll.lively(now).map(|Heartbeat { member, checks, .. }| Report {
+        let reports = self.detector.lively(now).map(|Heartbeat { member, checks, .. }| Report {
             name: &member.name,
             incarnation: member.incarnation,
             is_member: at_work.contains(&*member.name),
             checks: *checks,
         });
         self.diagnoses.examine(&reports.collect::<Vec<_>>(), is_recovering, elapsed, now);
-        self.diagnoses.forget_all_but(|name| self.roll.latest(name).is_some());
+        self.diagnoses.forget_all_but(|name| self.detector.latest(name).is_some());
     }
 
     fn sickness(&self, member: &Member) -> Option<Sickness> {
@@ -152,7 +152,7 @@ impl Membership {
     /// An epoch that is completing supersteps is not given up for one that could not load or hold the graph.
     fn improvement(&self, state: &ControlState, chosen: &[Member], is_recovering: bool) -> Option<String> {
         let lacks_store = |member: &Member| {
-            self.roll.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
+            self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
         };
         let can_load = || state.checkpoints.is_empty() || !chosen.iter().any(lacks_store);
         let is_safe = || is_recovering || (can_load() && self.has_memory(state, chosen.len()));
@@ -168,11 +168,11 @@ impl Membership {
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
     fn fault(&mut self, state: &ControlState, now: Duration) -> Option<String> {
-        let (members, roll) = (current(state), &self.roll);
+        let (members, detector) = (current(state), &self.detector);
         let restarted =
-            members.iter().find(|member| roll.has_restarted(member)).map(|member| (member, "has restarted"));
+            members.iter().find(|member| detector.has_restarted(member)).map(|member| (member, "has restarted"));
         let silent =
-            || members.iter().find(|member| roll.is_silent(&member.name, now)).map(|member| (member, "is silent"));
+            || members.iter().find(|member| detector.is_silent(&member.name, now)).map(|member| (member, "is silent"));
         if let Some((Member { name, .. }, what)) = restarted.or_else(silent) {
             self.quarantine.blame(state.epoch_number(), name, Offence::Absence, now);
             return Some(format!("{name} {what}"));
@@ -184,7 +184,7 @@ impl Membership {
             self.troubles(state).max_by_key(|(_, trouble)| trouble.suspect.is_some())?;
         let (reason, suspect) = (format!("{} gave up: {reason}", member.name), suspect.clone());
         // If anyone may be dead, that explains a suspicion better than the network does.
-        if let Some(suspect) = suspect.filter(|_| members.iter().all(|member| roll.is_lively(&member.name, now))) {
+        if let Some(suspect) = suspect.filter(|_| members.iter().all(|member| detector.is_lively(&member.name, now))) {
             self.quarantine.blame(state.epoch_number(), &suspect, Offence::Estrangement, now);
         }
         Some(reason)
@@ -193,7 +193,7 @@ impl Membership {
     /// The members that have given up the present epoch.
     fn troubles<'a>(&'a self, state: &'a ControlState) -> impl Iterator<Item = (&'a Member, &'a Trouble)> {
         current(state).iter().filter_map(|member| {
-            let heartbeat = self.roll.latest(&member.name)?;
+            let heartbeat = self.detector.latest(&member.name)?;
             let is_current = heartbeat.member == *member && heartbeat.epoch == state.epoch_number();
             Some((member, heartbeat.trouble.as_ref().filter(|_| is_current)?))
         })
@@ -207,7 +207,7 @@ impl Membership {
                 && (takes_unexamined || at_work.contains(&**name) || self.diagnoses.is_examined(name, *incarnation))
         };
         let staff = |is_eligible: &dyn Fn(&Member) -> bool| {
-            self.staff(state, self.roll.lively(now).filter(|it| is_willing(&it.member) && is_eligible(&it.member)))
+            self.staff(state, self.detector.lively(now).filter(|it| is_willing(&it.member) && is_eligible(&it.member)))
         };
         let is_free = |member: &Member| !self.quarantine.holds(&member.name, now);
         let well = staff(&|member| is_free(member) && self.sickness(member).is_none());
@@ -221,7 +221,7 @@ impl Membership {
 
     /// Whether so many workers could hold what the present ones do, and still take inserts.
     fn has_memory(&self, state: &ControlState, count: usize) -> bool {
-        let heartbeats = current(state).iter().filter_map(|member| self.roll.latest(&member.name));
+        let heartbeats = current(state).iter().filter_map(|member| self.detector.latest(&member.name));
         let fullest = heartbeats.map(|heartbeat| heartbeat.checks.memory_percent).max().unwrap_or(0);
         let (present, count) = (current(state).len() as u64, count as u64);
         count >= present || fullest.saturating_mul(present) < MEMORY_FULL_PERCENT * count
@@ -247,21 +247,23 @@ impl Membership {
     }
 
     fn should_wait(&self, state: &ControlState, members: &[Member], now: Duration) -> bool {
-        let (roll, current, wanted) = (&self.roll, current(state), self.wanted(state));
+        let (detector, current, wanted) = (&self.detector, current(state), self.wanted(state));
         if members.is_empty() {
             return true;
         }
         let is_whole = members.len() == wanted || members.len() == current.len().max(wanted);
-        if is_whole || now - self.waiting_since >= roll.failure_timeout * PATIENCE {
+        if is_whole || now - self.waiting_since >= detector.failure_timeout * PATIENCE {
             return false;
         }
         // Hearing under half of the last epoch, it is more likely this coordinator that is cut off, while another runs
         // the cluster. And if so many really are gone, the rest may not have the memory.
         let has_lost_most = match current.len() {
             0 => members.len() * 2 < wanted,
-            count => current.iter().filter(|member| roll.is_lively(&member.name, now)).count() * 2 < count,
+            count => current.iter().filter(|member| detector.is_lively(&member.name, now)).count() * 2 < count,
         };
-        has_lost_most || now - roll.last_arrival < GATHERING || now - roll.listening_since < roll.failure_timeout
+        has_lost_most
+            || now - detector.last_arrival < GATHERING
+            || now - detector.listening_since < detector.failure_timeout
     }
 
     fn wanted(&self, state: &ControlState) -> usize {

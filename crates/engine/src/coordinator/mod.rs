@@ -4,10 +4,10 @@
 //! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
 
 mod diagnosis;
+mod failure_detector;
 mod janitor;
 mod membership;
 mod quarantine;
-mod roll;
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -20,11 +20,11 @@ use tidewater_host::{Address, Host, Service};
 use tidewater_model::Time;
 use tidewater_model::hash::mix_all;
 
+use self::failure_detector::FailureDetector;
 use self::janitor::{Janitor, check_control_log};
 use self::membership::{Decision, Membership};
-use self::roll::Roll;
 use crate::calls::{ask, respond, serve};
-use crate::control::Summons;
+use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
 use crate::shared_store::{Panel, SharedStore};
 use crate::tasks::race;
@@ -84,15 +84,15 @@ struct Shared {
     /// Set along with it.
     store: OnceLock<SharedStore>,
     /// The summons to the newest epoch that a worker has been told of, with its number.
-    summons: Mutex<Option<(u64, Summons)>>,
+    assignment: Mutex<Option<(u64, EpochAssignment)>>,
 }
 
 impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
-        let (control, store, summons) = Default::default();
-        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, store, summons }))
+        let (control, store, assignment) = Default::default();
+        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, store, assignment }))
     }
 
     /// What to serve at the coordinator's address.
@@ -120,8 +120,8 @@ impl Shared {
     }
 
     /// Read the time only once this lock is held, or another thread may have noted a later one.
-    fn roll(&self) -> MappedMutexGuard<'_, Roll> {
-        MutexGuard::map(self.membership.lock(), |membership| &mut membership.roll)
+    fn detector(&self) -> MappedMutexGuard<'_, FailureDetector> {
+        MutexGuard::map(self.membership.lock(), |membership| &mut membership.detector)
     }
 
     /// With a foreign store it can do no housekeeping, so it counts no workers, and a standby takes over.
@@ -129,7 +129,7 @@ impl Shared {
         if self.store.get().is_some_and(SharedStore::is_foreign) {
             return 0;
         }
-        self.roll().lively(self.host.runtime.now()).count()
+        self.detector().lively(self.host.runtime.now()).count()
     }
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
@@ -174,7 +174,7 @@ impl Shared {
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            self.roll().note_running(self.host.runtime.now());
+            self.detector().note_running(self.host.runtime.now());
             self.host.runtime.sleep(TICK).await;
         }
     }
@@ -234,21 +234,21 @@ impl Shared {
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
         let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
-        self.roll().hear(heartbeat, runtime.now());
+        self.detector().hear(heartbeat, runtime.now());
         let newer = async {
             let Some(control) = self.control.get() else { return std::future::pending().await };
             control.epoch_after(known).await;
-            control.read(|state| self.summons(state))
+            control.read(|state| self.assignment(state))
         };
-        let summons = runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await;
-        HeartbeatReply { summons, is_trial_wanted: self.roll().are_supersteps_slow(runtime.now()) }
+        let assignment = runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await;
+        HeartbeatReply { assignment, is_trial_wanted: self.detector().are_supersteps_slow(runtime.now()) }
     }
 
     /// Made once for each epoch, since any state from its claim onwards will do.
-    fn summons(&self, state: &ControlState) -> Summons {
-        let mut kept = self.summons.lock();
+    fn assignment(&self, state: &ControlState) -> EpochAssignment {
+        let mut kept = self.assignment.lock();
         kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
-        kept.get_or_insert_with(|| (state.epoch_number(), Summons::new(state))).1.clone()
+        kept.get_or_insert_with(|| (state.epoch_number(), EpochAssignment::new(state))).1.clone()
     }
 }
 

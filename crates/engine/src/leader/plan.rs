@@ -7,7 +7,7 @@ use tidewater_model::{Position, Superstep, Time};
 
 use super::AdmittedChunk;
 use crate::SourceFigures;
-use crate::checkpoint::Cut;
+use crate::checkpoint::Barrier;
 use crate::publish::{PinId, StreamTime};
 
 /// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
@@ -35,7 +35,7 @@ pub(crate) struct SuperstepPlan {
     /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
     pub pins: Vec<PinId>,
-    pub cut: Option<Cut>,
+    pub cut: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.
     pub committed_base: u64,
     /// The most load that a worker may offer to move after this superstep. At 0 there is no round of placement.

@@ -2,8 +2,8 @@
 
 mod history;
 mod pins;
-mod shelf;
 mod table;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +16,8 @@ use tidewater_programs::{Row, Schema};
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
 pub(crate) use self::pins::{Cursor, Footprint, PIN_LEASE, PINS_MAX, Page, PinId, Pinned, PinnedQuery, Pins};
-pub(crate) use self::shelf::{News, Proof, Published, Shelf};
 pub(crate) use self::table::Table;
+pub(crate) use self::versions::{News, Proof, Published, ResultVersions};
 use crate::{Epoch, SourceFigures, Traffic};
 
 /// Which superstep an answer comes from.

@@ -12,8 +12,8 @@ use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Omission};
 
-use super::laps::{Laps, Pace};
 use super::run::Run;
+use super::timing::{Pace, PhaseTimer};
 use crate::error::EpochError;
 use crate::leader::{AdmittedChunk, Leader, SuperstepPlan, Wave, address};
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
@@ -28,7 +28,7 @@ impl Run {
             let wave = inbox.items::<Wave>(Channel::Plan).next();
             let (_, mut wave) = wave.ok_or(EpochError::Inconsistent("the leader gave no plan"))??;
             if std::mem::take(&mut is_first) {
-                self.laps = Laps::start(&self.shared.host.runtime);
+                self.timer = PhaseTimer::start(&self.shared.host.runtime);
                 self.shared.note_pace(Pace::begin);
                 if wave.is_full_run {
                     // Or it would have to be told of a whole import, change by change.

@@ -68,7 +68,7 @@ impl Run {
             is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
             are_checkpoints_failing: inbox.sum(Sum::FailingSaves) > 0,
             is_placing: self.is_placing || self.is_placement_undecided || inbox.sum(Sum::RenumberingsDue) > 0,
-            duration: self.laps.elapsed(),
+            duration: self.timer.elapsed(),
             workers,
         })
     }

@@ -120,11 +120,11 @@ impl Shared {
         };
         loop {
             self.note_check(|checks| checks.logs = Some(result(has_failed)));
-            let (cutoff, had_failed) = (self.shelf.cutoff(), has_failed);
+            let (cutoff, had_failed) = (self.versions.cutoff(), has_failed);
             self.host.runtime.sleep(PAUSE * 2).await;
             has_failed = match self.status.with(led) {
                 // A cutoff that moves shows that both logs work, so a busy leader asks nothing.
-                Some(_) if self.shelf.cutoff() != cutoff => false,
+                Some(_) if self.versions.cutoff() != cutoff => false,
                 Some(epoch) => !reaches_logs(&self.host).await && self.has_peer_with_logs(&epoch).await,
                 None => had_failed && !reaches_logs(&self.host).await,
             };

@@ -5,7 +5,6 @@ mod books;
 mod checks;
 mod compute;
 mod directory;
-mod laps;
 mod migrate;
 mod publish;
 mod recovery;
@@ -13,6 +12,7 @@ mod renumber;
 mod run;
 mod service;
 mod superstep;
+mod timing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,15 +24,15 @@ use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
 pub(crate) use self::books::MEMORY_FULL_PERCENT;
-use self::laps::Pace;
 use self::run::Run;
+use self::timing::Pace;
 use crate::calls::ask;
-use crate::control::Summons;
+use crate::control::EpochAssignment;
 use crate::error::EpochError;
 use crate::leader::PinRequests;
 use crate::peers::Mailbox;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator, Trouble};
-use crate::publish::{Pinned, Pins, Shelf};
+use crate::publish::{Pinned, Pins, ResultVersions};
 use crate::shared_store::SharedStore;
 use crate::sickness::CheckResults;
 use crate::tasks::{RETRY_PAUSE, Task, race};
@@ -78,7 +78,7 @@ struct Shared {
     status: Watched<Status>,
     mailbox: Arc<Mailbox>,
     pin_queue: Arc<PinRequests>,
-    shelf: Shelf,
+    versions: ResultVersions,
     pins: Pins,
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
     /// for the other, and checkpoints wait for neither.
@@ -101,11 +101,22 @@ struct Status {
 impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
-        let (status, mailbox, pin_queue, shelf, pins) = Default::default();
+        let (status, mailbox, pin_queue, versions, pins) = Default::default();
         let (scans, alert_searches) = (Turns::new(1), Turns::new(1));
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let host = Host { store: store.clone(), ..host };
-        Self(Arc::new(Shared { host, store, config, status, mailbox, pin_queue, shelf, pins, scans, alert_searches }))
+        Self(Arc::new(Shared {
+            host,
+            store,
+            config,
+            status,
+            mailbox,
+            pin_queue,
+            versions,
+            pins,
+            scans,
+            alert_searches,
+        }))
     }
 
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
@@ -194,7 +205,7 @@ impl Shared {
             let request = ToCoordinator::Heartbeat(heartbeat);
             let reply = ask::<HeartbeatReply>(&self.host, &coordinator, &request, HEARTBEAT_LIMIT).await;
             self.status.with(|status| status.is_trial_wanted |= reply.as_ref().is_some_and(|it| it.is_trial_wanted));
-            match reply.map(|reply| reply.summons.as_ref().map(Summons::open)) {
+            match reply.map(|reply| reply.assignment.as_ref().map(EpochAssignment::open)) {
                 Some(Some(Ok(control))) => self.status.update(|status| {
                     if control.epoch_number() > status.control.epoch_number() {
                         *status = Status { control, checks: status.checks, ..Status::default() };

@@ -13,9 +13,9 @@ use tidewater_placement::Strategy;
 
 use super::Shared;
 use super::directory::Directory;
-use super::laps::Laps;
 use super::migrate::receive_parcels;
 use super::run::Run;
+use super::timing::PhaseTimer;
 use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::error::EpochError;
 use crate::leader::{Leader, Sequencer};
@@ -43,15 +43,15 @@ impl Run {
         let (host, settings) = (&shared.host, &epoch.settings);
         let layout = Layout { epoch: Arc::clone(epoch), schemas: shared.config.catalog.schemas(&settings.programs)? };
         let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
-        let (epoch_began, mut laps) = (host.runtime.now(), Laps::start(&host.runtime));
+        let (epoch_began, mut timer) = (host.runtime.now(), PhaseTimer::start(&host.runtime));
 
-        let (partition, leader, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut laps).await?;
+        let (partition, leader, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut timer).await?;
 
         let mut directory = Directory::new(epoch, rank);
         let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.homes());
         directory.absorb(Channel::Places, &exchange.exchange(Outbox::of(Channel::Places, owned)).await?)?;
-        laps.end("directory");
-        laps.log_loading(partition.counts().vertices);
+        timer.end("directory");
+        timer.log_loading(partition.counts().vertices);
 
         Ok(Self {
             shared: Arc::clone(shared),
@@ -78,7 +78,7 @@ impl Run {
             stirred: Vec::new(),
             moves: 0,
             epoch_began,
-            laps,
+            timer,
         })
     }
 }
@@ -93,7 +93,7 @@ async fn inherit(
     rank: Rank,
     control: &ControlState,
     exchange: &mut Exchange,
-    laps: &mut Laps,
+    timer: &mut PhaseTimer,
 ) -> Result<(Partition, Option<Leader>, Option<Fallback>), EpochError> {
     let take_charge = |graph, sequencer| {
         let partition = Partition::new(graph, epoch.settings.window.map(Window::new));
@@ -109,11 +109,11 @@ async fn inherit(
     };
     for checkpoint in &control.checkpoints {
         let (mut outbox, mut prepared) = (Outbox::default(), None);
-        match read_share(&loader, checkpoint, epoch, rank, laps).await {
+        match read_share(&loader, checkpoint, epoch, rank, timer).await {
             Ok(Inheritance { graph, parcels, sequencer }) => {
                 prepared = Some(take_charge(graph, sequencer));
                 outbox.post(Channel::Parcels, parcels);
-                laps.end("index");
+                timer.end("index");
             }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
             Err(_) if Control::resume(&shared.host, control.clone()).has_epoch_after(epoch.number).await? => {
@@ -127,10 +127,10 @@ async fn inherit(
         let awaited = loader.take_awaited();
         outbox.add(Sum::AwaitingStore, awaited.is_some());
         let inbox = exchange.exchange(outbox).await?;
-        laps.end("agree");
+        timer.end("agree");
         if let Some((mut partition, leader)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
             receive_parcels(&mut partition, &inbox)?;
-            laps.end("parcels");
+            timer.end("parcels");
             return Ok((partition, leader, fall_back(checkpoint.cutoff, passed_over)));
         }
         if inbox.sum(Sum::AwaitingStore) == inbox.sum(Sum::FailedLoads) {
@@ -147,7 +147,7 @@ async fn read_share(
     checkpoint: &Checkpoint,
     epoch: &Epoch,
     rank: Rank,
-    laps: &mut Laps,
+    timer: &mut PhaseTimer,
 ) -> Result<Inheritance, EpochError> {
     let (heirs, worker_count) = (heirs(&checkpoint.epoch.members, &epoch.members), epoch.members.len());
     // Hash placement has no other way to give new workers their share, or to undo what another strategy did.
@@ -166,10 +166,10 @@ async fn read_share(
             continue;
         }
         let stored = loader.share(checkpoint, old_rank).await?;
-        laps.end("fetch");
-        let mut graph = stored.into_graph(|stage| laps.end(stage))?;
+        timer.end("fetch");
+        let mut graph = stored.into_graph(|stage| timer.end(stage))?;
         graph.reassign(heir, new_owner, |parcel| share.parcels.write(parcel.vertex.place.owner(), &parcel));
-        laps.end("check");
+        timer.end("check");
         if heir.is_some() {
             share.graph = graph;
         }

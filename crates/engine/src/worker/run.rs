@@ -9,8 +9,8 @@ use tidewater_placement::Policy;
 
 use super::Shared;
 use super::directory::Directory;
-use super::laps::Laps;
 use super::renumber::Renumbering;
+use super::timing::PhaseTimer;
 use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
 use crate::compute::Computation;
@@ -54,5 +54,5 @@ pub(super) struct Run {
 
     /// Only for reports.
     pub epoch_began: Duration,
-    pub laps: Laps,
+    pub timer: PhaseTimer,
 }

@@ -50,12 +50,12 @@ impl Shared {
             ToWorker::CallBack { asker, incarnation } => respond(&call_back(&self.host, &asker, incarnation).await),
             ToWorker::Incarnation => respond(&self.config.member.incarnation),
             ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
-            ToWorker::Vertex { proof, id } => {
-                respond(&self.shelf.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))))
-            }
+            ToWorker::Vertex { proof, id } => respond(
+                &self.versions.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))),
+            ),
             ToWorker::Ranking { proof, program, limit } => {
                 let turn = if limit > INLINE_RANKING_MAX { Some(self.scans.take().await) } else { None };
-                let published = self.shelf.at_least(proof);
+                let published = self.versions.at_least(proof);
                 let list = move || respond(&published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
                 match turn {
                     Some(turn) => self.in_background(turn, list).await,
@@ -64,7 +64,7 @@ impl Shared {
             }
             ToWorker::Crossings { proof, threshold, after } => {
                 let turn = self.alert_searches.take().await;
-                let history = self.shelf.at_least(proof).map(|published| published.table.history.clone());
+                let history = self.versions.at_least(proof).map(|published| published.table.history.clone());
                 let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.in_background(turn, search).await
             }
@@ -119,9 +119,9 @@ impl Shared {
 
     async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {
         if let Some(proof) = proof {
-            self.shelf.complete(proof);
+            self.versions.complete(proof);
         }
-        let published = self.host.runtime.within(WATCH_HOLD, self.shelf.after(after)).await?;
+        let published = self.host.runtime.within(WATCH_HOLD, self.versions.after(after)).await?;
         let knows_layout = proof.is_some_and(|proof| proof.epoch == published.proof().epoch);
         let layout = (!knows_layout).then(|| Arc::clone(published.table.layout()));
         Some(News { summary: Arc::clone(&published.summary), layout })

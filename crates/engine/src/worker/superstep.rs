@@ -11,25 +11,25 @@ use crate::peers::{Inbox, Outbox};
 impl Run {
     pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {
         let plan = self.apply_updates().await?;
-        self.laps.end("apply");
+        self.timer.end("apply");
 
         if plan.has_news {
             self.compute_rounds().await?;
         }
-        self.laps.end("compute");
+        self.timer.end("compute");
 
         let (summary, inbox) = self.account(&plan).await?;
-        self.laps.end("account");
+        self.timer.end("account");
         self.renumber(&plan, &inbox).await?;
-        self.laps.end("renumber");
+        self.timer.end("renumber");
         self.publish(&plan, &summary, inbox).await?;
-        self.laps.end("publish");
+        self.timer.end("publish");
 
         let placing = self.migrate(&plan, &summary).await?;
         self.leader.iter_mut().for_each(|leader| leader.note_placement(placing));
-        self.laps.end("migrate");
+        self.timer.end("migrate");
 
-        self.laps.log(&plan);
+        self.timer.log(&plan);
         Ok(())
     }
 
@@ -47,7 +47,7 @@ impl Run {
     /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
     async fn publish(&mut self, plan: &SuperstepPlan, summary: &Arc<Summary>, inbox: Inbox) -> Result<(), EpochError> {
         let published = self.take_in_results(summary, &inbox)?;
-        self.shared.shelf.stage(Arc::clone(&published));
+        self.shared.versions.stage(Arc::clone(&published));
         self.tend_pins(plan, &published);
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
@@ -56,7 +56,7 @@ impl Run {
         self.count_rows(&mut barrier);
         let counts = self.exchange.exchange(barrier).await?;
         self.balance_rows(summary, &counts)?;
-        self.shared.shelf.complete(published.proof());
+        self.shared.versions.complete(published.proof());
 
         self.recycle_superseded(published);
         self.leader.iter_mut().for_each(|leader| leader.conclude(summary, &inbox));

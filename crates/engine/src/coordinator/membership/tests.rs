@@ -63,7 +63,7 @@ impl Scene {
         self.state.declared.superstep += u64::from(self.is_serving);
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
-            self.membership.roll.hear(heartbeat, self.now);
+            self.membership.detector.hear(heartbeat, self.now);
         }
         let epoch = self.state.epoch_number();
         match self.membership.decide(&self.state, self.now) {
@@ -120,7 +120,7 @@ fn a_late_heartbeat_of_a_former_run_costs_no_second_epoch() {
     let late = scene.worker('b').clone();
     scene.worker('b').member.incarnation += 1;
     assert_eq!(scene.tick("ab").unwrap(), "ab");
-    scene.membership.roll.hear(late, scene.now);
+    scene.membership.detector.hear(late, scene.now);
     assert_eq!(scene.tick("a"), None);
 }
 

@@ -12,9 +12,9 @@ const BYTES_MAX: u64 = 1 << 28;
 
 /// A [`ControlState`], compressed. It lists much the same members for the epoch and for each checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Summons(Vec<u8>);
+pub(crate) struct EpochAssignment(Vec<u8>);
 
-impl Summons {
+impl EpochAssignment {
     pub(crate) fn new(state: &ControlState) -> Self {
         let mut bytes = Vec::new();
         append(&mut bytes, state);
@@ -25,7 +25,7 @@ impl Summons {
         let mut bytes = Vec::new();
         zstd::Decoder::with_buffer(&self.0[..])
             .and_then(|decoder| decoder.take(BYTES_MAX).read_to_end(&mut bytes))
-            .map_err(|_| FormatError::Malformed("summons"))?;
+            .map_err(|_| FormatError::Malformed("assignment"))?;
         take(&mut &*bytes)
     }
 }
@@ -62,8 +62,8 @@ mod tests {
         });
         let checkpoints = vec![Checkpoint { epoch: Arc::clone(&epoch), base: 1, head: 1, cutoff: 0 }; 3];
         let state = ControlState { epoch: Some(epoch), checkpoints, ..ControlState::default() };
-        let summons = Summons::new(&state);
-        assert!(summons.0.len() < 20_000, "{}", summons.0.len());
-        assert_eq!(summons.open(), Ok(state));
+        let assignment = EpochAssignment::new(&state);
+        assert!(assignment.0.len() < 20_000, "{}", assignment.0.len());
+        assert_eq!(assignment.open(), Ok(state));
     }
 }

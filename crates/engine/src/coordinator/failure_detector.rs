@@ -15,7 +15,7 @@ const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
 const SLOW_SPELL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
-pub(super) struct Roll {
+pub(super) struct FailureDetector {
     pub failure_timeout: Duration,
     /// Silence means nothing from before this, since the coordinator itself was not listening.
     pub listening_since: Duration,
@@ -36,7 +36,7 @@ struct Heard {
     predecessor: Option<u64>,
 }
 
-impl Roll {
+impl FailureDetector {
     pub(super) fn new(failure_timeout: Duration, now: Duration) -> Self {
         Self {
             failure_timeout,

@@ -10,21 +10,21 @@ use crate::leader::SuperstepPlan;
 /// Supersteps that take longer than this are logged as information, and the others only for debugging.
 const SLOW: Duration = Duration::from_millis(500);
 
-pub(super) struct Laps {
+pub(super) struct PhaseTimer {
     runtime: Arc<dyn Runtime>,
     began: Duration,
     lap_began: Duration,
-    laps: Vec<(&'static str, Duration)>,
+    timer: Vec<(&'static str, Duration)>,
 }
 
-impl Laps {
+impl PhaseTimer {
     pub(super) fn start(runtime: &Arc<dyn Runtime>) -> Self {
-        Self { runtime: Arc::clone(runtime), began: runtime.now(), lap_began: runtime.now(), laps: Vec::new() }
+        Self { runtime: Arc::clone(runtime), began: runtime.now(), lap_began: runtime.now(), timer: Vec::new() }
     }
 
     pub(super) fn end(&mut self, phase: &'static str) {
         let now = self.runtime.now();
-        self.laps.push((phase, now - std::mem::replace(&mut self.lap_began, now)));
+        self.timer.push((phase, now - std::mem::replace(&mut self.lap_began, now)));
     }
 
     pub(super) fn elapsed(&self) -> Duration {
@@ -32,15 +32,15 @@ impl Laps {
     }
 
     pub(super) fn log_loading(&self, vertices: u64) {
-        tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.laps);
+        tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.timer);
     }
 
     pub(super) fn log(&self, plan: &SuperstepPlan) {
-        let (superstep, cut, laps) = (plan.superstep, plan.cut, &self.laps);
+        let (superstep, cut, timer) = (plan.superstep, plan.cut, &self.timer);
         if self.elapsed() > SLOW {
-            tracing::info!(superstep, ?cut, "a slow superstep: {laps:.1?}");
+            tracing::info!(superstep, ?cut, "a slow superstep: {timer:.1?}");
         } else {
-            tracing::debug!(superstep, ?cut, "{laps:.1?}");
+            tracing::debug!(superstep, ?cut, "{timer:.1?}");
         }
     }
 }

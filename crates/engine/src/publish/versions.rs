@@ -47,7 +47,7 @@ pub(crate) struct News {
 }
 
 #[derive(Default)]
-pub(crate) struct Shelf(Watched<State>);
+pub(crate) struct ResultVersions(Watched<State>);
 
 #[derive(Default)]
 struct State {
@@ -55,7 +55,7 @@ struct State {
     staged: Vec<Arc<Published>>,
 }
 
-impl Shelf {
+impl ResultVersions {
     pub(crate) fn stage(&self, published: Arc<Published>) {
         self.0.with(|state| {
             state.staged.push(published);
