@@ -1,7 +1,7 @@
 //! Running totals of a partition, kept up to date so that no superstep has to count.
 
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Calls, Rank, VertexId};
+use tidewater_model::{Rank, VertexId, Weights};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,7 +48,7 @@ impl Counts {
     }
 
     #[inline]
-    pub(crate) fn count_calls(&mut self, sign: Sign, id: VertexId, other: VertexId, calls: Calls, is_cut: bool) {
+    pub(crate) fn count_calls(&mut self, sign: Sign, id: VertexId, other: VertexId, calls: Weights, is_cut: bool) {
         if calls.made > 0 {
             sign.apply(&mut self.edges_out, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());

@@ -2,12 +2,12 @@
 
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Calls, Edge, Rank, VertexId};
+use tidewater_model::{Edge, Rank, VertexId, Weights};
 
+use crate::adjacency::Adjacency;
 use crate::clock::Clock;
 use crate::lists::Item;
-use crate::ties::Ties;
-use crate::{End, IdIndex, Link, Place, Slot, Tie, TieSlice, prefetch};
+use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, prefetch};
 
 /// One worker's vertices, ties and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 #[derive(Clone, Debug, Default)]
@@ -18,20 +18,20 @@ pub struct Graph {
     /// The vertices whose ties are here. It agrees with `places` except while vertices are being handed over.
     pub(crate) owned: FixedBitSet,
     pub(crate) flagged: FixedBitSet,
-    pub(crate) ties: Ties,
+    pub(crate) ties: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
     pub(crate) clock: Clock,
 }
 
 /// A vertex on its way to another worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct MigratedVertex {
     /// The vertex, and its new place.
-    pub vertex: End,
+    pub vertex: VertexRef,
     /// Whether it is known fraud.
     pub is_flagged: bool,
     /// Its neighbours, where they will be once everything has moved.
-    pub ties: Vec<(End, Link)>,
+    pub ties: Vec<(VertexRef, EdgePair)>,
 }
 
 impl Graph {
@@ -78,8 +78,8 @@ impl Graph {
     }
 
     /// The vertex in a slot, as other workers know it.
-    pub fn end(&self, slot: Slot) -> End {
-        End { id: self.id(slot), place: self.place(slot) }
+    pub fn end(&self, slot: Slot) -> VertexRef {
+        VertexRef { id: self.id(slot), place: self.place(slot) }
     }
 
     /// Whether the vertex in a slot is owned here.
@@ -107,19 +107,19 @@ impl Graph {
 
     /// An owned vertex's ties, in no particular order.
     #[inline]
-    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = Tie> {
+    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = Neighbour> {
         self.ties.iter(slot)
     }
 
     /// Its neighbours and the calls with each, in the same order, which is less work.
     #[inline]
-    pub fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Calls)> {
+    pub fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Weights)> {
         self.ties.calls(slot)
     }
 
     /// The same as one slice, for the loops that matter most. It is a copy if there are over a hundred or so.
     #[inline]
-    pub fn tie_slice(&self, slot: Slot) -> TieSlice<'_> {
+    pub fn neighbour_slice(&self, slot: Slot) -> NeighbourSlice<'_> {
         self.ties.slice(slot)
     }
 
@@ -145,13 +145,13 @@ impl Graph {
     }
 
     /// The edges between an owned vertex and any other.
-    pub fn link(&self, slot: Slot, other: Slot) -> Link {
+    pub fn link(&self, slot: Slot, other: Slot) -> EdgePair {
         self.ties.get(slot, other).map(|tie| tie.link).unwrap_or_default()
     }
 
     /// Their weights alone.
     #[inline]
-    pub fn calls(&self, slot: Slot, other: Slot) -> Calls {
+    pub fn calls(&self, slot: Slot, other: Slot) -> Weights {
         self.ties.calls_with(slot, other).unwrap_or_default()
     }
 
@@ -175,15 +175,15 @@ impl Graph {
 
     /// The edge from an owned vertex along one of its ties, if there is one in that direction. Its time is rounded
     /// down: to the minute, or with a window to the earliest time at which the latest call would have had the same end.
-    pub fn edge(&self, slot: Slot, tie: Tie) -> Option<Edge> {
+    pub fn edge(&self, slot: Slot, tie: Neighbour) -> Option<Edge> {
         let (src, made) = (self.id(slot), tie.link.made);
         self.clock.latest(src, made).map(|time| Edge { src, dst: self.id(tie.other), weight: made.weight(), time })
     }
 
     /// An owned vertex, packed for another worker.
-    pub fn parcel(&self, slot: Slot) -> Parcel {
+    pub fn parcel(&self, slot: Slot) -> MigratedVertex {
         let ties = self.ties(slot).map(|tie| (self.end(tie.other), tie.link)).collect();
-        Parcel { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
+        MigratedVertex { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
     }
 
     /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
@@ -192,7 +192,7 @@ impl Graph {
         &mut self,
         heir: Option<Rank>,
         new_owner: impl Fn(VertexId, Rank) -> Rank,
-        mut evict: impl FnMut(Parcel),
+        mut evict: impl FnMut(MigratedVertex),
     ) {
         self.rank = heir.unwrap_or(self.rank);
         for slot in self.index.slots_from(0) {
@@ -206,7 +206,7 @@ impl Graph {
     }
 
     /// The slot of a vertex, made if need be, with its place brought up to date.
-    pub(crate) fn admit(&mut self, vertex: End) -> Slot {
+    pub(crate) fn admit(&mut self, vertex: VertexRef) -> Slot {
         let (slot, _) = self.index.insert(vertex.id);
         if slot as usize == self.places.len() {
             self.places.push(vertex.place);
@@ -218,8 +218,8 @@ impl Graph {
         slot
     }
 
-    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, link: Link) {
-        self.ties.set(slot, Tie { other, link });
+    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, link: EdgePair) {
+        self.ties.set(slot, Neighbour { other, link });
     }
 
     pub(crate) fn disown(&mut self, slot: Slot) {
@@ -240,19 +240,19 @@ impl Graph {
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
         let mut sources = self.prefetching(&order, |_| {});
-        let ties = Ties::build(owned_count as Slot, |_, ties| {
+        let ties = Adjacency::build(owned_count as Slot, |_, ties| {
             sources.next().into_iter().flat_map(|source| self.ties(source)).for_each(|tie| {
                 let other = &mut new_slots[tie.other as usize];
                 if *other == UNSEEN {
                     *other = old_slots.len() as Slot;
                     old_slots.push(tie.other);
                 }
-                ties.push(Tie { other: *other, link: tie.link });
+                ties.push(Neighbour { other: *other, link: tie.link });
             });
         });
         drop(sources);
         drop(self.ties);
-        let ends = old_slots.iter().map(|&old| End { id: self.index.id(old), place: self.places[old as usize] });
+        let ends = old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });
         let flagged = self.flagged.ones().map(|old| new_slots[old]);
         (
             Self { clock: self.clock, ..Self::assemble(self.rank, ends, 0..owned_count as Slot, flagged, ties) },
@@ -262,10 +262,10 @@ impl Graph {
 
     pub(crate) fn assemble(
         rank: Rank,
-        vertices: impl ExactSizeIterator<Item = End> + Clone,
+        vertices: impl ExactSizeIterator<Item = VertexRef> + Clone,
         owned: impl Iterator<Item = Slot>,
         flagged: impl Iterator<Item = Slot>,
-        mut ties: Ties,
+        mut ties: Adjacency,
     ) -> Self {
         let bits = |slots: &mut dyn Iterator<Item = Slot>| {
             let mut bits = FixedBitSet::with_capacity(vertices.len());

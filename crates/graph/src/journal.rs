@@ -6,18 +6,18 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::format::{FormatError, take};
 
 use crate::parts::Parts;
-use crate::{End, Graph, Link, PREFETCH_BATCH};
+use crate::{EdgePair, Graph, PREFETCH_BATCH, VertexRef};
 
 const PART_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     /// An owned vertex's link with a neighbour is now this.
-    Link(End, End, Link),
+    EdgePair(VertexRef, VertexRef, EdgePair),
     /// An owned vertex is now flagged, or not.
-    Flag(End, bool),
+    Flag(VertexRef, bool),
     /// A vertex is now here. If that is another worker, its ties have gone with it.
-    Place(End),
+    Place(VertexRef),
 }
 
 /// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
@@ -67,9 +67,9 @@ impl Graph {
 
     fn prefetch_for(&self, batch: &[Entry]) {
         let vertices =
-            batch.iter().map(|(Entry::Link(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
+            batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
         let neighbours = batch.iter().filter_map(|entry| match entry {
-            Entry::Link(_, neighbour, _) => Some(neighbour.id),
+            Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
             _ => None,
         });
         let mut owned = Vec::with_capacity(PREFETCH_BATCH);
@@ -86,7 +86,7 @@ impl Graph {
 
     fn redo(&mut self, entry: Entry) {
         let slot = match entry {
-            Entry::Link(vertex, other, link) => {
+            Entry::EdgePair(vertex, other, link) => {
                 let (slot, other) = (self.admit(vertex), self.admit(other));
                 self.set_link(slot, other, link);
                 slot

@@ -9,6 +9,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod adjacency;
 mod clock;
 mod column;
 mod counts;
@@ -16,26 +17,25 @@ mod graph;
 mod index;
 mod journal;
 mod lists;
+mod neighbour;
 mod order;
 mod partition;
 mod parts;
 mod prefetch;
 mod slot_set;
 mod snapshot;
-mod tie;
-mod ties;
 mod turns;
 
+pub use adjacency::NeighbourSlice;
 pub use column::share_pages;
 pub use counts::{Counts, edge_checksum, owner_checksum};
-pub use graph::{Graph, Parcel};
+pub use graph::{Graph, MigratedVertex};
 pub use index::IdIndex;
 pub use journal::Journal;
-pub use partition::{Changes, End, Partition, Remainder, Renumbered, TieChange};
+pub use neighbour::{EdgePair, Neighbour, Place};
+pub use partition::{Changes, Partition, Remainder, Renumbered, VertexRef, WeightChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
-pub use tie::{Link, Place, Tie};
-pub use ties::TieSlice;
 
 /// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
 pub type Slot = u32;

@@ -10,7 +10,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Rank, VertexId, Window};
 
-pub use self::changes::{Changes, TieChange};
+pub use self::changes::{Changes, WeightChange};
 pub use self::expiry::Remainder;
 pub use self::renumbering::Renumbered;
 use self::renumbering::{Arrears, Missed};
@@ -19,12 +19,12 @@ use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
 use crate::turns::Turns;
-use crate::{Counts, Graph, Journal, Link, PREFETCH_BATCH, Place, Slot, SlotSet};
+use crate::{Counts, EdgePair, Graph, Journal, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct End {
+pub struct VertexRef {
     pub id: VertexId,
     pub place: Place,
 }
@@ -184,8 +184,8 @@ impl Partition {
     /// Stream time must have [advanced](Partition::advance) to theirs.
     pub fn add_calls(&mut self, calls: Edge, caller: Place, callee: Place) {
         // Their homes have placed both ends, and hear that they are gone only if they have been here.
-        let src = self.admit(End { id: calls.src, place: caller });
-        let dst = self.admit(End { id: calls.dst, place: callee });
+        let src = self.admit(VertexRef { id: calls.src, place: caller });
+        let dst = self.admit(VertexRef { id: calls.dst, place: callee });
         let clock = self.clock;
         if clock.counts(calls) {
             self.edit_edge(src, dst, |made| clock.add(made, calls), |weight| weight.saturating_add(calls.weight));
@@ -193,13 +193,13 @@ impl Partition {
     }
 
     /// Removes an edge with all its calls, at whichever of its ends are owned here.
-    pub fn remove_edge(&mut self, src: End, dst: End) {
+    pub fn remove_edge(&mut self, src: VertexRef, dst: VertexRef) {
         let (src, dst) = (self.admit(src), self.admit(dst));
         self.edit_edge(src, dst, |_| Made::default(), |_| 0);
     }
 
     /// Flags or unflags a vertex, if it is owned here.
-    pub fn set_flag(&mut self, vertex: End, is_flagged: bool) {
+    pub fn set_flag(&mut self, vertex: VertexRef, is_flagged: bool) {
         let slot = self.admit(vertex);
         if self.owns(slot) && self.is_flagged(slot) != is_flagged {
             self.graph.flagged.set(slot as usize, is_flagged);
@@ -249,7 +249,7 @@ impl Partition {
     }
 
     /// The slot of one end of an update. An end that its home has placed here is created if need be.
-    fn admit(&mut self, vertex: End) -> Slot {
+    fn admit(&mut self, vertex: VertexRef) -> Slot {
         let slot = self.admit_as_mirror(vertex);
         if vertex.place.owner() == self.rank && !self.graph.owned.put(slot as usize) {
             self.count_vertex(Sign::ADD, slot);
@@ -259,7 +259,7 @@ impl Partition {
         slot
     }
 
-    fn admit_as_mirror(&mut self, vertex: End) -> Slot {
+    fn admit_as_mirror(&mut self, vertex: VertexRef) -> Slot {
         self.highest_owner = self.highest_owner.max(vertex.place.owner());
         let known = self.index.used_count();
         let slot = self.graph.admit(vertex);
@@ -282,27 +282,27 @@ impl Partition {
     #[inline]
     fn edit_edge(&mut self, src: Slot, dst: Slot, at_caller: impl Fn(Made) -> Made, at_callee: impl Fn(u32) -> u32) {
         if self.owns(src) {
-            self.edit_link(src, dst, |link| Link { made: at_caller(link.made), ..link });
+            self.edit_link(src, dst, |link| EdgePair { made: at_caller(link.made), ..link });
         }
         if self.owns(dst) {
-            self.edit_link(dst, src, |link| Link { received: at_callee(link.received), ..link });
+            self.edit_link(dst, src, |link| EdgePair { received: at_callee(link.received), ..link });
         }
     }
 
     /// Returns the link as it was.
-    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(Link) -> Link) -> Link {
+    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(EdgePair) -> EdgePair) -> EdgePair {
         let before = self.link(slot, other);
         let after = edit(before);
         if after == before {
             return before;
         }
         let (vertex, neighbour, is_cut) = (self.end(slot), self.end(other), !self.owns(other));
-        let change = TieChange { slot, other, before: before.calls(), after: after.calls() };
+        let change = WeightChange { slot, other, before: before.calls(), after: after.calls() };
         self.graph.set_link(slot, other, after);
         self.counts.count_calls(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
         self.counts.count_calls(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
-        self.journal.record(|| Entry::Link(vertex, neighbour, after));
-        self.note_for_copy(|_| Missed::Link((vertex, slot), (neighbour, other), after));
+        self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
+        self.note_for_copy(|_| Missed::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
             self.watchers.set(other, slot, Some(slot));
         } else if is_cut && after.is_empty() {
@@ -339,7 +339,7 @@ fn find_watchers(graph: &Graph) -> Lists<Slot> {
 
 fn for_each_cut_tie(graph: &Graph, mut visit: impl FnMut(Slot, usize)) {
     for slot in graph.owned() {
-        let ties = graph.tie_slice(slot);
+        let ties = graph.neighbour_slice(slot);
         ties.calls().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
     }
 }

@@ -9,13 +9,13 @@ mod other_ends;
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Calls, Rank, VertexId, Window};
+use tidewater_model::{Rank, VertexId, Weights, Window};
 
 use self::columns::{Column, Reader, Writer};
 use self::other_ends::OtherEnds;
+use crate::adjacency::Adjacency;
 use crate::clock::Made;
-use crate::ties::Ties;
-use crate::{End, Graph, Link, PREFETCH_BATCH, Place, Slot, Tie};
+use crate::{EdgePair, Graph, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
 const FREE: Slot = Slot::MAX;
@@ -33,7 +33,7 @@ impl Graph {
         writer.put(Column::Other, index.used_count() as u32);
         for (slot, number) in index.slots_from(0).zip(0..) {
             dense[slot as usize] = number;
-            write_vertex(&mut writer, End { id: index.id(slot), place: places[slot as usize] });
+            write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize] });
         }
         drop((index, places));
         writer.put(Column::Other, flagged.count_ones(..) as u32);
@@ -45,7 +45,7 @@ impl Graph {
             {
                 if dense[slot as usize] != FREE {
                     // In the order in which a reader comes by them: those written here, and then those passed on to it.
-                    let is_written = |tie: &Tie| tie.other < slot && owned.contains(tie.other as usize);
+                    let is_written = |tie: &Neighbour| tie.other < slot && owned.contains(tie.other as usize);
                     list.clear();
                     ties.iter(slot).for_each(|tie| list.push(tie));
                     list.sort_unstable_by_key(|tie| (is_written(tie), tie.other.wrapping_sub(slot)));
@@ -71,7 +71,7 @@ impl Graph {
 
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
         let (mut other_ends, mut neighbours) = (OtherEnds::new(slot_count), Vec::new());
-        let ties = Ties::build(slot_count, |slot, ties| {
+        let ties = Adjacency::build(slot_count, |slot, ties| {
             is_sound = is_sound && read_ties(&mut reader, slot, slot_count, &mut neighbours).is_ok();
             other_ends.reach(slot);
             for &(other, calls) in neighbours.iter().filter(|(other, _)| owned.contains(*other as usize)) {
@@ -79,9 +79,9 @@ impl Graph {
                 other_ends.pass_on(slot, (other, calls));
             }
             neighbours.append(other_ends.of(slot));
-            for (other, Calls { made, received }) in neighbours.drain(..) {
+            for (other, Weights { made, received }) in neighbours.drain(..) {
                 match read_times(&mut reader, made) {
-                    Ok(made) => ties.push(Tie { other, link: Link { made, received } }),
+                    Ok(made) => ties.push(Neighbour { other, link: EdgePair { made, received } }),
                     Err(_) => is_sound = false,
                 }
             }
@@ -105,29 +105,29 @@ impl Graph {
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
             last_tied_to[slot as usize] = slot;
-            let is_first = |(other, calls): (Slot, Calls)| {
-                calls != Calls::default() && std::mem::replace(&mut last_tied_to[other as usize], slot) != slot
+            let is_first = |(other, calls): (Slot, Weights)| {
+                calls != Weights::default() && std::mem::replace(&mut last_tied_to[other as usize], slot) != slot
             };
-            !is_misplaced && self.exists(slot) == self.owns(slot) && self.tie_slice(slot).calls().all(is_first)
+            !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).calls().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
 }
 
-fn write_vertex(writer: &mut Writer, End { id, place }: End) {
+fn write_vertex(writer: &mut Writer, VertexRef { id, place }: VertexRef) {
     writer.put(Column::IdsLow, id as u32);
     writer.put(Column::IdsHigh, (id >> u32::BITS) as u32);
     writer.put(Column::Places, place.0.into());
 }
 
-fn read_vertex(reader: &mut Reader<'_>) -> Result<End, FormatError> {
+fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
     let (low, high) = (reader.take(Column::IdsLow)?, reader.take(Column::IdsHigh)?);
     let place = Place(reader.take(Column::Places)?.try_into().map_err(|_| MALFORMED)?);
-    Ok(End { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
+    Ok(VertexRef { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
 }
 
 /// Renumbering puts neighbours close together, so each is written as a step from the one before.
-fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Tie], dense: &[Slot]) {
+fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Neighbour], dense: &[Slot]) {
     writer.put(Column::Degrees, ties.len() as u32);
     let mut previous = dense[slot as usize];
     for tie in ties {
@@ -142,12 +142,12 @@ fn read_ties(
     reader: &mut Reader<'_>,
     slot: Slot,
     slot_count: Slot,
-    ties: &mut Vec<(Slot, Calls)>,
+    ties: &mut Vec<(Slot, Weights)>,
 ) -> Result<(), FormatError> {
     let mut other = slot;
     for _ in 0..reader.take(Column::Degrees)? {
         other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
-        ties.push((other, Calls { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
+        ties.push((other, Weights { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
     }
     Ok(())
 }
@@ -196,8 +196,11 @@ mod tests {
     use crate::Partition;
 
     /// Two vertices in three are owned, and ids use all of their bytes.
-    fn end(number: u16) -> End {
-        End { id: tidewater_model::hash::mix(number.into()), place: Place::new(usize::from(number % 3).min(1), false) }
+    fn end(number: u16) -> VertexRef {
+        VertexRef {
+            id: tidewater_model::hash::mix(number.into()),
+            place: Place::new(usize::from(number % 3).min(1), false),
+        }
     }
 
     /// It has free slots, flags, long lists, and weights and times of every width, with a window or without.
@@ -221,7 +224,7 @@ mod tests {
         })
     }
 
-    fn contents(graph: &Graph) -> BTreeMap<VertexId, crate::Parcel> {
+    fn contents(graph: &Graph) -> BTreeMap<VertexId, crate::MigratedVertex> {
         let mut parcels: BTreeMap<_, _> = graph.owned().map(|slot| (graph.id(slot), graph.parcel(slot))).collect();
         parcels.values_mut().for_each(|parcel| parcel.ties.sort_by_key(|(neighbour, _)| neighbour.id));
         parcels

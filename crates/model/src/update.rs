@@ -132,14 +132,14 @@ impl fmt::Display for Source {
 
 /// The weights of the two edges between a vertex and one neighbour. Zero means that there is no such edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Calls {
+pub struct Weights {
     /// From the vertex to the neighbour.
     pub made: u32,
     /// From the neighbour to the vertex.
     pub received: u32,
 }
 
-impl Calls {
+impl Weights {
     /// The same calls, as the neighbour sees them.
     #[inline]
     pub fn reversed(self) -> Self {

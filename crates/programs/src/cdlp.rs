@@ -1,6 +1,6 @@
 //! Community detection by label propagation, as LDBC Graphalytics defines it.
 
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 
 use crate::{Column, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, Winner, row};
 
@@ -27,7 +27,7 @@ impl Program for Cdlp {
     }
 
     #[inline]
-    fn vote(&self, calls: Calls, label: VertexId) -> Vote {
+    fn vote(&self, calls: Weights, label: VertexId) -> Vote {
         Vote { key: label, amount: calls.edges().into() }
     }
 
@@ -45,7 +45,7 @@ impl Program for Cdlp {
         row([label])
     }
 
-    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+    fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         before.edges() != after.edges()
     }
 

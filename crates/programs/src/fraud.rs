@@ -5,7 +5,7 @@
 //! to itself is a *ring*, and lends its score to its members.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 use tidewater_model::hash::{mix, unmix};
 
 use crate::scoring::{
@@ -53,7 +53,7 @@ type Contact = (u64, Value);
 
 /// No calls count over a tie that is not live. A busy subscriber keeps only repeated contacts.
 #[inline]
-fn contact(own_class: u8, calls: Calls, neighbour: Value) -> Contact {
+fn contact(own_class: u8, calls: Weights, neighbour: Value) -> Contact {
     let class = own_class.max(neighbour.class);
     let is_live = (class == ORDINARY) | (class == BUSY) & (calls.total() >= BUSY_CALLS_MIN);
     (calls.total() * u64::from(is_live), neighbour)
@@ -198,8 +198,8 @@ impl Program for Fraud {
         row([outcome.community, risk, (risk + share_of_ring).min(SCORE_MAX), outcome.flagged.into()])
     }
 
-    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
-        let seen = |calls: Calls| (calls.total().leading_zeros(), calls.total().min(BUSY_CALLS_MIN));
+    fn distinguishes(&self, before: Weights, after: Weights) -> bool {
+        let seen = |calls: Weights| (calls.total().leading_zeros(), calls.total().min(BUSY_CALLS_MIN));
         seen(before) != seen(after)
     }
 

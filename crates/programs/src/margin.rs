@@ -5,7 +5,7 @@
 //! says how safe the result is. The engine lets the program [wear](crate::Program::wear) it down with each change, and
 //! recomputes when nothing is left.
 
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 
 /// How safe a result is, in terms of the program's own choosing. At 0, any change calls for a recomputation.
 pub type Margin = u8;
@@ -14,14 +14,14 @@ pub type Margin = u8;
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub struct Nudge<Value> {
-    pub before: (Calls, Value),
-    pub after: (Calls, Value),
+    pub before: (Weights, Value),
+    pub after: (Weights, Value),
 }
 
 impl<Value> Nudge<Value> {
     /// Something of the neighbour before the change, and after it.
     #[inline]
-    pub fn map<T>(self, of: impl Fn(Calls, Value) -> T) -> [T; 2] {
+    pub fn map<T>(self, of: impl Fn(Weights, Value) -> T) -> [T; 2] {
         [of(self.before.0, self.before.1), of(self.after.0, self.after.1)]
     }
 }

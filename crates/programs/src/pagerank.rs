@@ -3,7 +3,7 @@
 //! Ranks are multiples of an even share, not of the whole. A new vertex then does not rescale everyone else, and a rank
 //! is as precise among 400 million vertices as among ten.
 
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 
 use crate::{Column, Hubs, Meaning, Program, Row, Schema, Surroundings, Totals, Vertex, Vote, row};
 
@@ -45,7 +45,7 @@ impl Program for PageRank {
     }
 
     #[inline]
-    fn vote(&self, calls: Calls, share: u64) -> Vote {
+    fn vote(&self, calls: Weights, share: u64) -> Vote {
         Vote { key: 0, amount: if calls.received > 0 { share } else { 0 } }
     }
 
@@ -69,7 +69,7 @@ impl Program for PageRank {
         row([rank])
     }
 
-    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+    fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         (before.made > 0, before.received > 0) != (after.made > 0, after.received > 0)
     }
 }

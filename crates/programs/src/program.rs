@@ -1,7 +1,7 @@
 //! The vertex-program trait.
 
 use bytemuck::Pod;
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 
 use crate::{Margin, Nudge, Row, Schema, Vote, Winner};
 
@@ -45,7 +45,7 @@ pub trait Surroundings<Value>: Vertex {
     /// Its own value.
     fn value(&self) -> Value;
     /// Its neighbours' values, with its calls to and from each. Their order must not matter.
-    fn neighbours(&self) -> impl Iterator<Item = (Calls, Value)>;
+    fn neighbours(&self) -> impl Iterator<Item = (Weights, Value)>;
     /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
     fn winner(&self) -> Option<Winner>;
     /// The sum of all their votes.
@@ -87,7 +87,7 @@ pub trait Program: Send + Sync + 'static {
     fn row(&self, outcome: Self::Outcome, summary: &Row) -> Row;
 
     /// The vote that a vertex gets from a neighbour with this value, given the vertex's calls to and from it.
-    fn vote(&self, _calls: Calls, _neighbour: Self::Value) -> Vote {
+    fn vote(&self, _calls: Weights, _neighbour: Self::Value) -> Vote {
         Vote::default()
     }
 
@@ -112,7 +112,7 @@ pub trait Program: Send + Sync + 'static {
     }
 
     /// Whether the program can tell apart two ties that both exist. Saying no saves work on repeated calls.
-    fn distinguishes(&self, before: Calls, after: Calls) -> bool {
+    fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         before != after
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use proptest::prelude::*;
 use proptest::test_runner::TestCaseResult;
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Cdlp, Fraud, Margin, Nudge, Program, Surroundings, Totals, Vertex, Winner, plurality};
 
 const NEIGHBOURS: usize = 9;
@@ -14,7 +14,7 @@ struct Star<'a, P: Program> {
     program: &'a P,
     is_flagged: bool,
     own: P::Value,
-    neighbours: [(Calls, P::Value); NEIGHBOURS],
+    neighbours: [(Weights, P::Value); NEIGHBOURS],
     margin: Cell<Margin>,
 }
 
@@ -41,7 +41,7 @@ impl<P: Program> Surroundings<P::Value> for Star<'_, P> {
         self.own
     }
 
-    fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
+    fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         self.neighbours.into_iter().filter(|(calls, _)| calls.total() > 0)
     }
 
@@ -63,18 +63,18 @@ impl<P: Program> Surroundings<P::Value> for Star<'_, P> {
 }
 
 /// A neighbour's number, and its new calls or value, or both.
-type Change<Value> = (usize, Option<Calls>, Option<Value>);
+type Change<Value> = (usize, Option<Weights>, Option<Value>);
 
 fn changes<Value: Clone + std::fmt::Debug>(
     value: impl Strategy<Value = Value>,
 ) -> impl Strategy<Value = Vec<Change<Value>>> {
     let weight = || prop_oneof![4 => Just(0), 4 => 1..3_u32, 2 => 3..20_u32, 1 => Just(u32::MAX)];
-    let calls = (weight(), weight()).prop_map(|(made, received)| Calls { made, received });
+    let calls = (weight(), weight()).prop_map(|(made, received)| Weights { made, received });
     prop::collection::vec((0..NEIGHBOURS, prop::option::of(calls), prop::option::of(value)), 60)
 }
 
 fn check<P: Program>(program: &P, is_flagged: bool, own: P::Value, changes: &[Change<P::Value>]) -> TestCaseResult {
-    let neighbours = [(Calls::default(), own); NEIGHBOURS];
+    let neighbours = [(Weights::default(), own); NEIGHBOURS];
     let star = || Star { program, is_flagged, own, neighbours, margin: Cell::new(0) };
     for round in 1..program.schema().rounds {
         let wear = |value: &mut _, margin, nudge| program.wear(round, *value, margin, nudge);

@@ -1,7 +1,7 @@
 //! A program that scans its hubs, as none that ships does, and in which any stale or missing input changes the result.
 
 use tidewater_model::hash::{Map, mix_all};
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Column, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, row};
 use tidewater_reference::Snapshot;
 
@@ -29,8 +29,8 @@ impl Echo {
 }
 
 /// Every tie, from both of its ends.
-pub(crate) fn ties(graph: &Snapshot) -> Map<(VertexId, VertexId), Calls> {
-    let mut ties = Map::<_, Calls>::default();
+pub(crate) fn ties(graph: &Snapshot) -> Map<(VertexId, VertexId), Weights> {
+    let mut ties = Map::<_, Weights>::default();
     for edge in graph.edges() {
         ties.entry((edge.src, edge.dst)).or_default().made = edge.weight;
         ties.entry((edge.dst, edge.src)).or_default().received = edge.weight;
@@ -38,7 +38,7 @@ pub(crate) fn ties(graph: &Snapshot) -> Map<(VertexId, VertexId), Calls> {
     ties
 }
 
-pub(crate) fn heard(calls: Calls, value: u64) -> u64 {
+pub(crate) fn heard(calls: Weights, value: u64) -> u64 {
     mix_all([calls.made.into(), calls.received.into(), value])
 }
 

@@ -5,7 +5,7 @@
 //! changes while its tally does not, and is then recomputed only if it has no margin.
 
 use tidewater_model::hash::{Map, mix, mix_all};
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Column, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, row};
 use tidewater_reference::Snapshot;
 
@@ -22,7 +22,7 @@ impl Poll {
 
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
-        let mut neighbours = Map::<VertexId, Vec<(VertexId, Calls)>>::default();
+        let mut neighbours = Map::<VertexId, Vec<(VertexId, Weights)>>::default();
         for ((id, other), calls) in ties(graph) {
             neighbours.entry(id).or_default().push((other, calls));
         }
@@ -38,7 +38,7 @@ fn opinion(id: VertexId, degree: usize) -> u64 {
 }
 
 /// Small enough that no sum overflows.
-fn amount(calls: Calls, opinion: u64) -> u64 {
+fn amount(calls: Weights, opinion: u64) -> u64 {
     if calls.total() == 0 || opinion == ABSTENTION { 0 } else { heard(calls, opinion) >> 32 }
 }
 
@@ -57,7 +57,7 @@ impl Program for Poll {
         opinion(vertex.id(), vertex.degree())
     }
 
-    fn vote(&self, calls: Calls, opinion: u64) -> Vote {
+    fn vote(&self, calls: Weights, opinion: u64) -> Vote {
         Vote { key: 0, amount: amount(calls, opinion) }
     }
 

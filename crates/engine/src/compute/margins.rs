@@ -3,7 +3,7 @@
 //! Each change that a vertex sees is a *nudge*, which wears down its margin for the next round. The nudges must lead,
 //! one neighbour at a time, from what the vertex saw when it was last computed to what it sees now.
 
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, TieChange, prefetch};
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange, prefetch};
 use tidewater_model::hash::Map;
 use tidewater_programs::{Margin, Nudge, Program};
 
@@ -33,7 +33,7 @@ impl<P: Program> Incremental<P> {
         }
         for batch in work.ties.chunks(PREFETCH_BATCH) {
             batch.iter().for_each(|change| prefetch(&values[change.other as usize]));
-            for &TieChange { slot, other, before, after } in batch {
+            for &WeightChange { slot, other, before, after } in batch {
                 if work.changed.contains(other) {
                     // The value that the old tie led to is gone.
                     work.due.insert(slot);

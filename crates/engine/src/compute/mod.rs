@@ -22,7 +22,7 @@ mod surroundings;
 mod tally;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Place, Slot, SlotSet, TieChange};
+use tidewater_graph::{Partition, Place, Slot, SlotSet, WeightChange};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Hubs, Margin, Nudge, Program, Schema, Totals};
@@ -103,7 +103,7 @@ struct Work<Value> {
     /// Vertices that are new, or whose flag changed. They are due in every round.
     agitated: Vec<Slot>,
     /// The changes that the program can see to the other vertices' ties.
-    ties: Vec<TieChange>,
+    ties: Vec<WeightChange>,
     /// Vertices that have ceased to exist, and still count in totals and groups.
     vanished: Vec<Slot>,
     /// The vertices and mirrors whose values changed in the last round, and what their neighbours here saw of that.

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewater_graph::{Graph, PREFETCH_BATCH, Partition, Slot, TieSlice, prefetch};
+use tidewater_graph::{Graph, NeighbourSlice, PREFETCH_BATCH, Partition, Slot, prefetch};
 use tidewater_programs::{HUB_DEGREE, Margin, Program, Word};
 
 use super::Incremental;
@@ -85,7 +85,7 @@ impl<P: Program> Incremental<P> {
     fn around<'a>(&'a self, slot: Slot, round: usize, graph: &'a Graph) -> Around<'a, P> {
         // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
         let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
-        let ties = if is_deaf { TieSlice::default() } else { graph.tie_slice(slot) };
+        let ties = if is_deaf { NeighbourSlice::default() } else { graph.neighbour_slice(slot) };
         let (program, values, totals, tallies) =
             (&self.program, &self.values[round], self.totals[round], &self.tallies);
         Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies, margin: Cell::new(0) }

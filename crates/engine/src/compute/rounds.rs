@@ -1,7 +1,7 @@
 //! One round of one program: pass on what has changed here, and take in what others changed.
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, prefetch};
-use tidewater_model::{Calls, Rank};
+use tidewater_model::{Rank, Weights};
 use tidewater_programs::Program;
 
 use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
@@ -18,7 +18,7 @@ impl<P: Program> Incremental<P> {
         let mut strangers: Vec<(Slot, Rank)> = Vec::new();
         work.due.extend(changes.created.as_slice().iter().chain(&changes.reflagged).copied());
         for change in &changes.ties {
-            let (is_new, is_gone) = (change.before == Calls::default(), change.after == Calls::default());
+            let (is_new, is_gone) = (change.before == Weights::default(), change.after == Weights::default());
             let is_visible = is_new || is_gone || self.program.distinguishes(change.before, change.after);
             if !partition.exists(change.slot) {
                 work.due.insert(change.slot);

@@ -5,7 +5,7 @@
 //! writes it down for the superstep.
 
 use tidewater_graph::{Partition, Slot};
-use tidewater_model::{Calls, Rank};
+use tidewater_model::{Rank, Weights};
 use tidewater_programs::{Hubs, Nudge, Program, Totals};
 
 use super::tally::VoteChanges;
@@ -26,11 +26,11 @@ pub(super) struct Changed<T> {
 #[derive(Clone, Copy)]
 enum Listener {
     /// A neighbour on this worker, with its calls to and from the vertex.
-    Neighbour(Slot, Calls),
+    Neighbour(Slot, Weights),
     /// Another worker, once, however many neighbours it has.
     Worker(u16),
     /// A tallied hub anywhere, with its calls to and from the vertex.
-    Hub(Slot, Calls),
+    Hub(Slot, Weights),
 }
 
 /// Every owned vertex's listeners but its neighbours, who in a sweep are due anyway.
@@ -115,7 +115,7 @@ impl<P: Program> Incremental<P> {
     /// `last_told` has, for each worker, the last vertex for which it was visited.
     #[inline]
     fn for_each_listener(slot: Slot, partition: &Partition, last_told: &mut [Slot], mut visit: impl FnMut(Listener)) {
-        for (other, calls) in partition.tie_slice(slot).calls() {
+        for (other, calls) in partition.neighbour_slice(slot).calls() {
             let place = partition.place(other);
             let owner: Rank = place.owner();
             if !Self::listens(place) {
@@ -157,7 +157,7 @@ impl<P: Program> Incremental<P> {
             if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
                 let value = values[change.slot as usize];
                 let vote =
-                    |calls: Calls| (calls != Calls::default()).then(|| self.program.vote(calls.reversed(), value));
+                    |calls: Weights| (calls != Weights::default()).then(|| self.program.vote(calls.reversed(), value));
                 sending.votes.replace(change.other, vote(change.before), vote(change.after));
             }
         }

@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use tidewater_graph::{Graph, Slot, TieSlice};
+use tidewater_graph::{Graph, NeighbourSlice, Slot};
 use tidewater_model::hash::Map;
-use tidewater_model::{Calls, VertexId};
+use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Hubs, Margin, Program, Surroundings, Totals, Vertex, Vote, Winner, plurality};
 
 use super::tally::Tally;
@@ -15,7 +15,7 @@ pub(super) struct Around<'a, P: Program> {
     pub slot: Slot,
     /// A hub that does not listen is given no ties.
     pub is_deaf: bool,
-    pub ties: TieSlice<'a>,
+    pub ties: NeighbourSlice<'a>,
     /// The round that the values come from.
     pub round: usize,
     pub values: &'a [P::Value],
@@ -69,7 +69,7 @@ impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
     }
 
     #[inline]
-    fn neighbours(&self) -> impl Iterator<Item = (Calls, P::Value)> {
+    fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         assert!(!self.is_deaf, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
         self.ties.calls().map(|(other, calls)| (calls, self.values[other as usize]))
     }

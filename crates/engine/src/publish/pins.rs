@@ -13,9 +13,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Slot, Tie};
+use tidewater_graph::{Graph, Neighbour, Slot};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Calls, Edge, Position, Rank, Time, VertexId};
+use tidewater_model::{Edge, Position, Rank, Time, VertexId, Weights};
 
 use super::{Published, VertexResult};
 use crate::calls::respond;
@@ -106,7 +106,7 @@ pub struct Contact {
     /// Who.
     pub id: VertexId,
     /// The weights of the edges to and from them.
-    pub calls: Calls,
+    pub calls: Weights,
     /// The time of the edge to them, if there is one. That of the edge from them is [theirs](crate::Pin::last_calls).
     pub last_called: Option<Time>,
 }
@@ -273,7 +273,7 @@ impl Pinned {
             Contact {
                 id,
                 calls: link.calls(),
-                last_called: self.graph.edge(slot, Tie { other, link }).map(|it| it.time),
+                last_called: self.graph.edge(slot, Neighbour { other, link }).map(|it| it.time),
             }
         };
         let mut contacts = Vec::new();
@@ -286,7 +286,7 @@ impl Pinned {
 
     fn last_call(&self, caller: VertexId, callee: VertexId) -> Option<Time> {
         let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
-        Some(self.graph.edge(slot, Tie { other, link: self.graph.link(slot, other) })?.time)
+        Some(self.graph.edge(slot, Neighbour { other, link: self.graph.link(slot, other) })?.time)
     }
 }
 

@@ -7,7 +7,7 @@
 //! Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
 //! there first, and the wave's updates are applied afterwards.
 
-use tidewater_graph::{End, Place, Remainder};
+use tidewater_graph::{Place, Remainder, VertexRef};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Omission};
@@ -152,7 +152,7 @@ impl Run {
             partition.prefetch_for_change(batch.iter().flat_map(|(update, ..)| <[_; 2]>::from(update.ends())));
             for (change, caller, callee) in batch {
                 let (src, dst) = change.ends();
-                let (src, dst) = (End { id: src, place: caller }, End { id: dst, place: callee });
+                let (src, dst) = (VertexRef { id: src, place: caller }, VertexRef { id: dst, place: callee });
                 match change {
                     Change::Insert(calls) => partition.add_calls(calls, caller, callee),
                     Change::Expire { .. } => partition.remove_edge(src, dst),

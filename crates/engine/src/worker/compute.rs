@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_graph::{End, Place, Slot};
+use tidewater_graph::{Place, Slot, VertexRef};
 use tidewater_programs::HUB_DEGREE;
 
 use super::run::Run;
@@ -99,7 +99,7 @@ impl Run {
     fn announce(&self, slots: &[Slot], is_hub: bool) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         for &slot in slots {
-            let vertex = End { id: self.partition.id(slot), place: Place::new(self.partition.rank(), is_hub) };
+            let vertex = VertexRef { id: self.partition.id(slot), place: Place::new(self.partition.rank(), is_hub) };
             (0..self.epoch.members.len()).for_each(|rank| buffers.write(rank, &vertex));
         }
         buffers
@@ -118,10 +118,10 @@ impl Run {
     pub(super) fn absorb_places(&mut self, channel: Channel, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
         self.directory.absorb(channel, inbox)?;
         let (partition, mut slots) = (&mut self.partition, Vec::new());
-        for batch in inbox.batches::<End>(channel) {
+        for batch in inbox.batches::<VertexRef>(channel) {
             let (from, batch) = batch?;
             partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
-            for End { id, place } in batch {
+            for VertexRef { id, place } in batch {
                 let Some(slot) = partition.index().slot(id) else { continue };
                 if partition.owns(slot) && from != partition.rank() {
                     return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));

@@ -1,6 +1,6 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{End, IdIndex, Place, owner_checksum, prefetch};
+use tidewater_graph::{IdIndex, Place, VertexRef, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
@@ -32,7 +32,7 @@ impl Directory {
     }
 
     /// Messages that tell vertices' homes where they are.
-    pub(super) fn announce(vertices: impl Iterator<Item = End>, homes: Homes) -> SendBuffers {
+    pub(super) fn announce(vertices: impl Iterator<Item = VertexRef>, homes: Homes) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         vertices.for_each(|vertex| buffers.write(homes.of(vertex.id), &vertex));
         buffers
@@ -78,7 +78,7 @@ impl Directory {
     /// Takes in the new places on a channel, which may be meant for mirrors too, and forgets the vertices that vanished.
     pub(super) fn absorb(&mut self, channel: Channel, inbox: &Inbox) -> Result<(), EpochError> {
         let (rank, homes) = (self.rank, self.homes);
-        for batch in inbox.batches::<End>(channel) {
+        for batch in inbox.batches::<VertexRef>(channel) {
             let (_, batch) = batch?;
             let homed = batch.iter().filter(|vertex| homes.of(vertex.id) == rank);
             self.prefetch(homed.clone().map(|vertex| vertex.id));

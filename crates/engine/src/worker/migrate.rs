@@ -4,7 +4,7 @@
 //! vertex's old owner. Everyone learns every new place before anything is shipped, which is what lets both ends of an
 //! edge move at once.
 
-use tidewater_graph::{End, PREFETCH_BATCH, Parcel, Partition, Place, Slot};
+use tidewater_graph::{MigratedVertex, PREFETCH_BATCH, Partition, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_placement::{Offer, Request, Round, Standing};
 
@@ -79,7 +79,7 @@ impl Run {
         let slots: Vec<Slot> = moves.iter().map(|&(slot, _)| slot).collect();
         for (slot, &(_, to)) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(moves) {
             assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
-            let vertex = End { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
+            let vertex = VertexRef { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
             audience.extend([partition.rank(), self.epoch.homes().of(vertex.id)]);
             audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));
             audience.sort_unstable();
@@ -125,7 +125,7 @@ impl Run {
 /// Takes in the vertices that have been sent here, and returns their slots.
 pub(super) fn receive_parcels(partition: &mut Partition, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
     let mut slots = Vec::new();
-    for parcels in inbox.batches::<Parcel>(Channel::Parcels) {
+    for parcels in inbox.batches::<MigratedVertex>(Channel::Parcels) {
         let (_, parcels) = parcels?;
         for batch in parcels.chunks(PREFETCH_VERTICES) {
             partition.prefetch_for_arrival(batch);

@@ -1,17 +1,17 @@
 //! What a superstep's updates did to a partition, which is all that programs need to look at.
 
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 
 use crate::{Slot, SlotSet};
 
 /// One change to the calls between an owned vertex and a neighbour.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
-pub struct TieChange {
+pub struct WeightChange {
     pub slot: Slot,
     pub other: Slot,
-    pub before: Calls,
-    pub after: Calls,
+    pub before: Weights,
+    pub after: Weights,
 }
 
 /// What has happened to the owned vertices in this superstep.
@@ -24,7 +24,7 @@ pub struct Changes {
     /// Those whose flag changed.
     pub reflagged: Vec<Slot>,
     /// Every change of calls, in order, unless everything counts as created.
-    pub ties: Vec<TieChange>,
+    pub ties: Vec<WeightChange>,
     pub(super) is_everything: bool,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Rank, Time, VertexId};
 
 use super::Partition;
-use crate::{Link, PREFETCH_BATCH, Slot, Tie};
+use crate::{EdgePair, Neighbour, PREFETCH_BATCH, Slot};
 
 /// What is left of an edge, some of whose calls have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,34 +38,39 @@ impl Partition {
         let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
         let is_known = self.link(callee, caller).received > weight;
         if is_known {
-            self.edit_link(callee, caller, |link| Link { received: weight, ..link });
+            self.edit_link(callee, caller, |link| EdgePair { received: weight, ..link });
         }
         is_known
     }
 
     /// The ties of these callers on which calls end, as they will be.
-    fn after_turns(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Tie)> {
+    fn after_turns(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
         let (mut changed, Some(window)) = (Vec::new(), self.clock.window) else { return Vec::new() };
         callers.iter().for_each(|&caller| self.index.prefetch_id(caller));
         // A hub that only receives calls is not scanned.
         for caller in self.prefetching(callers, |_| {}).filter(|&caller| self.out_degree(caller) > 0) {
             let [first, next] = [times.start, times.end].map(|time| window.next_turn(self.id(caller), time.into()));
-            self.ties(caller).for_each(|Tie { other, link }| {
+            self.ties(caller).for_each(|Neighbour { other, link }| {
                 let made = link.made.after_turns(first..next);
                 if made != link.made {
-                    changed.push((caller, Tie { other, link: Link { made, ..link } }));
+                    changed.push((caller, Neighbour { other, link: EdgePair { made, ..link } }));
                 }
             });
         }
         changed
     }
 
-    fn end_calls(&mut self, caller: Slot, Tie { other: callee, link }: Tie, tell: &mut impl FnMut(Rank, Remainder)) {
+    fn end_calls(
+        &mut self,
+        caller: Slot,
+        Neighbour { other: callee, link }: Neighbour,
+        tell: &mut impl FnMut(Rank, Remainder),
+    ) {
         let (made, weight) = (link.made, link.made.weight());
         // The tie's other edge may have changed since it was read.
-        let before = self.edit_link(caller, callee, |link| Link { made, ..link });
+        let before = self.edit_link(caller, callee, |link| EdgePair { made, ..link });
         if self.owns(callee) {
-            self.edit_link(callee, caller, |link| Link { received: weight, ..link });
+            self.edit_link(callee, caller, |link| EdgePair { received: weight, ..link });
         } else if weight < before.made.weight() {
             tell(self.place(callee).owner(), Remainder { src: self.id(caller), dst: self.id(callee), weight });
         }
@@ -80,10 +85,10 @@ mod tests {
     use tidewater_model::{Edge, Window};
 
     use super::*;
-    use crate::{End, Graph, Place};
+    use crate::{Graph, Place, VertexRef};
 
-    fn end(id: VertexId) -> End {
-        End { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
+    fn end(id: VertexId) -> VertexRef {
+        VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
     }
 
     fn advance(partitions: &mut [Partition; 2], times: Range<Time>) {

@@ -3,7 +3,7 @@
 use super::Partition;
 use crate::counts::Sign;
 use crate::journal::Entry;
-use crate::{PREFETCH_BATCH, Parcel, Slot, Tie};
+use crate::{MigratedVertex, Neighbour, PREFETCH_BATCH, Slot};
 
 impl Partition {
     /// Prepares for [`Graph::parcel`](crate::Graph::parcel) and [`Partition::depart`].
@@ -21,7 +21,7 @@ impl Partition {
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
     pub fn depart(&mut self, slot: Slot) {
         assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
-        let ties: Vec<Tie> = self.ties(slot).collect();
+        let ties: Vec<Neighbour> = self.ties(slot).collect();
         self.count_moving_vertex(Sign::REMOVE, slot, &ties);
         let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
         self.watchers.replace(slot, &local);
@@ -34,7 +34,7 @@ impl Partition {
     }
 
     /// Prepares for [`Partition::arrive`].
-    pub fn prefetch_for_arrival(&self, parcels: &[Parcel]) {
+    pub fn prefetch_for_arrival(&self, parcels: &[MigratedVertex]) {
         let ends = parcels.iter().flat_map(|parcel| parcel.ties.iter().map(|(end, _)| end).chain([&parcel.vertex]));
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
         self.index.prefetch(ends.map(|end| end.id), |slot| {
@@ -47,7 +47,7 @@ impl Partition {
 
     /// Takes in a vertex from another worker.
     /// Returns its slot, or `None` if it is here already or is not meant for here.
-    pub fn arrive(&mut self, parcel: &Parcel) -> Option<Slot> {
+    pub fn arrive(&mut self, parcel: &MigratedVertex) -> Option<Slot> {
         let slot = self.admit_as_mirror(parcel.vertex);
         if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
             return None;
@@ -58,8 +58,8 @@ impl Partition {
             if !self.owns(other) {
                 self.watchers.set(other, slot, Some(slot));
             }
-            self.journal.record(|| Entry::Link(parcel.vertex, neighbour, link));
-            ties.push(Tie { other, link });
+            self.journal.record(|| Entry::EdgePair(parcel.vertex, neighbour, link));
+            ties.push(Neighbour { other, link });
         }
         if parcel.is_flagged {
             self.graph.flagged.insert(slot as usize);
@@ -73,7 +73,7 @@ impl Partition {
         Some(slot)
     }
 
-    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Tie]) {
+    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Neighbour]) {
         let id = self.id(slot);
         self.count_vertex(sign, slot);
         for tie in ties {

@@ -6,19 +6,19 @@
 
 use std::collections::VecDeque;
 
-use super::{End, Partition};
+use super::{Partition, VertexRef};
 use crate::lists::Lists;
-use crate::{Graph, Link, PREFETCH_BATCH, Slot};
+use crate::{EdgePair, Graph, PREFETCH_BATCH, Slot};
 
 /// A vertex with its slot in the original.
-type Known = (End, Slot);
+type Known = (VertexRef, Slot);
 
 /// One change to the original.
 #[derive(Debug)]
 pub(super) enum Missed {
-    Link(Known, Known, Link),
+    EdgePair(Known, Known, EdgePair),
     Flag(Known, bool),
-    Place(End),
+    Place(VertexRef),
     Tidying,
 }
 
@@ -97,9 +97,9 @@ impl Partition {
 }
 
 impl Missed {
-    fn ends(&self) -> impl Iterator<Item = End> + Clone {
+    fn ends(&self) -> impl Iterator<Item = VertexRef> + Clone {
         match *self {
-            Self::Link((vertex, _), (neighbour, _), _) => Some([vertex, neighbour]),
+            Self::EdgePair((vertex, _), (neighbour, _), _) => Some([vertex, neighbour]),
             _ => None,
         }
         .into_iter()
@@ -110,7 +110,7 @@ impl Missed {
 impl Renumbered {
     fn follow(&mut self, change: Missed) {
         match change {
-            Missed::Link(vertex, neighbour, link) => {
+            Missed::EdgePair(vertex, neighbour, link) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
                 self.copy.edit_link(slot, other, |_| link);
             }
@@ -118,7 +118,7 @@ impl Renumbered {
                 self.admit(vertex);
                 self.copy.set_flag(vertex.0, is_flagged);
             }
-            Missed::Place(End { id, place }) => {
+            Missed::Place(VertexRef { id, place }) => {
                 self.copy.index.slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
             }
             Missed::Tidying => drop(self.copy.tidy()),
@@ -141,12 +141,12 @@ mod tests {
     use tidewater_model::{Edge, VertexId, Window};
 
     use super::*;
-    use crate::{Place, Tie};
+    use crate::{Neighbour, Place};
 
     /// Ids that are multiples of three are mirrors.
     fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
         let end = |id: VertexId| {
-            let unknown = End { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
+            let unknown = VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
             partition.index.slot(id).map_or(unknown, |slot| partition.end(slot))
         };
         let (src, dst) = (end(src), end(dst));
@@ -165,7 +165,7 @@ mod tests {
 
     /// All that is known of the vertex in a slot, in terms of ids.
     fn describe(partition: &Partition, slot: Slot) -> impl PartialEq + std::fmt::Debug + use<> {
-        let describe_tie = |tie: Tie| (partition.id(tie.other), (tie.link, partition.edge(slot, tie)));
+        let describe_tie = |tie: Neighbour| (partition.id(tie.other), (tie.link, partition.edge(slot, tie)));
         let ties: BTreeMap<_, _> = partition.ties(slot).map(describe_tie).collect();
         let has_turns = partition.turns.iter().flat_map(|turns| turns.due(0..100)).any(|due| due == slot);
         let mut watchers: Vec<_> = partition.watchers(slot).map(|watcher| partition.id(watcher)).collect();

@@ -3,16 +3,16 @@
 //! A list for each slot would be allocated and grown a million times, all over memory. So ties wait by blocks of slots,
 //! and a block is sorted out when its turn comes.
 
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 
 use crate::Slot;
 
 const BLOCK_SLOTS: Slot = 256;
 
 pub(super) struct OtherEnds {
-    later_blocks: Vec<Vec<(Slot, (Slot, Calls))>>,
+    later_blocks: Vec<Vec<(Slot, (Slot, Weights))>>,
     /// For each slot of the present block.
-    present: Vec<Vec<(Slot, Calls)>>,
+    present: Vec<Vec<(Slot, Weights)>>,
 }
 
 impl OtherEnds {
@@ -33,7 +33,7 @@ impl OtherEnds {
 
     /// Gives one of the present slot's ties to its other end.
     #[inline]
-    pub(super) fn pass_on(&mut self, slot: Slot, (other, calls): (Slot, Calls)) {
+    pub(super) fn pass_on(&mut self, slot: Slot, (other, calls): (Slot, Weights)) {
         let tie = (slot, calls.reversed());
         if other / BLOCK_SLOTS == slot / BLOCK_SLOTS {
             self.of(other).push(tie);
@@ -44,7 +44,7 @@ impl OtherEnds {
 
     /// What has been passed on to a slot of the present block, in the order of the slots that it came from.
     #[inline]
-    pub(super) fn of(&mut self, slot: Slot) -> &mut Vec<(Slot, Calls)> {
+    pub(super) fn of(&mut self, slot: Slot) -> &mut Vec<(Slot, Weights)> {
         &mut self.present[(slot % BLOCK_SLOTS) as usize]
     }
 }

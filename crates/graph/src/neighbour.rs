@@ -1,7 +1,7 @@
 //! What a partition stores about a vertex and each of its neighbours.
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Calls, Rank};
+use tidewater_model::{Rank, Weights};
 
 use crate::Slot;
 use crate::clock::Made;
@@ -36,30 +36,30 @@ impl Place {
 /// The two directed edges between a vertex and a neighbour. Both ends keep their weights, but only an edge's caller
 /// knows when its calls were made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
+pub struct EdgePair {
     pub(crate) made: Made,
     pub(crate) received: u32,
 }
 
-impl Link {
+impl EdgePair {
     /// Their weights.
     #[inline]
-    pub fn calls(self) -> Calls {
-        Calls { made: self.made.weight(), received: self.received }
+    pub fn calls(self) -> Weights {
+        Weights { made: self.made.weight(), received: self.received }
     }
 
     /// Whether both edges are gone.
     #[inline]
     pub fn is_empty(self) -> bool {
-        self.calls() == Calls::default()
+        self.calls() == Weights::default()
     }
 }
 
 /// One neighbour of an owned vertex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tie {
+pub struct Neighbour {
     /// The neighbour, owned or mirrored.
     pub other: Slot,
     /// The edges between the two.
-    pub link: Link,
+    pub link: EdgePair,
 }

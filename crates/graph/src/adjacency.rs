@@ -7,51 +7,51 @@ mod packed;
 
 use std::borrow::Cow;
 
-use tidewater_model::Calls;
+use tidewater_model::Weights;
 
 use self::overflow::Overflow;
 use self::packed::Packed;
 use crate::clock::Made;
 use crate::lists::{Item, Lists};
-use crate::{Link, Slot, Tie};
+use crate::{EdgePair, Neighbour, Slot};
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Ties {
+pub(crate) struct Adjacency {
     packed: Lists<Packed>,
     /// Apart from each other, since heavy edges are far commoner than calls too many to count by turn, and need less.
-    heavy: Overflow<Calls>,
+    heavy: Overflow<Weights>,
     busy: Overflow<Made>,
 }
 
 /// One vertex's ties, side by side in memory. The default has none.
 #[derive(Debug, Default)]
-pub struct TieSlice<'a> {
+pub struct NeighbourSlice<'a> {
     packed: Cow<'a, [Packed]>,
-    source: Option<(&'a Ties, Slot)>,
+    source: Option<(&'a Adjacency, Slot)>,
 }
 
-impl TieSlice<'_> {
+impl NeighbourSlice<'_> {
     /// Each neighbour, and the calls with it.
     #[inline]
-    pub fn calls(&self) -> impl ExactSizeIterator<Item = (Slot, Calls)> {
+    pub fn calls(&self) -> impl ExactSizeIterator<Item = (Slot, Weights)> {
         self.packed.iter().map(|tie| (tie.key(), tie.calls().unwrap_or_else(|| self.look_up(tie.key()))))
     }
 
     #[cold]
-    fn look_up(&self, other: Slot) -> Calls {
+    fn look_up(&self, other: Slot) -> Weights {
         let (ties, slot) = self.source.expect("ties come from somewhere");
         ties.heavy.get(slot, other)
     }
 }
 
-impl Ties {
+impl Adjacency {
     /// Makes room for `slot_count` vertices.
     pub(crate) fn grow(&mut self, slot_count: Slot) {
         self.packed.grow(slot_count);
     }
 
     /// Builds all lists at once. `fill` appends a slot's ties.
-    pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<Tie>)) -> Self {
+    pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<Neighbour>)) -> Self {
         let (mut built, mut ties) = (Self::default(), Vec::new());
         let packed = Lists::build(slot_count, |slot, packed| {
             fill(slot, &mut ties);
@@ -70,32 +70,32 @@ impl Ties {
     }
 
     #[inline]
-    pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = Tie> {
+    pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = Neighbour> {
         self.packed.iter(slot).map(move |&tie| self.unpack(slot, tie))
     }
 
     /// Each neighbour and the calls with it, which is less work than whole ties.
     #[inline]
-    pub(crate) fn calls(&self, slot: Slot) -> impl Iterator<Item = (Slot, Calls)> {
+    pub(crate) fn calls(&self, slot: Slot) -> impl Iterator<Item = (Slot, Weights)> {
         self.packed.iter(slot).map(move |&tie| (tie.key(), self.unpack_calls(slot, tie)))
     }
 
     #[inline]
-    pub(crate) fn calls_with(&self, slot: Slot, other: Slot) -> Option<Calls> {
+    pub(crate) fn calls_with(&self, slot: Slot, other: Slot) -> Option<Weights> {
         self.packed.get(slot, other).map(|tie| self.unpack_calls(slot, tie))
     }
 
     #[inline]
-    pub(crate) fn slice(&self, slot: Slot) -> TieSlice<'_> {
-        TieSlice { packed: self.packed.slice(slot), source: Some((self, slot)) }
+    pub(crate) fn slice(&self, slot: Slot) -> NeighbourSlice<'_> {
+        NeighbourSlice { packed: self.packed.slice(slot), source: Some((self, slot)) }
     }
 
-    pub(crate) fn get(&self, slot: Slot, other: Slot) -> Option<Tie> {
+    pub(crate) fn get(&self, slot: Slot, other: Slot) -> Option<Neighbour> {
         self.packed.get(slot, other).map(|tie| self.unpack(slot, tie))
     }
 
     /// Adds or replaces a tie, or removes it if its link is empty.
-    pub(crate) fn set(&mut self, slot: Slot, tie: Tie) {
+    pub(crate) fn set(&mut self, slot: Slot, tie: Neighbour) {
         let new = (!tie.link.is_empty()).then(|| Packed::new(tie));
         let old = self.packed.set(slot, tie.other, new);
         let [was_heavy, is_heavy] = [old, new].map(|tie| tie.is_some_and(Packed::has_clipped_calls));
@@ -105,7 +105,7 @@ impl Ties {
     }
 
     /// Replaces all of a slot's ties.
-    pub(crate) fn replace(&mut self, slot: Slot, ties: &[Tie]) {
+    pub(crate) fn replace(&mut self, slot: Slot, ties: &[Neighbour]) {
         let (old, new) = (self.packed.slice(slot).into_owned(), Vec::from_iter(ties.iter().copied().map(Packed::new)));
         self.replace_overflow(slot, &old, ties, &new);
         self.packed.replace(slot, &new);
@@ -117,19 +117,19 @@ impl Ties {
     }
 
     #[inline]
-    fn unpack_calls(&self, slot: Slot, tie: Packed) -> Calls {
+    fn unpack_calls(&self, slot: Slot, tie: Packed) -> Weights {
         tie.calls().unwrap_or_else(|| self.heavy.get(slot, tie.key()))
     }
 
     #[inline]
-    fn unpack(&self, slot: Slot, tie: Packed) -> Tie {
-        let Calls { made, received } = self.unpack_calls(slot, tie);
+    fn unpack(&self, slot: Slot, tie: Packed) -> Neighbour {
+        let Weights { made, received } = self.unpack_calls(slot, tie);
         let made = tie.made(made).unwrap_or_else(|| self.busy.get(slot, tie.key()));
-        Tie { other: tie.key(), link: Link { made, received } }
+        Neighbour { other: tie.key(), link: EdgePair { made, received } }
     }
 
     /// Forgets what was clipped from `old`, and keeps what was clipped from `ties` to make `new`.
-    fn replace_overflow(&mut self, slot: Slot, old: &[Packed], ties: &[Tie], new: &[Packed]) {
+    fn replace_overflow(&mut self, slot: Slot, old: &[Packed], ties: &[Neighbour], new: &[Packed]) {
         let clipped = |test: fn(Packed) -> bool| ties.iter().zip(new).filter(move |(_, packed)| test(**packed));
         let heavy = clipped(Packed::has_clipped_calls).map(|(tie, _)| (tie.other, tie.link.calls()));
         self.heavy.replace(slot, old.iter().any(|tie| tie.has_clipped_calls()), heavy);
@@ -149,7 +149,7 @@ mod tests {
     const SLOTS: Slot = 40;
 
     /// Weights, counts and minutes on both sides of every limit.
-    fn link() -> impl Strategy<Value = Link> {
+    fn link() -> impl Strategy<Value = EdgePair> {
         let weight = || prop_oneof![1..4_u32, 28..33_u32, 60..66_u32, Just(u32::MAX)];
         let minute = prop_oneof![0..3_u32, (3_u32 << 24) - 3..(3 << 24) + 3, 0..=u32::MAX / 60];
         let count = prop_oneof![10 => Just(0), 10 => 0..10_u32, 1 => weight()];
@@ -158,25 +158,25 @@ mod tests {
             (weight(), minute).prop_map(|(weight, minute)| Made::Total { weight, minute }),
             prop::array::uniform(count).prop_map(Made::by_turn),
         ];
-        (made, prop_oneof![Just(0), weight()]).prop_map(|(made, received)| Link { made, received })
+        (made, prop_oneof![Just(0), weight()]).prop_map(|(made, received)| EdgePair { made, received })
     }
 
     #[test]
     fn calls_on_every_day_and_one_busy_day_still_fit() {
         for ring in [[3; 8], [7, 0, 7, 0, 7, 0, 7, 2], [1, 1, 1, 23, 1, 1, 1, 1], [0, 0, 0, 0, 0, 0, 0, 30]] {
-            let tie = Packed::new(Tie { other: 1, link: Link { made: Made::by_turn(ring), received: 62 } });
+            let tie = Packed::new(Neighbour { other: 1, link: EdgePair { made: Made::by_turn(ring), received: 62 } });
             assert!(!tie.has_clipped_calls() && !tie.has_clipped_times());
         }
     }
 
-    fn check(ties: &Ties, model: &BTreeMap<(Slot, Slot), Link>) {
+    fn check(ties: &Adjacency, model: &BTreeMap<(Slot, Slot), EdgePair>) {
         let all = (0..SLOTS).flat_map(|slot| ties.iter(slot).map(move |tie| ((slot, tie.other), tie.link)));
         assert_eq!(&all.collect::<BTreeMap<_, _>>(), model);
         for slot in 0..SLOTS {
             assert!(ties.slice(slot).calls().eq(ties.iter(slot).map(|tie| (tie.other, tie.link.calls()))));
             assert!(ties.slice(slot).calls().eq(ties.calls(slot)));
         }
-        let packed = || model.iter().map(|(&(_, other), &link)| Packed::new(Tie { other, link }));
+        let packed = || model.iter().map(|(&(_, other), &link)| Packed::new(Neighbour { other, link }));
         assert_eq!(
             ties.heavy.count(SLOTS),
             packed().filter(|tie| tie.has_clipped_calls()).count(),
@@ -198,15 +198,15 @@ mod tests {
                 0..2000,
             ),
         ) {
-            let (mut ties, mut model) = (Ties::default(), BTreeMap::new());
+            let (mut ties, mut model) = (Adjacency::default(), BTreeMap::new());
             ties.grow(SLOTS);
             for (slot, other, link) in steps {
                 prop_assert_eq!(ties.get(slot, other).map(|tie| tie.link), model.remove(&(slot, other)));
-                ties.set(slot, Tie { other, link });
+                ties.set(slot, Neighbour { other, link });
                 model.extend((!link.is_empty()).then_some(((slot, other), link)));
             }
             check(&ties, &model);
-            check(&Ties::build(SLOTS, |slot, list| list.extend(ties.iter(slot))), &model);
+            check(&Adjacency::build(SLOTS, |slot, list| list.extend(ties.iter(slot))), &model);
 
             let moved = Vec::from_iter(ties.iter(33));
             ties.replace(33, &[]);

@@ -11,12 +11,12 @@
 //!
 //! The calls of the fullest turn are what is left of the weight, so one busy day fits beside seven ordinary ones.
 
-use tidewater_model::{Calls, Window};
+use tidewater_model::{Weights, Window};
 
 use crate::clock::Made;
 use crate::index::SLOT_BITS;
 use crate::lists::Item;
-use crate::{Slot, Tie};
+use crate::{Neighbour, Slot};
 
 const RECEIVED: Field = Field { shift: 0, width: 6 };
 const MADE: Field = RECEIVED.next(5);
@@ -36,7 +36,7 @@ pub(super) struct Packed(u64);
 
 impl Packed {
     #[inline]
-    pub(super) fn new(Tie { other, link }: Tie) -> Self {
+    pub(super) fn new(Neighbour { other, link }: Neighbour) -> Self {
         let when = match link.made {
             Made::Total { minute, .. } => (minute < BY_TURN).then_some(minute),
             Made::ByTurn(ring) => pack_ring(ring),
@@ -47,9 +47,9 @@ impl Packed {
 
     /// The calls, unless they are clipped.
     #[inline]
-    pub(super) fn calls(self) -> Option<Calls> {
+    pub(super) fn calls(self) -> Option<Weights> {
         let (made, received) = (MADE.get(self.0), RECEIVED.get(self.0));
-        (made < MADE.max() && received < RECEIVED.max()).then_some(Calls { made, received })
+        (made < MADE.max() && received < RECEIVED.max()).then_some(Weights { made, received })
     }
 
     /// The calls made, given their weight, unless their times are clipped.
