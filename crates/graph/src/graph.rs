@@ -231,7 +231,7 @@ impl Graph {
     /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that
     /// nothing refers to. Also, for each new slot, the old one.
     /// Each old part is freed as soon as it has been copied, for the next to use.
-    pub(crate) fn renumbered(self) -> (Self, Vec<Slot>) {
+    pub(crate) fn compacted(self) -> (Self, Vec<Slot>) {
         const UNSEEN: Slot = Slot::MAX;
         let mut old_slots = self.owned_by_closeness();
         let owned_count = old_slots.len();

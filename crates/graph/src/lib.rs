@@ -33,7 +33,7 @@ pub use graph::{Graph, MigratedVertex};
 pub use index::IdIndex;
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
-pub use partition::{Changes, Partition, Remainder, Renumbered, VertexRef, WeightChange};
+pub use partition::{Changes, Compacted, Partition, Remainder, VertexRef, WeightChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 

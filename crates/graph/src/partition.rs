@@ -1,9 +1,9 @@
 //! A graph that changes, and everything that must change with it.
 
 mod changes;
+mod compaction;
 mod expiry;
 mod moves;
-mod renumbering;
 
 use std::ops::Deref;
 
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Rank, VertexId, Window};
 
 pub use self::changes::{Changes, WeightChange};
+pub use self::compaction::Compacted;
+use self::compaction::{Missed, PendingChanges};
 pub use self::expiry::Remainder;
-pub use self::renumbering::Renumbered;
-use self::renumbering::{Arrears, Missed};
 use crate::clock::Made;
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -42,12 +42,12 @@ pub struct Partition {
     /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::tidy`].
     neglected: SlotSet,
     journal: Journal,
-    /// The load at the last renumbering, and that of the vertices that have arrived since.
+    /// The load at the last compaction, and that of the vertices that have arrived since.
     ordered_load: u64,
     arrived_load: u64,
     highest_owner: Rank,
-    /// Kept while a renumbered copy is being made.
-    arrears: Option<Arrears>,
+    /// Kept while a compacted copy is being made.
+    arrears: Option<PendingChanges>,
 }
 
 impl Deref for Partition {
@@ -243,7 +243,7 @@ impl Partition {
         self.index.slot_count() as usize - self.index.used_count()
     }
 
-    /// How much of the load the last renumbering knew nothing of: net growth, and the vertices that have moved here.
+    /// How much of the load the last compaction knew nothing of: net growth, and the vertices that have moved here.
     pub fn unordered_load(&self) -> u64 {
         self.counts.load().saturating_sub(self.ordered_load).max(self.arrived_load)
     }

@@ -126,7 +126,7 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
     Ok(VertexRef { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
 }
 
-/// Renumbering puts neighbours close together, so each is written as a step from the one before.
+/// Compaction puts neighbours close together, so each is written as a step from the one before.
 fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Neighbour], dense: &[Slot]) {
     writer.put(Column::Degrees, ties.len() as u32);
     let mut previous = dense[slot as usize];

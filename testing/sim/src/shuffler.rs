@@ -48,7 +48,7 @@ impl Policy<Partition> for Shuffler {
 
     fn forget_slots(&mut self) {
         self.changed.take_sorted();
-        self.witness.count("renumberings", 1_u64);
+        self.witness.count("compactions", 1_u64);
     }
 
     fn wants_round(&mut self, standings: &[Standing]) -> bool {
@@ -58,7 +58,7 @@ impl Policy<Partition> for Shuffler {
     fn offer(&mut self, graph: &Partition, round: Round<'_>) -> Vec<Offer> {
         let worker_count = round.standings.len();
         let percent = [0, 3, 3, 30, 100][self.shared_dice.usize(..5)];
-        // Everything piling onto one worker empties the others, which makes them renumber their slots.
+        // Everything piling onto one worker empties the others, which makes them compact their slots.
         let herd = Some(self.shared_dice.usize(..worker_count * 4)).filter(|&to| to < worker_count);
         let mut offers: Vec<Offer> = Vec::new();
         for slot in graph.owned() {

@@ -16,7 +16,7 @@ fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
 
 #[test]
 fn without_faults_every_superstep_equals_the_reference() {
-    passes(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "renumberings"]);
+    passes(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "compactions"]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub(super) fn lengthen<T: Pod>(column: &mut Vec<T>, length: usize) {
     }
 }
 
-/// Follows a renumbering, given the old slot for each new one. Only the new slots in `kept` get their old items.
+/// Follows a compaction, given the old slot for each new one. Only the new slots in `kept` get their old items.
 pub(super) fn permute<T: Pod>(column: &mut Vec<T>, old_slots: &[Slot], kept: impl Iterator<Item = Slot>) {
     let old = std::mem::replace(column, zeroed_vec(2 * old_slots.len()));
     for slot in kept.map(|slot| slot as usize) {

@@ -65,8 +65,8 @@ pub(crate) trait Computation: Send {
     /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
 
-    /// Follows a renumbering, given the old slot for each new one.
-    fn renumber(&mut self, old_slots: &[Slot], partition: &Partition);
+    /// Follows a compaction, given the old slot for each new one.
+    fn compact(&mut self, old_slots: &[Slot], partition: &Partition);
 }
 
 /// An id with some plain data, as it travels.
@@ -232,7 +232,7 @@ impl<P: Program> Computation for Incremental<P> {
         self.unpack_luggage(partition, inbox)
     }
 
-    fn renumber(&mut self, old_slots: &[Slot], partition: &Partition) {
+    fn compact(&mut self, old_slots: &[Slot], partition: &Partition) {
         self.values.iter_mut().for_each(|values| permute(values, old_slots, 0..old_slots.len() as Slot));
         permute(&mut self.outcomes, old_slots, partition.owned());
         self.margins.iter_mut().for_each(|margins| permute(margins, old_slots, partition.owned()));

@@ -28,8 +28,8 @@ pub(crate) enum Placing {
     Asked { is_at_work: bool, has_moved: bool },
     /// It was not asked, for want of allowance.
     PutOff,
-    /// It was not asked, because the workers are renumbering.
-    Renumbering,
+    /// It was not asked, because the workers are compaction.
+    Compaction,
 }
 
 #[derive(Debug)]
@@ -73,9 +73,9 @@ impl Pacing {
             && self.load_allowance(cap, now) > 0
     }
 
-    /// Renumbering ends only in a superstep, but one after another would leave it no time.
+    /// Compaction ends only in a superstep, but one after another would leave it no time.
     pub(super) fn is_waiting(&self) -> bool {
-        matches!(self.last, Placing::Renumbering)
+        matches!(self.last, Placing::Compaction)
     }
 
     /// Under an operator's cap, in bytes a second, allowance builds up between rounds, for at most a second.

@@ -32,7 +32,7 @@ impl Run {
                 self.shared.note_pace(Pace::begin);
                 if wave.is_full_run {
                     // Or it would have to be told of a whole import, change by change.
-                    self.finish_renumbering().await?;
+                    self.finish_compaction().await?;
                     self.forget_results()?;
                 }
             }

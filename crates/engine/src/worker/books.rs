@@ -67,7 +67,7 @@ impl Run {
             bytes_sent: Traffic::ALL.map(|kind| inbox.sum(Sum::Bytes(kind))),
             is_memory_full: inbox.sum(Sum::FullWorkers) > 0,
             are_checkpoints_failing: inbox.sum(Sum::FailingSaves) > 0,
-            is_placing: self.is_placing || self.is_placement_undecided || inbox.sum(Sum::RenumberingsDue) > 0,
+            is_placing: self.is_placing || self.is_placement_undecided || inbox.sum(Sum::CompactionsDue) > 0,
             duration: self.timer.elapsed(),
             workers,
         })

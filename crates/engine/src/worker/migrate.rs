@@ -19,8 +19,8 @@ const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
 
 impl Run {
     pub(super) async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<Placing, EpochError> {
-        if self.renumbering.is_some() {
-            return Ok(Placing::Renumbering);
+        if self.compaction.is_some() {
+            return Ok(Placing::Compaction);
         }
         if plan.load_allowance == 0 {
             return Ok(Placing::PutOff);

@@ -3,12 +3,12 @@
 mod apply;
 mod books;
 mod checks;
+mod compaction;
 mod compute;
 mod directory;
 mod migrate;
 mod publish;
 mod recovery;
-mod renumber;
 mod run;
 mod service;
 mod superstep;

@@ -71,7 +71,7 @@ impl Run {
                 Some(make) => make(rank, epoch.nonce),
                 None => settings.placement.policy(rank, epoch.nonce),
             },
-            renumbering: None,
+            compaction: None,
             is_placing: false,
             is_placement_undecided: true,
             arrived: Vec::new(),

@@ -8,8 +8,8 @@ use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
 use super::Shared;
+use super::compaction::Compaction;
 use super::directory::Directory;
-use super::renumber::Renumbering;
 use super::timing::PhaseTimer;
 use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
@@ -32,7 +32,7 @@ pub(super) struct Run {
     pub saver: Saver,
     /// Only in the first superstep, and only if a newer checkpoint was passed over for want of the store.
     pub fallback: Option<Fallback>,
-    pub renumbering: Option<Renumbering>,
+    pub compaction: Option<Compaction>,
 
     /// As a home: who owns each vertex, the published results, and where each home's second copy goes.
     pub directory: Directory,
@@ -44,7 +44,7 @@ pub(super) struct Run {
 
     pub policy: Box<dyn Policy<Partition>>,
     /// What the policy last said,
-    /// and whether it has yet to be asked about the graph since the last full run or renumbering.
+    /// and whether it has yet to be asked about the graph since the last full run or compaction.
     pub is_placing: bool,
     pub is_placement_undecided: bool,
     /// The vertices that came in the last round of placement, and the others whose neighbours moved in it.

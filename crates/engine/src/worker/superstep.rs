@@ -20,8 +20,8 @@ impl Run {
 
         let (summary, inbox) = self.account(&plan).await?;
         self.timer.end("account");
-        self.renumber(&plan, &inbox).await?;
-        self.timer.end("renumber");
+        self.compact(&plan, &inbox).await?;
+        self.timer.end("compact");
         self.publish(&plan, &summary, inbox).await?;
         self.timer.end("publish");
 
@@ -39,7 +39,7 @@ impl Run {
         self.tidy();
         self.save(plan);
         self.report(&mut outbox);
-        self.report_on_renumbering(&mut outbox);
+        self.report_on_compaction(&mut outbox);
         let inbox = self.exchange.exchange(outbox).await?;
         Ok((Arc::new(self.balance_books(plan, &inbox)?), inbox))
     }

@@ -62,7 +62,7 @@ impl Partition {
         self.vertices[slot as usize].take().expect("the slot is owned")
     }
 
-    /// Renumbers the neighbours of changed vertices, and counts afresh.
+    /// Compacts the neighbours of changed vertices, and counts afresh.
     fn refresh(&mut self, places: &[Option<(Rank, Slot)>]) {
         self.changed.sort_unstable();
         self.changed.dedup();

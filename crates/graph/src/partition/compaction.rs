@@ -24,60 +24,60 @@ pub(super) enum Missed {
 
 /// What the copy has yet to go through.
 #[derive(Debug, Default)]
-pub(super) struct Arrears {
+pub(super) struct PendingChanges {
     missed: VecDeque<Missed>,
     /// How many of them were there at the last instalment.
     seen: Option<usize>,
 }
 
-/// A renumbered copy of a partition, which may be behind.
+/// A compacted copy of a partition, which may be behind.
 #[derive(Debug)]
-pub struct Renumbered {
+pub struct Compacted {
     copy: Partition,
     /// For each of the copy's slots, the original's.
     old_slots: Vec<Slot>,
 }
 
 impl Partition {
-    /// Renumbers a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
-    pub fn renumber(&mut self) -> Vec<Slot> {
+    /// Compacts a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
+    pub fn compact(&mut self) -> Vec<Slot> {
         (self.watchers, self.turns) = (Lists::default(), None);
-        let (graph, old_slots) = std::mem::take(&mut self.graph).renumbered();
+        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
         self.succeed_by(Self::with_counts(graph, self.counts));
         old_slots
     }
 
-    /// Returns the work of making a renumbered copy of this tidy partition.
+    /// Returns the work of making a compacted copy of this tidy partition.
     /// No vertex may move until that has been adopted.
-    pub fn begin_renumbering(&mut self) -> impl FnOnce() -> Renumbered + Send + use<> {
-        self.arrears = Some(Arrears::default());
+    pub fn begin_compaction(&mut self) -> impl FnOnce() -> Compacted + Send + use<> {
+        self.arrears = Some(PendingChanges::default());
         let (view, counts) = (Graph::clone(self), self.counts);
         move || {
-            let (graph, old_slots) = view.renumbered();
-            Renumbered { copy: Self::with_counts(graph, counts), old_slots }
+            let (graph, old_slots) = view.compacted();
+            Compacted { copy: Self::with_counts(graph, counts), old_slots }
         }
     }
 
     /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more.
     /// Returns whether that was all.
-    pub fn update_copy(&mut self, renumbered: &mut Renumbered, extra: usize) -> bool {
-        let Arrears { missed, seen } = self.arrears.as_mut().expect("a renumbering has begun");
+    pub fn update_copy(&mut self, compacted: &mut Compacted, extra: usize) -> bool {
+        let PendingChanges { missed, seen } = self.arrears.as_mut().expect("a compaction has begun");
         let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
         while left > 0 {
             let count = left.min(PREFETCH_BATCH);
-            renumbered.copy.prefetch_for_change(missed.range(..count).flat_map(Missed::ends).map(|end| end.id));
-            missed.drain(..count).for_each(|change| renumbered.follow(change));
+            compacted.copy.prefetch_for_change(missed.range(..count).flat_map(Missed::ends).map(|end| end.id));
+            missed.drain(..count).for_each(|change| compacted.follow(change));
             left -= count;
         }
         *seen = Some(missed.len());
         missed.is_empty()
     }
 
-    /// Makes this tidy partition its renumbered copy. Returns what it was, and for each new slot the old one; for a
+    /// Makes this tidy partition its compacted copy. Returns what it was, and for each new slot the old one; for a
     /// free slot that is any. `None` if the copy's checksums differ.
-    pub fn adopt(&mut self, mut renumbered: Renumbered) -> Option<(Self, Vec<Slot>)> {
-        self.update_copy(&mut renumbered, usize::MAX);
-        let Renumbered { mut copy, old_slots } = renumbered;
+    pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
+        self.update_copy(&mut compacted, usize::MAX);
+        let Compacted { mut copy, old_slots } = compacted;
         copy.graph.clock = self.clock;
         let holdings = |partition: &Self| (partition.counts, partition.index.used_count());
         (holdings(&copy) == holdings(self)).then(|| (self.succeed_by(copy), old_slots))
@@ -107,7 +107,7 @@ impl Missed {
     }
 }
 
-impl Renumbered {
+impl Compacted {
     fn follow(&mut self, change: Missed) {
         match change {
             Missed::EdgePair(vertex, neighbour, link) => {
@@ -181,7 +181,7 @@ mod tests {
             let mut partition = Partition::new(Graph::new(0), Some(Window::new(20)));
             changes[..100].iter().for_each(|&step| change(&mut partition, step));
             partition.tidy();
-            let work = partition.begin_renumbering();
+            let work = partition.begin_compaction();
             changes[100..200].iter().for_each(|&step| change(&mut partition, step));
             let mut copy = work();
             for &step in &changes[200..] {
