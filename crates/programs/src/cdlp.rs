@@ -2,7 +2,9 @@
 
 use tidewater_model::{VertexId, Weights};
 
-use crate::{Column, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, Winner, row};
+use crate::{
+    Column, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote, Winner, row,
+};
 
 /// In each round a vertex takes the label that most of its edges lead to, the smallest on a draw.
 #[derive(Clone, Copy, Debug)]
@@ -31,13 +33,13 @@ impl Program for Cdlp {
         Vote { key: label, amount: calls.edges().into() }
     }
 
-    fn step(&self, _round: usize, vertex: &impl Surroundings<VertexId>) -> VertexId {
+    fn step(&self, _round: usize, vertex: &impl VertexContext<VertexId>) -> VertexId {
         let Some(winner) = vertex.winner() else { return vertex.value() };
         vertex.set_margin(winner.margin);
         winner.key
     }
 
-    fn finish(&self, vertex: &impl Surroundings<VertexId>) -> VertexId {
+    fn finish(&self, vertex: &impl VertexContext<VertexId>) -> VertexId {
         self.step(self.rounds, vertex)
     }
 
@@ -50,12 +52,18 @@ impl Program for Cdlp {
     }
 
     #[inline]
-    fn wear(&self, _round: usize, label: VertexId, margin: Margin, nudge: Nudge<VertexId>) -> Margin {
-        Winner { key: label, margin }.margin_after(nudge.map(|calls, label| self.vote(calls, label)))
+    fn update_margin(
+        &self,
+        _round: usize,
+        label: VertexId,
+        margin: Margin,
+        change: NeighbourChange<VertexId>,
+    ) -> Margin {
+        Winner { key: label, margin }.margin_after(change.map(|calls, label| self.vote(calls, label)))
     }
 
     #[inline]
-    fn wear_outcome(&self, label: &mut VertexId, margin: Margin, nudge: Nudge<VertexId>) -> Margin {
-        self.wear(self.rounds, *label, margin, nudge)
+    fn update_outcome(&self, label: &mut VertexId, margin: Margin, change: NeighbourChange<VertexId>) -> Margin {
+        self.update_margin(self.rounds, *label, margin, change)
     }
 }

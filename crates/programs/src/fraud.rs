@@ -12,8 +12,8 @@ use crate::scoring::{
     self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
 };
 use crate::{
-    Column, HUB_DEGREE, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, Winner,
-    plurality, row,
+    Column, HUB_DEGREE, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote,
+    Winner, plurality, row,
 };
 
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
@@ -60,7 +60,7 @@ fn contact(own_class: u8, calls: Weights, neighbour: Value) -> Contact {
 }
 
 #[inline]
-fn contacts(vertex: &impl Surroundings<Value>) -> impl Iterator<Item = Contact> {
+fn contacts(vertex: &impl VertexContext<Value>) -> impl Iterator<Item = Contact> {
     let class = vertex.value().class;
     vertex.neighbours().map(move |(calls, neighbour)| contact(class, calls, neighbour))
 }
@@ -94,7 +94,7 @@ fn strengths(label: u64, (calls, neighbour): Contact) -> (u16, u16) {
 
 /// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. The margin is
 /// the number of binary digits in those calls, since a tie with fewer has no say.
-fn first_label(vertex: &impl Surroundings<Value>) -> Winner {
+fn first_label(vertex: &impl VertexContext<Value>) -> Winner {
     let own = vertex.value().label;
     // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
     let rank = |(calls, neighbour): Contact| u128::from(digits(calls)) << 64 | u128::from(!neighbour.label);
@@ -103,13 +103,13 @@ fn first_label(vertex: &impl Surroundings<Value>) -> Winner {
     Winner { key: if margin == 0 { own } else { own.min(label) }, margin }
 }
 
-fn elected_label(vertex: &impl Surroundings<Value>) -> Winner {
+fn elected_label(vertex: &impl VertexContext<Value>) -> Winner {
     let own = Vote { key: vertex.value().label, amount: 1 };
     plurality(contacts(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
 }
 
 /// The risk, and whether the exposure is so slight that it would be 0 whatever the other ties were.
-fn spread_risk(vertex: &impl Surroundings<Value>) -> (u8, bool) {
+fn spread_risk(vertex: &impl VertexContext<Value>) -> (u8, bool) {
     let (exposed, total) = contacts(vertex)
         .fold((0, 0), |(exposed, total), contact| (exposed + exposure(contact), total + strength(contact.0)));
     ((exposed / total.max(TOTAL_FLOOR)) as u8, exposed < TOTAL_FLOOR)
@@ -147,7 +147,7 @@ impl Program for Fraud {
         Value { label: mix(vertex.id()), risk: if vertex.is_flagged() { FLAGGED_RISK } else { 0 }, class }
     }
 
-    fn step(&self, round: usize, vertex: &impl Surroundings<Value>) -> Value {
+    fn step(&self, round: usize, vertex: &impl VertexContext<Value>) -> Value {
         let own = vertex.value();
         if own.class == HUB {
             return own;
@@ -162,7 +162,7 @@ impl Program for Fraud {
         Value { label: label.key, risk, class: own.class }
     }
 
-    fn finish(&self, vertex: &impl Surroundings<Value>) -> Outcome {
+    fn finish(&self, vertex: &impl VertexContext<Value>) -> Outcome {
         let Value { label, risk, class } = vertex.value();
         let add = |sum: (u16, u16), (inside, total)| (sum.0 + inside, sum.1 + total);
         let (inside, total) =
@@ -204,8 +204,8 @@ impl Program for Fraud {
     }
 
     #[inline]
-    fn wear(&self, round: usize, own: Value, margin: Margin, nudge: Nudge<Value>) -> Margin {
-        let [before, after] = nudge.map(|calls, neighbour| contact(own.class, calls, neighbour));
+    fn update_margin(&self, round: usize, own: Value, margin: Margin, change: NeighbourChange<Value>) -> Margin {
+        let [before, after] = change.map(|calls, neighbour| contact(own.class, calls, neighbour));
         if round <= RISK_ROUNDS && exposure(after) > exposure(before) {
             0
         } else if round == 1 {
@@ -216,9 +216,9 @@ impl Program for Fraud {
     }
 
     #[inline]
-    fn wear_outcome(&self, outcome: &mut Outcome, margin: Margin, nudge: Nudge<Value>) -> Margin {
+    fn update_outcome(&self, outcome: &mut Outcome, margin: Margin, change: NeighbourChange<Value>) -> Margin {
         let (label, class) = (mix(outcome.community), margin - 1);
-        let [before, after] = nudge.map(|calls, neighbour| strengths(label, contact(class, calls, neighbour)));
+        let [before, after] = change.map(|calls, neighbour| strengths(label, contact(class, calls, neighbour)));
         outcome.inside = outcome.inside.wrapping_add(after.0).wrapping_sub(before.0);
         outcome.total = outcome.total.wrapping_add(after.1).wrapping_sub(before.1);
         margin

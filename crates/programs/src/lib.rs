@@ -16,8 +16,8 @@ mod votes;
 
 pub use cdlp::Cdlp;
 pub use fraud::Fraud;
-pub use margin::{Margin, Nudge};
+pub use margin::{Margin, NeighbourChange};
 pub use pagerank::PageRank;
-pub use program::{HUB_DEGREE, Hubs, Program, Surroundings, Totals, Vertex, Word};
+pub use program::{HUB_DEGREE, Hubs, Program, Totals, Vertex, VertexContext, Word};
 pub use schema::{Column, Meaning, Misfit, ROW_COLUMNS_MAX, Row, Schema, row};
 pub use votes::{Vote, Winner, plurality};

@@ -1,8 +1,8 @@
 //! Sparing a vertex a recomputation that could not change it.
 //!
 //! Most changes around a vertex leave it as it was, and finding that out by reading all its neighbours is most of a
-//! superstep's work. So a program may [set](crate::Surroundings::set_margin) a margin with each result: one byte that
-//! says how safe the result is. The engine lets the program [wear](crate::Program::wear) it down with each change, and
+//! superstep's work. So a program may [set](crate::VertexContext::set_margin) a margin with each result: one byte that
+//! says how safe the result is. The engine lets the program [wear](crate::Program::update_margin) it down with each change, and
 //! recomputes when nothing is left.
 
 use tidewater_model::Weights;
@@ -13,12 +13,12 @@ pub type Margin = u8;
 /// A change to what a vertex sees of one neighbour. No calls at all stand for no tie.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
-pub struct Nudge<Value> {
+pub struct NeighbourChange<Value> {
     pub before: (Weights, Value),
     pub after: (Weights, Value),
 }
 
-impl<Value> Nudge<Value> {
+impl<Value> NeighbourChange<Value> {
     /// Something of the neighbour before the change, and after it.
     #[inline]
     pub fn map<T>(self, of: impl Fn(Weights, Value) -> T) -> [T; 2] {

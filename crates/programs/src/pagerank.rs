@@ -5,7 +5,7 @@
 
 use tidewater_model::Weights;
 
-use crate::{Column, Hubs, Meaning, Program, Row, Schema, Surroundings, Totals, Vertex, Vote, row};
+use crate::{Column, Hubs, Meaning, Program, Row, Schema, Totals, Vertex, VertexContext, Vote, row};
 
 /// The rank of a vertex with an even share.
 const ONE: u64 = 1 << 24;
@@ -54,11 +54,11 @@ impl Program for PageRank {
         [1, if value & DANGLING == 0 { 0 } else { value & !DANGLING }]
     }
 
-    fn step(&self, _round: usize, vertex: &impl Surroundings<u64>) -> u64 {
+    fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
         offer(self.finish(vertex), vertex)
     }
 
-    fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+    fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
         let [vertices, dangling] = vertex.totals();
         // The bounds matter only if a peer has sent nonsense, which must not bring this worker down.
         let received = vertex.vote_total().saturating_add(dangling / vertices.max(1));

@@ -3,7 +3,7 @@
 use bytemuck::Pod;
 use tidewater_model::{VertexId, Weights};
 
-use crate::{Margin, Nudge, Row, Schema, Vote, Winner};
+use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
 
 /// Only a vertex with more neighbours than this is ever treated as a hub.
 pub const HUB_DEGREE: usize = 1024;
@@ -21,7 +21,7 @@ pub type Totals = [u64; 2];
 pub enum Hubs {
     /// Their values, like any other vertex. Always right, but the hub is scanned whenever one of them changes.
     Scanned,
-    /// Only [`Surroundings::winner`] and [`Surroundings::vote_total`], which the engine keeps up to date for a hub from
+    /// Only [`VertexContext::winner`] and [`VertexContext::vote_total`], which the engine keeps up to date for a hub from
     /// changes that each worker has combined.
     Tallied,
     /// Nothing: a vertex with over [`HUB_DEGREE`] neighbours never looks at them.
@@ -41,7 +41,7 @@ pub trait Vertex {
 }
 
 /// What a vertex knows about the previous round.
-pub trait Surroundings<Value>: Vertex {
+pub trait VertexContext<Value>: Vertex {
     /// Its own value.
     fn value(&self) -> Value;
     /// Its neighbours' values, with its calls to and from each. Their order must not matter.
@@ -52,7 +52,7 @@ pub trait Surroundings<Value>: Vertex {
     fn vote_total(&self) -> u64;
     /// The sum of [`Program::totals`] over all vertices.
     fn totals(&self) -> Totals;
-    /// Says how safe the result that is being computed is, for [`Program::wear`]. It is 0 unless set.
+    /// Says how safe the result that is being computed is, for [`Program::update_margin`]. It is 0 unless set.
     fn set_margin(&self, margin: Margin);
 }
 
@@ -78,10 +78,10 @@ pub trait Program: Send + Sync + 'static {
     fn start(&self, vertex: &impl Vertex) -> Self::Value;
 
     /// The value after a round.
-    fn step(&self, round: usize, vertex: &impl Surroundings<Self::Value>) -> Self::Value;
+    fn step(&self, round: usize, vertex: &impl VertexContext<Self::Value>) -> Self::Value;
 
     /// The outcome of the last round.
-    fn finish(&self, vertex: &impl Surroundings<Self::Value>) -> Self::Outcome;
+    fn finish(&self, vertex: &impl VertexContext<Self::Value>) -> Self::Outcome;
 
     /// What is published for a vertex, given its group's summary (all zero if it has no group).
     fn row(&self, outcome: Self::Outcome, summary: &Row) -> Row;
@@ -119,12 +119,23 @@ pub trait Program: Send + Sync + 'static {
     /// What is left of the margin with which a round gave a vertex its `value`, once a neighbour has changed, come or
     /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed
     /// too. A change to its own earlier value, its flag or the totals always has it recomputed.
-    fn wear(&self, _round: usize, _value: Self::Value, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
+    fn update_margin(
+        &self,
+        _round: usize,
+        _value: Self::Value,
+        _margin: Margin,
+        _change: NeighbourChange<Self::Value>,
+    ) -> Margin {
         0
     }
 
     /// The same for the last round, where the program may also keep the promise by bringing the outcome up to date.
-    fn wear_outcome(&self, _outcome: &mut Self::Outcome, _margin: Margin, _nudge: Nudge<Self::Value>) -> Margin {
+    fn update_outcome(
+        &self,
+        _outcome: &mut Self::Outcome,
+        _margin: Margin,
+        _change: NeighbourChange<Self::Value>,
+    ) -> Margin {
         0
     }
 }

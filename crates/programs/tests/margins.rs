@@ -5,7 +5,9 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use proptest::test_runner::TestCaseResult;
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Cdlp, Fraud, Margin, Nudge, Program, Surroundings, Totals, Vertex, Winner, plurality};
+use tidewater_programs::{
+    Cdlp, Fraud, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Winner, plurality,
+};
 
 const NEIGHBOURS: usize = 9;
 
@@ -36,7 +38,7 @@ impl<P: Program> Vertex for Star<'_, P> {
     }
 }
 
-impl<P: Program> Surroundings<P::Value> for Star<'_, P> {
+impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
     fn value(&self) -> P::Value {
         self.own
     }
@@ -77,11 +79,11 @@ fn check<P: Program>(program: &P, is_flagged: bool, own: P::Value, changes: &[Ch
     let neighbours = [(Weights::default(), own); NEIGHBOURS];
     let star = || Star { program, is_flagged, own, neighbours, margin: Cell::new(0) };
     for round in 1..program.schema().rounds {
-        let wear = |value: &mut _, margin, nudge| program.wear(round, *value, margin, nudge);
-        follow(star(), changes, |star| program.step(round, star), wear)?;
+        let update_margin = |value: &mut _, margin, change| program.update_margin(round, *value, margin, change);
+        follow(star(), changes, |star| program.step(round, star), update_margin)?;
     }
-    let wear = |outcome: &mut _, margin, nudge| program.wear_outcome(outcome, margin, nudge);
-    follow(star(), changes, |star| program.finish(star), wear)
+    let update_margin = |outcome: &mut _, margin, change| program.update_outcome(outcome, margin, change);
+    follow(star(), changes, |star| program.finish(star), update_margin)
 }
 
 /// Follows one result through some changes as the engine does, and checks every recomputation that it is spared.
@@ -89,7 +91,7 @@ fn follow<P: Program, T: PartialEq>(
     mut star: Star<P>,
     changes: &[Change<P::Value>],
     compute: impl Fn(&Star<P>) -> T,
-    wear: impl Fn(&mut T, Margin, Nudge<P::Value>) -> Margin,
+    update_margin: impl Fn(&mut T, Margin, NeighbourChange<P::Value>) -> Margin,
 ) -> TestCaseResult {
     let (mut result, mut margin) = (compute(&star), star.margin.take());
     for &(number, calls, value) in changes {
@@ -97,7 +99,7 @@ fn follow<P: Program, T: PartialEq>(
         let after = (calls.unwrap_or(before.0), value.unwrap_or(before.1));
         star.neighbours[number] = after;
         if margin > 0 {
-            margin = wear(&mut result, margin, Nudge { before, after });
+            margin = update_margin(&mut result, margin, NeighbourChange { before, after });
         }
         let fresh = (compute(&star), star.margin.take());
         if margin == 0 {

@@ -8,7 +8,7 @@
 //! It says only what one vertex does in one round. The engine keeps that exact as calls and flags come and go.
 
 use tidewater::Catalog;
-use tidewater::programs::{Column, Meaning, Program, Row, Schema, Surroundings, Vertex, row};
+use tidewater::programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
 
 /// Further than the program looks.
 const FAR: u8 = u8::MAX;
@@ -30,11 +30,11 @@ impl Program for Hops {
         if vertex.is_flagged() { 0 } else { FAR }
     }
 
-    fn step(&self, _round: usize, vertex: &impl Surroundings<u8>) -> u8 {
+    fn step(&self, _round: usize, vertex: &impl VertexContext<u8>) -> u8 {
         vertex.neighbours().map(|(_calls, hops)| hops.saturating_add(1)).fold(vertex.value(), u8::min)
     }
 
-    fn finish(&self, vertex: &impl Surroundings<u8>) -> u8 {
+    fn finish(&self, vertex: &impl VertexContext<u8>) -> u8 {
         self.step(self.rounds, vertex)
     }
 

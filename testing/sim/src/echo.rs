@@ -2,7 +2,7 @@
 
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Column, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, row};
+use tidewater_programs::{Column, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, row};
 use tidewater_reference::Snapshot;
 
 const ROUNDS: usize = 2;
@@ -55,18 +55,18 @@ impl Program for Echo {
         mix_all([vertex.id(), vertex.is_flagged().into()])
     }
 
-    fn step(&self, _round: usize, vertex: &impl Surroundings<u64>) -> u64 {
+    fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.neighbours().map(|(calls, value)| heard(calls, value)).fold(vertex.value(), u64::wrapping_add)
     }
 
-    fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+    fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.set_margin(1);
         self.step(ROUNDS, vertex)
     }
 
     /// A nudge that is lost, doubled or wrong shows in the result.
-    fn wear_outcome(&self, echo: &mut u64, margin: Margin, nudge: Nudge<u64>) -> Margin {
-        let [before, after] = nudge.map(|calls, value| if calls.total() > 0 { heard(calls, value) } else { 0 });
+    fn update_outcome(&self, echo: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
+        let [before, after] = change.map(|calls, value| if calls.total() > 0 { heard(calls, value) } else { 0 });
         *echo = echo.wrapping_sub(before).wrapping_add(after);
         margin
     }

@@ -1,6 +1,6 @@
 //! A faulty program: its one column has a byte, and a flagged vertex needs two.
 
-use tidewater_programs::{Column, Meaning, Program, Row, Schema, Surroundings, Vertex, row};
+use tidewater_programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
 
 pub(crate) struct Narrow;
 
@@ -21,11 +21,11 @@ impl Program for Narrow {
         255 + u64::from(vertex.is_flagged())
     }
 
-    fn step(&self, _round: usize, vertex: &impl Surroundings<u64>) -> u64 {
+    fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.value()
     }
 
-    fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+    fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.value()
     }
 

@@ -6,7 +6,9 @@
 
 use tidewater_model::hash::{Map, mix, mix_all};
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Column, Hubs, Margin, Meaning, Nudge, Program, Row, Schema, Surroundings, Vertex, Vote, row};
+use tidewater_programs::{
+    Column, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote, row,
+};
 use tidewater_reference::Snapshot;
 
 use crate::echo::{heard, ties};
@@ -61,17 +63,17 @@ impl Program for Poll {
         Vote { key: 0, amount: amount(calls, opinion) }
     }
 
-    fn step(&self, _round: usize, _vertex: &impl Surroundings<u64>) -> u64 {
+    fn step(&self, _round: usize, _vertex: &impl VertexContext<u64>) -> u64 {
         unreachable!("its only round is its last")
     }
 
-    fn finish(&self, vertex: &impl Surroundings<u64>) -> u64 {
+    fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.set_margin(1);
         vertex.vote_total()
     }
 
-    fn wear_outcome(&self, total: &mut u64, margin: Margin, nudge: Nudge<u64>) -> Margin {
-        let [before, after] = nudge.map(amount);
+    fn update_outcome(&self, total: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
+        let [before, after] = change.map(amount);
         *total = total.wrapping_sub(before).wrapping_add(after);
         margin
     }

@@ -5,7 +5,7 @@
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange, prefetch};
 use tidewater_model::hash::Map;
-use tidewater_programs::{Margin, Nudge, Program};
+use tidewater_programs::{Margin, NeighbourChange, Program};
 
 use super::{Incremental, Work};
 
@@ -19,7 +19,7 @@ impl<P: Program> Incremental<P> {
         });
         for (watcher, cause) in partition.prefetching(&watchers, |_| {}).zip(causes) {
             let (calls, new) = (partition.calls(watcher, mirrors[cause]), self.values[round][mirrors[cause] as usize]);
-            self.work.nudges.push((watcher, Nudge { before: (calls, olds[cause]), after: (calls, new) }));
+            self.work.nudges.push((watcher, NeighbourChange { before: (calls, olds[cause]), after: (calls, new) }));
         }
     }
 
@@ -39,7 +39,7 @@ impl<P: Program> Incremental<P> {
                     work.due.insert(slot);
                 } else {
                     let value = values[other as usize];
-                    work.nudges.push((slot, Nudge { before: (before, value), after: (after, value) }));
+                    work.nudges.push((slot, NeighbourChange { before: (before, value), after: (after, value) }));
                 }
             }
         }
@@ -51,7 +51,7 @@ impl<P: Program> Incremental<P> {
         let Self { program, values, margins, work, .. } = self;
         let values = &values[round];
         work.wear(&mut margins[round - 1], values, |slot, margin, nudge| {
-            program.wear(round, values[slot as usize], margin, nudge)
+            program.update_margin(round, values[slot as usize], margin, nudge)
         });
     }
 
@@ -62,7 +62,7 @@ impl<P: Program> Incremental<P> {
         work.wear(&mut margins[schema.rounds - 1], outcomes, |slot, margin, nudge| {
             let before = amended.get(&slot).copied().unwrap_or(outcomes[slot as usize]);
             let mut outcome = before;
-            let margin = program.wear_outcome(&mut outcome, margin, nudge);
+            let margin = program.update_outcome(&mut outcome, margin, nudge);
             if outcome != before {
                 amended.insert(slot, outcome);
             }
@@ -89,7 +89,7 @@ impl<Value: Copy> Work<Value> {
         &mut self,
         margins: &mut [Margin],
         results: &[T],
-        mut wear: impl FnMut(Slot, Margin, Nudge<Value>) -> Margin,
+        mut wear: impl FnMut(Slot, Margin, NeighbourChange<Value>) -> Margin,
     ) {
         for batch in self.nudges.chunks(PREFETCH_BATCH) {
             for &(slot, _) in batch {

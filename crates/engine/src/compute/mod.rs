@@ -12,20 +12,20 @@
 
 mod catalog;
 mod columns;
+mod context;
 mod groups;
 mod luggage;
 mod margins;
 mod recompute;
 mod rounds;
 mod spread;
-mod surroundings;
 mod tally;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Place, Slot, SlotSet, WeightChange};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::{Hubs, Margin, Nudge, Program, Schema, Totals};
+use tidewater_programs::{Hubs, Margin, NeighbourChange, Program, Schema, Totals};
 
 pub use self::catalog::{Catalog, CatalogError};
 use self::columns::{lengthen, permute};
@@ -108,7 +108,7 @@ struct Work<Value> {
     vanished: Vec<Slot>,
     /// The vertices and mirrors whose values changed in the last round, and what their neighbours here saw of that.
     changed: SlotSet,
-    nudges: Vec<(Slot, Nudge<Value>)>,
+    nudges: Vec<(Slot, NeighbourChange<Value>)>,
     /// Vertices to be recomputed in the next round.
     due: SlotSet,
     /// So much changed that every vertex is due. That is cheaper than marking them.

@@ -6,8 +6,8 @@ use tidewater_graph::{Graph, NeighbourSlice, PREFETCH_BATCH, Partition, Slot, pr
 use tidewater_programs::{HUB_DEGREE, Margin, Program, Word};
 
 use super::Incremental;
+use super::context::Context;
 use super::spread::Changed;
-use super::surroundings::Around;
 
 impl<P: Program> Incremental<P> {
     pub(super) fn start(&mut self, partition: &Partition) -> Vec<Changed<P::Value>> {
@@ -28,7 +28,7 @@ impl<P: Program> Incremental<P> {
         self.nudge_along_ties(round);
         self.wear_values(round);
         let due = self.take_due(partition);
-        let step = |vertex: &Around<'_, P>| self.program.step(round, vertex);
+        let step = |vertex: &Context<'_, P>| self.program.step(round, vertex);
         let (changed, margins) = self.recompute(&due, round, &self.values[round], partition, step);
         self.set_margins(round, &due, margins);
         changed
@@ -39,7 +39,7 @@ impl<P: Program> Incremental<P> {
         self.nudge_along_ties(round);
         let mut amended = self.wear_outcomes();
         let due = self.take_due(partition);
-        let finish = |vertex: &Around<'_, P>| self.program.finish(vertex);
+        let finish = |vertex: &Context<'_, P>| self.program.finish(vertex);
         let (mut changed, margins) = self.recompute(&due, round, &self.outcomes, partition, finish);
         self.set_margins(round, &due, margins);
         if !amended.is_empty() {
@@ -65,7 +65,7 @@ impl<P: Program> Incremental<P> {
         round: usize,
         current: &[T],
         partition: &Partition,
-        compute: impl Fn(&Around<'_, P>) -> T,
+        compute: impl Fn(&Context<'_, P>) -> T,
     ) -> (Vec<Changed<T>>, Vec<Margin>) {
         let values = self.values[round - 1].as_slice();
         let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(due.len()));
@@ -82,13 +82,13 @@ impl<P: Program> Incremental<P> {
 
     /// What a vertex sees of a round.
     #[inline(always)]
-    fn around<'a>(&'a self, slot: Slot, round: usize, graph: &'a Graph) -> Around<'a, P> {
+    fn around<'a>(&'a self, slot: Slot, round: usize, graph: &'a Graph) -> Context<'a, P> {
         // A hub's ties are many, so only a vertex with many can be one; that saves looking up the rest.
         let is_deaf = graph.degree(slot) > HUB_DEGREE && !Self::listens(graph.place(slot));
         let ties = if is_deaf { NeighbourSlice::default() } else { graph.neighbour_slice(slot) };
         let (program, values, totals, tallies) =
             (&self.program, &self.values[round], self.totals[round], &self.tallies);
-        Around { program, graph, slot, is_deaf, ties, round, values, totals, tallies, margin: Cell::new(0) }
+        Context { program, graph, slot, is_deaf, ties, round, values, totals, tallies, margin: Cell::new(0) }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use tidewater_graph::{Partition, Slot};
 use tidewater_model::{Rank, Weights};
-use tidewater_programs::{Hubs, Nudge, Program, Totals};
+use tidewater_programs::{Hubs, NeighbourChange, Program, Totals};
 
 use super::tally::VoteChanges;
 use super::{Incremental, Keyed};
@@ -71,7 +71,9 @@ impl<P: Program> Incremental<P> {
         };
         let mut tell = |listener, change: &Changed<P::Value>, is_news: bool, sending: &mut Sending| match listener {
             Listener::Neighbour(neighbour, calls) => match change.old {
-                Some(old) => work.nudges.push((neighbour, Nudge { before: (calls, old), after: (calls, change.new) })),
+                Some(old) => {
+                    work.nudges.push((neighbour, NeighbourChange { before: (calls, old), after: (calls, change.new) }))
+                }
                 None => work.due.insert(neighbour),
             },
             Listener::Worker(rank) if is_news => {

@@ -5,11 +5,11 @@ use std::cell::Cell;
 use tidewater_graph::{Graph, NeighbourSlice, Slot};
 use tidewater_model::hash::Map;
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Hubs, Margin, Program, Surroundings, Totals, Vertex, Vote, Winner, plurality};
+use tidewater_programs::{Hubs, Margin, Program, Totals, Vertex, VertexContext, Vote, Winner, plurality};
 
 use super::tally::Tally;
 
-pub(super) struct Around<'a, P: Program> {
+pub(super) struct Context<'a, P: Program> {
     pub program: &'a P,
     pub graph: &'a Graph,
     pub slot: Slot,
@@ -24,7 +24,7 @@ pub(super) struct Around<'a, P: Program> {
     pub margin: Cell<Margin>,
 }
 
-impl<P: Program> Around<'_, P> {
+impl<P: Program> Context<'_, P> {
     #[inline]
     fn is_tallied(&self) -> bool {
         P::HUBS == Hubs::Tallied && self.is_deaf
@@ -40,7 +40,7 @@ impl<P: Program> Around<'_, P> {
     }
 }
 
-impl<P: Program> Vertex for Around<'_, P> {
+impl<P: Program> Vertex for Context<'_, P> {
     #[inline]
     fn id(&self) -> VertexId {
         self.graph.id(self.slot)
@@ -62,7 +62,7 @@ impl<P: Program> Vertex for Around<'_, P> {
     }
 }
 
-impl<P: Program> Surroundings<P::Value> for Around<'_, P> {
+impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
     #[inline]
     fn value(&self) -> P::Value {
         self.values[self.slot as usize]
