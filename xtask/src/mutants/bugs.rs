@@ -145,7 +145,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A hub that is spared its neighbours' values is given a margin",
-        file: "crates/engine/src/compute/surroundings.rs",
+        file: "crates/engine/src/compute/context.rs",
         find: "if self.is_deaf { 0 } else { margin }",
         replace: "margin",
     },
@@ -187,7 +187,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "Nobody is asked for a trial of the processor",
-        file: "crates/engine/src/coordinator/detector.rs",
+        file: "crates/engine/src/coordinator/failure_detector.rs",
         find: "now < self.slow_until",
         replace: "false",
     },

@@ -27,9 +27,9 @@ const SCENARIOS: [(&str, u64); 10] = [
 
 /// Checks that every bug still has its one place in the code.
 pub fn check(shell: &Shell) -> Result<()> {
-    for Bug { name, file, find, .. } in BUGS {
-        ensure!(shell.read_file(file)?.matches(find).count() == 1, "\"{name}\" no longer fits {file}; update it");
-    }
+    let fits = |bug: &Bug| shell.read_file(bug.file).is_ok_and(|code| code.matches(bug.find).count() == 1);
+    let stale: Vec<_> = BUGS.iter().filter(|bug| !fits(bug)).map(|bug| format!("{}: {}", bug.file, bug.name)).collect();
+    ensure!(stale.is_empty(), "these planted bugs no longer fit their files:\n{}", stale.join("\n"));
     Ok(())
 }
 
