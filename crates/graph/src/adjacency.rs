@@ -33,8 +33,8 @@ pub struct NeighbourSlice<'a> {
 impl NeighbourSlice<'_> {
     /// Each neighbour, and the calls with it.
     #[inline]
-    pub fn calls(&self) -> impl ExactSizeIterator<Item = (Slot, Weights)> {
-        self.packed.iter().map(|tie| (tie.key(), tie.calls().unwrap_or_else(|| self.look_up(tie.key()))))
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Slot, Weights)> {
+        self.packed.iter().map(|tie| (tie.key(), tie.weights().unwrap_or_else(|| self.look_up(tie.key()))))
     }
 
     #[cold]
@@ -96,12 +96,12 @@ impl Adjacency {
 
     /// Adds or replaces a tie, or removes it if its link is empty.
     pub(crate) fn set(&mut self, slot: Slot, tie: Neighbour) {
-        let new = (!tie.link.is_empty()).then(|| Packed::new(tie));
+        let new = (!tie.edges.is_empty()).then(|| Packed::new(tie));
         let old = self.packed.set(slot, tie.other, new);
         let [was_heavy, is_heavy] = [old, new].map(|tie| tie.is_some_and(Packed::has_clipped_calls));
-        self.heavy.set(slot, tie.other, was_heavy, is_heavy.then(|| tie.link.calls()));
+        self.heavy.set(slot, tie.other, was_heavy, is_heavy.then(|| tie.edges.weights()));
         let [was_busy, is_busy] = [old, new].map(|tie| tie.is_some_and(Packed::has_clipped_times));
-        self.busy.set(slot, tie.other, was_busy, is_busy.then_some(tie.link.made));
+        self.busy.set(slot, tie.other, was_busy, is_busy.then_some(tie.edges.made));
     }
 
     /// Replaces all of a slot's ties.
@@ -118,22 +118,22 @@ impl Adjacency {
 
     #[inline]
     fn unpack_calls(&self, slot: Slot, tie: Packed) -> Weights {
-        tie.calls().unwrap_or_else(|| self.heavy.get(slot, tie.key()))
+        tie.weights().unwrap_or_else(|| self.heavy.get(slot, tie.key()))
     }
 
     #[inline]
     fn unpack(&self, slot: Slot, tie: Packed) -> Neighbour {
         let Weights { made, received } = self.unpack_calls(slot, tie);
         let made = tie.made(made).unwrap_or_else(|| self.busy.get(slot, tie.key()));
-        Neighbour { other: tie.key(), link: EdgePair { made, received } }
+        Neighbour { other: tie.key(), edges: EdgePair { made, received } }
     }
 
     /// Forgets what was clipped from `old`, and keeps what was clipped from `ties` to make `new`.
     fn replace_overflow(&mut self, slot: Slot, old: &[Packed], ties: &[Neighbour], new: &[Packed]) {
         let clipped = |test: fn(Packed) -> bool| ties.iter().zip(new).filter(move |(_, packed)| test(**packed));
-        let heavy = clipped(Packed::has_clipped_calls).map(|(tie, _)| (tie.other, tie.link.calls()));
+        let heavy = clipped(Packed::has_clipped_calls).map(|(tie, _)| (tie.other, tie.edges.weights()));
         self.heavy.replace(slot, old.iter().any(|tie| tie.has_clipped_calls()), heavy);
-        let busy = clipped(Packed::has_clipped_times).map(|(tie, _)| (tie.other, tie.link.made));
+        let busy = clipped(Packed::has_clipped_times).map(|(tie, _)| (tie.other, tie.edges.made));
         self.busy.replace(slot, old.iter().any(|tie| tie.has_clipped_times()), busy);
     }
 }
@@ -149,7 +149,7 @@ mod tests {
     const SLOTS: Slot = 40;
 
     /// Weights, counts and minutes on both sides of every limit.
-    fn link() -> impl Strategy<Value = EdgePair> {
+    fn edges() -> impl Strategy<Value = EdgePair> {
         let weight = || prop_oneof![1..4_u32, 28..33_u32, 60..66_u32, Just(u32::MAX)];
         let minute = prop_oneof![0..3_u32, (3_u32 << 24) - 3..(3 << 24) + 3, 0..=u32::MAX / 60];
         let count = prop_oneof![10 => Just(0), 10 => 0..10_u32, 1 => weight()];
@@ -164,19 +164,19 @@ mod tests {
     #[test]
     fn calls_on_every_day_and_one_busy_day_still_fit() {
         for ring in [[3; 8], [7, 0, 7, 0, 7, 0, 7, 2], [1, 1, 1, 23, 1, 1, 1, 1], [0, 0, 0, 0, 0, 0, 0, 30]] {
-            let tie = Packed::new(Neighbour { other: 1, link: EdgePair { made: Made::by_turn(ring), received: 62 } });
+            let tie = Packed::new(Neighbour { other: 1, edges: EdgePair { made: Made::by_turn(ring), received: 62 } });
             assert!(!tie.has_clipped_calls() && !tie.has_clipped_times());
         }
     }
 
     fn check(ties: &Adjacency, model: &BTreeMap<(Slot, Slot), EdgePair>) {
-        let all = (0..SLOTS).flat_map(|slot| ties.iter(slot).map(move |tie| ((slot, tie.other), tie.link)));
+        let all = (0..SLOTS).flat_map(|slot| ties.iter(slot).map(move |tie| ((slot, tie.other), tie.edges)));
         assert_eq!(&all.collect::<BTreeMap<_, _>>(), model);
         for slot in 0..SLOTS {
-            assert!(ties.slice(slot).calls().eq(ties.iter(slot).map(|tie| (tie.other, tie.link.calls()))));
-            assert!(ties.slice(slot).calls().eq(ties.calls(slot)));
+            assert!(ties.slice(slot).iter().eq(ties.iter(slot).map(|tie| (tie.other, tie.edges.weights()))));
+            assert!(ties.slice(slot).iter().eq(ties.calls(slot)));
         }
-        let packed = || model.iter().map(|(&(_, other), &link)| Packed::new(Neighbour { other, link }));
+        let packed = || model.iter().map(|(&(_, other), &edges)| Packed::new(Neighbour { other, edges }));
         assert_eq!(
             ties.heavy.count(SLOTS),
             packed().filter(|tie| tie.has_clipped_calls()).count(),
@@ -194,16 +194,16 @@ mod tests {
         #[test]
         fn every_weight_and_time_is_kept_exactly(
             steps in prop::collection::vec(
-                (prop_oneof![Just(33), 0..SLOTS], prop_oneof![0..300_u32, Just((1 << 27) - 2)], link()),
+                (prop_oneof![Just(33), 0..SLOTS], prop_oneof![0..300_u32, Just((1 << 27) - 2)], edges()),
                 0..2000,
             ),
         ) {
             let (mut ties, mut model) = (Adjacency::default(), BTreeMap::new());
             ties.grow(SLOTS);
-            for (slot, other, link) in steps {
-                prop_assert_eq!(ties.get(slot, other).map(|tie| tie.link), model.remove(&(slot, other)));
-                ties.set(slot, Neighbour { other, link });
-                model.extend((!link.is_empty()).then_some(((slot, other), link)));
+            for (slot, other, edges) in steps {
+                prop_assert_eq!(ties.get(slot, other).map(|tie| tie.edges), model.remove(&(slot, other)));
+                ties.set(slot, Neighbour { other, edges });
+                model.extend((!edges.is_empty()).then_some(((slot, other), edges)));
             }
             check(&ties, &model);
             check(&Adjacency::build(SLOTS, |slot, list| list.extend(ties.iter(slot))), &model);
@@ -212,7 +212,7 @@ mod tests {
             ties.replace(33, &[]);
             ties.replace(1, &moved);
             model.retain(|&(slot, _), _| slot != 1 && slot != 33);
-            model.extend(moved.iter().map(|tie| ((1, tie.other), tie.link)));
+            model.extend(moved.iter().map(|tie| ((1, tie.other), tie.edges)));
             check(&ties, &model);
         }
     }

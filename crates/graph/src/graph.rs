@@ -31,7 +31,7 @@ pub struct MigratedVertex {
     /// Whether it is known fraud.
     pub is_flagged: bool,
     /// Its neighbours, where they will be once everything has moved.
-    pub ties: Vec<(VertexRef, EdgePair)>,
+    pub neighbours: Vec<(VertexRef, EdgePair)>,
 }
 
 impl Graph {
@@ -78,7 +78,7 @@ impl Graph {
     }
 
     /// The vertex in a slot, as other workers know it.
-    pub fn end(&self, slot: Slot) -> VertexRef {
+    pub fn vertex_ref(&self, slot: Slot) -> VertexRef {
         VertexRef { id: self.id(slot), place: self.place(slot) }
     }
 
@@ -107,7 +107,7 @@ impl Graph {
 
     /// An owned vertex's ties, in no particular order.
     #[inline]
-    pub fn ties(&self, slot: Slot) -> impl Iterator<Item = Neighbour> {
+    pub fn edge_pairs(&self, slot: Slot) -> impl Iterator<Item = Neighbour> {
         self.ties.iter(slot)
     }
 
@@ -145,13 +145,13 @@ impl Graph {
     }
 
     /// The edges between an owned vertex and any other.
-    pub fn link(&self, slot: Slot, other: Slot) -> EdgePair {
-        self.ties.get(slot, other).map(|tie| tie.link).unwrap_or_default()
+    pub fn edge_pair(&self, slot: Slot, other: Slot) -> EdgePair {
+        self.ties.get(slot, other).map(|tie| tie.edges).unwrap_or_default()
     }
 
     /// Their weights alone.
     #[inline]
-    pub fn calls(&self, slot: Slot, other: Slot) -> Weights {
+    pub fn weights(&self, slot: Slot, other: Slot) -> Weights {
         self.ties.calls_with(slot, other).unwrap_or_default()
     }
 
@@ -176,14 +176,14 @@ impl Graph {
     /// The edge from an owned vertex along one of its ties, if there is one in that direction. Its time is rounded
     /// down: to the minute, or with a window to the earliest time at which the latest call would have had the same end.
     pub fn edge(&self, slot: Slot, tie: Neighbour) -> Option<Edge> {
-        let (src, made) = (self.id(slot), tie.link.made);
+        let (src, made) = (self.id(slot), tie.edges.made);
         self.clock.latest(src, made).map(|time| Edge { src, dst: self.id(tie.other), weight: made.weight(), time })
     }
 
     /// An owned vertex, packed for another worker.
-    pub fn parcel(&self, slot: Slot) -> MigratedVertex {
-        let ties = self.ties(slot).map(|tie| (self.end(tie.other), tie.link)).collect();
-        MigratedVertex { vertex: self.end(slot), is_flagged: self.is_flagged(slot), ties }
+    pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
+        let ties = self.edge_pairs(slot).map(|tie| (self.vertex_ref(tie.other), tie.edges)).collect();
+        MigratedVertex { vertex: self.vertex_ref(slot), is_flagged: self.is_flagged(slot), neighbours: ties }
     }
 
     /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
@@ -200,7 +200,7 @@ impl Graph {
             *place = Place::new(new_owner(self.index.id(slot), place.owner()), false);
         }
         for slot in self.owned().filter(|&slot| Some(self.place(slot).owner()) != heir).collect::<Vec<_>>() {
-            evict(self.parcel(slot));
+            evict(self.pack_vertex(slot));
             self.disown(slot);
         }
     }
@@ -218,8 +218,8 @@ impl Graph {
         slot
     }
 
-    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, link: EdgePair) {
-        self.ties.set(slot, Neighbour { other, link });
+    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, edges: EdgePair) {
+        self.ties.set(slot, Neighbour { other, edges });
     }
 
     pub(crate) fn disown(&mut self, slot: Slot) {
@@ -241,13 +241,13 @@ impl Graph {
         let order = old_slots.clone();
         let mut sources = self.prefetching(&order, |_| {});
         let ties = Adjacency::build(owned_count as Slot, |_, ties| {
-            sources.next().into_iter().flat_map(|source| self.ties(source)).for_each(|tie| {
+            sources.next().into_iter().flat_map(|source| self.edge_pairs(source)).for_each(|tie| {
                 let other = &mut new_slots[tie.other as usize];
                 if *other == UNSEEN {
                     *other = old_slots.len() as Slot;
                     old_slots.push(tie.other);
                 }
-                ties.push(Neighbour { other: *other, link: tie.link });
+                ties.push(Neighbour { other: *other, edges: tie.edges });
             });
         });
         drop(sources);

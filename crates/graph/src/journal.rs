@@ -86,9 +86,9 @@ impl Graph {
 
     fn redo(&mut self, entry: Entry) {
         let slot = match entry {
-            Entry::EdgePair(vertex, other, link) => {
+            Entry::EdgePair(vertex, other, edges) => {
                 let (slot, other) = (self.admit(vertex), self.admit(other));
-                self.set_link(slot, other, link);
+                self.set_link(slot, other, edges);
                 slot
             }
             Entry::Flag(vertex, is_flagged) => {

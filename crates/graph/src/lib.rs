@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod adjacency;
+mod base;
 mod clock;
 mod column;
 mod counts;
@@ -23,7 +24,6 @@ mod partition;
 mod parts;
 mod prefetch;
 mod slot_set;
-mod snapshot;
 mod turns;
 
 pub use adjacency::NeighbourSlice;
@@ -33,7 +33,7 @@ pub use graph::{Graph, MigratedVertex};
 pub use index::IdIndex;
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
-pub use partition::{Changes, Compacted, Partition, Remainder, VertexRef, WeightChange};
+pub use partition::{Changes, Compacted, EdgeExpiry, Partition, VertexRef, WeightChange};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 

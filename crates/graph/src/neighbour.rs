@@ -44,14 +44,14 @@ pub struct EdgePair {
 impl EdgePair {
     /// Their weights.
     #[inline]
-    pub fn calls(self) -> Weights {
+    pub fn weights(self) -> Weights {
         Weights { made: self.made.weight(), received: self.received }
     }
 
     /// Whether both edges are gone.
     #[inline]
     pub fn is_empty(self) -> bool {
-        self.calls() == Weights::default()
+        self.weights() == Weights::default()
     }
 }
 
@@ -61,5 +61,5 @@ pub struct Neighbour {
     /// The neighbour, owned or mirrored.
     pub other: Slot,
     /// The edges between the two.
-    pub link: EdgePair,
+    pub edges: EdgePair,
 }

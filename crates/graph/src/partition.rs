@@ -13,7 +13,7 @@ use tidewater_model::{Edge, Rank, VertexId, Window};
 pub use self::changes::{Changes, WeightChange};
 pub use self::compaction::Compacted;
 use self::compaction::{Missed, PendingChanges};
-pub use self::expiry::Remainder;
+pub use self::expiry::EdgeExpiry;
 use crate::clock::Made;
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -39,7 +39,7 @@ pub struct Partition {
     turns: Option<Turns>,
     counts: Counts,
     changes: Changes,
-    /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::tidy`].
+    /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::commit`].
     neglected: SlotSet,
     journal: Journal,
     /// The load at the last compaction, and that of the vertices that have arrived since.
@@ -101,7 +101,7 @@ impl Partition {
         self.counts
     }
 
-    /// What has happened since the last [`Partition::tidy`].
+    /// What has happened since the last [`Partition::commit`].
     pub fn changes(&self) -> &Changes {
         &self.changes
     }
@@ -118,17 +118,17 @@ impl Partition {
 
     /// The owned vertices that are tied to a mirror.
     #[inline]
-    pub fn watchers(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
+    pub fn mirror_neighbours(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
         self.watchers.iter(mirror).copied()
     }
 
     /// Calls `visit` with the position of each of some mirrors, and each of its watchers.
-    pub fn for_each_watcher(&self, mirrors: &[Slot], mut visit: impl FnMut(usize, Slot)) {
+    pub fn for_each_mirror_neighbour(&self, mirrors: &[Slot], mut visit: impl FnMut(usize, Slot)) {
         for (batch, first) in mirrors.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)) {
             batch.iter().for_each(|&mirror| self.watchers.prefetch_page(mirror));
             batch.iter().for_each(|&mirror| self.watchers.prefetch_items(mirror));
             for (&mirror, position) in batch.iter().zip(first..) {
-                self.watchers(mirror).for_each(|watcher| visit(position, watcher));
+                self.mirror_neighbours(mirror).for_each(|watcher| visit(position, watcher));
             }
         }
     }
@@ -168,7 +168,7 @@ impl Partition {
 
     /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
-        self.watchers(slot).for_each(&mut visit);
+        self.mirror_neighbours(slot).for_each(&mut visit);
         self.neighbours(slot).map(|(other, _)| other).filter(|&other| self.owns(other)).for_each(visit);
     }
 
@@ -176,7 +176,7 @@ impl Partition {
     pub fn regard_all_as_created(&mut self) {
         self.changes.touched.extend(self.graph.owned());
         self.changes.created.extend(self.graph.owned());
-        self.changes.ties = Vec::new();
+        self.changes.weights = Vec::new();
         self.changes.is_everything = true;
     }
 
@@ -214,13 +214,13 @@ impl Partition {
     pub fn set_place(&mut self, slot: Slot, place: Place) {
         self.highest_owner = self.highest_owner.max(place.owner());
         self.graph.places[slot as usize] = place;
-        self.journal.record(|| Entry::Place(self.graph.end(slot)));
-        self.note_for_copy(|graph| Missed::Place(graph.end(slot)));
+        self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));
+        self.note_for_copy(|graph| Missed::Place(graph.vertex_ref(slot)));
     }
 
     /// Frees the vertices that no longer exist and the mirrors that nothing watches, and forgets the changes.
     /// Returns the touched vertices that remain.
-    pub fn tidy(&mut self) -> Vec<Slot> {
+    pub fn commit(&mut self) -> Vec<Slot> {
         let mut touched = self.changes.touched.take_sorted();
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
             self.count_vertex(Sign::REMOVE, slot);
@@ -232,7 +232,7 @@ impl Partition {
         self.graph.index.remove_all(&unwatched);
         self.changes.created.take_sorted();
         self.changes.reflagged = Vec::new();
-        self.changes.ties = Vec::new();
+        self.changes.weights = Vec::new();
         self.changes.is_everything = false;
         self.note_for_copy(|_| Missed::Tidying);
         touched
@@ -282,22 +282,22 @@ impl Partition {
     #[inline]
     fn edit_edge(&mut self, src: Slot, dst: Slot, at_caller: impl Fn(Made) -> Made, at_callee: impl Fn(u32) -> u32) {
         if self.owns(src) {
-            self.edit_link(src, dst, |link| EdgePair { made: at_caller(link.made), ..link });
+            self.edit_link(src, dst, |edges| EdgePair { made: at_caller(edges.made), ..edges });
         }
         if self.owns(dst) {
-            self.edit_link(dst, src, |link| EdgePair { received: at_callee(link.received), ..link });
+            self.edit_link(dst, src, |edges| EdgePair { received: at_callee(edges.received), ..edges });
         }
     }
 
     /// Returns the link as it was.
     fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(EdgePair) -> EdgePair) -> EdgePair {
-        let before = self.link(slot, other);
+        let before = self.edge_pair(slot, other);
         let after = edit(before);
         if after == before {
             return before;
         }
-        let (vertex, neighbour, is_cut) = (self.end(slot), self.end(other), !self.owns(other));
-        let change = WeightChange { slot, other, before: before.calls(), after: after.calls() };
+        let (vertex, neighbour, is_cut) = (self.vertex_ref(slot), self.vertex_ref(other), !self.owns(other));
+        let change = WeightChange { slot, other, before: before.weights(), after: after.weights() };
         self.graph.set_link(slot, other, after);
         self.counts.count_calls(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
         self.counts.count_calls(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
@@ -311,7 +311,7 @@ impl Partition {
         }
         self.changes.touched.insert(slot);
         if !self.changes.is_everything {
-            self.changes.ties.push(change);
+            self.changes.weights.push(change);
         }
         before
     }
@@ -340,6 +340,6 @@ fn find_watchers(graph: &Graph) -> Lists<Slot> {
 fn for_each_cut_tie(graph: &Graph, mut visit: impl FnMut(Slot, usize)) {
     for slot in graph.owned() {
         let ties = graph.neighbour_slice(slot);
-        ties.calls().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
+        ties.iter().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
     }
 }

@@ -32,7 +32,7 @@ impl LocalGraph for Partition {
 
     #[inline]
     fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
-        self.neighbour_slice(slot).calls().for_each(|(other, calls)| visit(other, calls.edges()));
+        self.neighbour_slice(slot).iter().for_each(|(other, calls)| visit(other, calls.edges()));
     }
 
     fn prefetching(&self, slots: &[Slot]) -> impl Iterator<Item = Slot> {

@@ -18,7 +18,7 @@ pub const BUGS: &[Bug] = &[
         name: "A vertex is shipped twice",
         file: "crates/engine/src/worker/migrate.rs",
         find: "self.partition.depart(slot);",
-        replace: "parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot)); \
+        replace: "parcels.write(self.partition.place(slot).owner(), &self.partition.pack_vertex(slot)); \
                   self.partition.depart(slot);",
     },
     Bug {
@@ -110,7 +110,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A checkpoint forgets that a vertex moved",
         file: "crates/graph/src/partition.rs",
-        find: "self.journal.record(|| Entry::Place(self.graph.end(slot)));",
+        find: "self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));",
         replace: "",
     },
     Bug {

@@ -71,7 +71,7 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         assert!(!self.is_deaf, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
-        self.ties.calls().map(|(other, calls)| (calls, self.values[other as usize]))
+        self.ties.iter().map(|(other, calls)| (calls, self.values[other as usize]))
     }
 
     #[inline]

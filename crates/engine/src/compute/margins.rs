@@ -13,12 +13,13 @@ impl<P: Program> Incremental<P> {
     /// Nudges the vertices that are tied to mirrors whose values have changed, given the old values.
     pub(super) fn nudge_watchers(&mut self, round: usize, mirrors: &[Slot], olds: &[P::Value], partition: &Partition) {
         let (mut watchers, mut causes) = (Vec::new(), Vec::new());
-        partition.for_each_watcher(mirrors, |index, watcher| {
+        partition.for_each_mirror_neighbour(mirrors, |index, watcher| {
             watchers.push(watcher);
             causes.push(index);
         });
         for (watcher, cause) in partition.prefetching(&watchers, |_| {}).zip(causes) {
-            let (calls, new) = (partition.calls(watcher, mirrors[cause]), self.values[round][mirrors[cause] as usize]);
+            let (calls, new) =
+                (partition.weights(watcher, mirrors[cause]), self.values[round][mirrors[cause] as usize]);
             self.work.nudges.push((watcher, NeighbourChange { before: (calls, olds[cause]), after: (calls, new) }));
         }
     }

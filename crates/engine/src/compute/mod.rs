@@ -200,7 +200,8 @@ impl<P: Program> Computation for Incremental<P> {
             self.work.audiences = None;
             // An introduction replaces a mirror's starting value unnoticed, and a tie that is gone led to the old one.
             self.work.due.extend(self.work.ties.iter().map(|change| change.slot));
-            let watchers = |&hub: &Slot| partition.watchers(hub).map(move |slot| (slot, partition.place(hub).owner()));
+            let watchers =
+                |&hub: &Slot| partition.mirror_neighbours(hub).map(move |slot| (slot, partition.place(hub).owner()));
             let wanted: Vec<(Slot, Rank)> = former_hubs.iter().flat_map(watchers).collect();
             outbox.post(Channel::Introductions(self.number), self.write_all_rounds(wanted, partition));
         }

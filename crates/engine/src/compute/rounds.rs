@@ -17,7 +17,7 @@ impl<P: Program> Incremental<P> {
         let (changes, work) = (partition.changes(), &mut self.work);
         let mut strangers: Vec<(Slot, Rank)> = Vec::new();
         work.due.extend(changes.created.as_slice().iter().chain(&changes.reflagged).copied());
-        for change in &changes.ties {
+        for change in &changes.weights {
             let (is_new, is_gone) = (change.before == Weights::default(), change.after == Weights::default());
             let is_visible = is_new || is_gone || self.program.distinguishes(change.before, change.after);
             if !partition.exists(change.slot) {

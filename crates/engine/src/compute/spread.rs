@@ -117,7 +117,7 @@ impl<P: Program> Incremental<P> {
     /// `last_told` has, for each worker, the last vertex for which it was visited.
     #[inline]
     fn for_each_listener(slot: Slot, partition: &Partition, last_told: &mut [Slot], mut visit: impl FnMut(Listener)) {
-        for (other, calls) in partition.neighbour_slice(slot).calls() {
+        for (other, calls) in partition.neighbour_slice(slot).iter() {
             let place = partition.place(other);
             let owner: Rank = place.owner();
             if !Self::listens(place) {
@@ -155,7 +155,7 @@ impl<P: Program> Incremental<P> {
         if P::HUBS != Hubs::Tallied {
             return;
         }
-        for change in &changes.ties {
+        for change in &changes.weights {
             if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
                 let value = values[change.slot as usize];
                 let vote =

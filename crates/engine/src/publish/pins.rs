@@ -242,7 +242,7 @@ impl Pinned {
 
     fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {
         self.graph.index().slots_from(first).flat_map(move |slot| {
-            let ties = self.graph.ties(slot).enumerate().skip(if slot == first { skipped } else { 0 });
+            let ties = self.graph.edge_pairs(slot).enumerate().skip(if slot == first { skipped } else { 0 });
             ties.filter_map(move |(number, tie)| Some((Cursor(slot, number), self.graph.edge(slot, tie)?)))
         })
     }
@@ -269,11 +269,11 @@ impl Pinned {
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
         let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
         let contact = |(id, other)| {
-            let link = self.graph.link(slot, other);
+            let link = self.graph.edge_pair(slot, other);
             Contact {
                 id,
-                calls: link.calls(),
-                last_called: self.graph.edge(slot, Neighbour { other, link }).map(|it| it.time),
+                calls: link.weights(),
+                last_called: self.graph.edge(slot, Neighbour { other, edges: link }).map(|it| it.time),
             }
         };
         let mut contacts = Vec::new();
@@ -286,7 +286,7 @@ impl Pinned {
 
     fn last_call(&self, caller: VertexId, callee: VertexId) -> Option<Time> {
         let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
-        Some(self.graph.edge(slot, Neighbour { other, link: self.graph.link(slot, other) })?.time)
+        Some(self.graph.edge(slot, Neighbour { other, edges: self.graph.edge_pair(slot, other) })?.time)
     }
 }
 

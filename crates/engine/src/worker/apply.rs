@@ -7,7 +7,7 @@
 //! Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
 //! there first, and the wave's updates are applied afterwards.
 
-use tidewater_graph::{Place, Remainder, VertexRef};
+use tidewater_graph::{EdgeExpiry, Place, VertexRef};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Omission};
@@ -53,7 +53,7 @@ impl Run {
             self.partition.advance(wave.times, |owner, remainder| remainders.write(owner, &remainder));
             outbox.post(Channel::Remainders, remainders);
             inbox = self.exchange.exchange(outbox).await?;
-            self.accept_remainders(&inbox)?;
+            self.apply_expirys(&inbox)?;
             self.change_partition(inbox)?;
 
             if let Some(plan) = wave.plan {
@@ -134,11 +134,11 @@ impl Run {
         }
     }
 
-    fn accept_remainders(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for batch in inbox.batches::<Remainder>(Channel::Remainders) {
+    fn apply_expirys(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        for batch in inbox.batches::<EdgeExpiry>(Channel::Remainders) {
             let (_, batch) = batch?;
             self.partition.prefetch_for_change(batch.iter().flat_map(|edge| [edge.src, edge.dst]));
-            if !batch.into_iter().all(|remainder| self.partition.accept_remainder(remainder)) {
+            if !batch.into_iter().all(|remainder| self.partition.apply_expiry(remainder)) {
                 return Err(EpochError::Inconsistent("calls ended that their callee never had"));
             }
         }

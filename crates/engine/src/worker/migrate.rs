@@ -105,7 +105,7 @@ impl Run {
         for batch in departing.chunks(PREFETCH_VERTICES) {
             self.partition.prefetch_for_departure(batch);
             for &slot in batch {
-                parcels.write(self.partition.place(slot).owner(), &self.partition.parcel(slot));
+                parcels.write(self.partition.place(slot).owner(), &self.partition.pack_vertex(slot));
                 self.partition.depart(slot);
             }
         }
@@ -117,7 +117,7 @@ impl Run {
         self.stirred.extend(&self.arrived);
         self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;
         // Mirrors that only the departed needed must go now: their workers no longer send them anything.
-        self.partition.tidy();
+        self.partition.commit();
         Ok(())
     }
 }

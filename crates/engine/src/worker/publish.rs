@@ -43,7 +43,7 @@ impl Run {
 
     /// Frees what this superstep's updates left unused, and tells the policy where to look.
     pub(super) fn tidy(&mut self) {
-        let mut changed = self.partition.tidy();
+        let mut changed = self.partition.commit();
         changed.extend(std::mem::take(&mut self.stirred).into_iter().filter(|&slot| self.partition.owns(slot)));
         self.policy.notice(&self.partition, &changed);
     }

@@ -48,7 +48,7 @@ impl Run {
         let (partition, leader, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut timer).await?;
 
         let mut directory = Directory::new(epoch, rank);
-        let owned = Directory::announce(partition.owned().map(|slot| partition.end(slot)), epoch.homes());
+        let owned = Directory::announce(partition.owned().map(|slot| partition.vertex_ref(slot)), epoch.homes());
         directory.absorb(Channel::Places, &exchange.exchange(Outbox::of(Channel::Places, owned)).await?)?;
         timer.end("directory");
         timer.log_loading(partition.counts().vertices);

@@ -36,18 +36,18 @@ pub(super) struct Packed(u64);
 
 impl Packed {
     #[inline]
-    pub(super) fn new(Neighbour { other, link }: Neighbour) -> Self {
-        let when = match link.made {
+    pub(super) fn new(Neighbour { other, edges }: Neighbour) -> Self {
+        let when = match edges.made {
             Made::Total { minute, .. } => (minute < BY_TURN).then_some(minute),
             Made::ByTurn(ring) => pack_ring(ring),
         };
-        let weights = RECEIVED.put(link.received) | MADE.put(link.made.weight());
+        let weights = RECEIVED.put(edges.received) | MADE.put(edges.made.weight());
         Self(weights | OTHER.put(other) | WHEN.put(when.unwrap_or(WHEN.max())))
     }
 
     /// The calls, unless they are clipped.
     #[inline]
-    pub(super) fn calls(self) -> Option<Weights> {
+    pub(super) fn weights(self) -> Option<Weights> {
         let (made, received) = (MADE.get(self.0), RECEIVED.get(self.0));
         (made < MADE.max() && received < RECEIVED.max()).then_some(Weights { made, received })
     }
@@ -64,7 +64,7 @@ impl Packed {
 
     #[inline]
     pub(super) fn has_clipped_calls(self) -> bool {
-        self.calls().is_none()
+        self.weights().is_none()
     }
 
     #[inline]

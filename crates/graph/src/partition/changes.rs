@@ -24,7 +24,7 @@ pub struct Changes {
     /// Those whose flag changed.
     pub reflagged: Vec<Slot>,
     /// Every change of calls, in order, unless everything counts as created.
-    pub ties: Vec<WeightChange>,
+    pub weights: Vec<WeightChange>,
     pub(super) is_everything: bool,
 }
 

@@ -110,9 +110,9 @@ impl Missed {
 impl Compacted {
     fn follow(&mut self, change: Missed) {
         match change {
-            Missed::EdgePair(vertex, neighbour, link) => {
+            Missed::EdgePair(vertex, neighbour, edges) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
-                self.copy.edit_link(slot, other, |_| link);
+                self.copy.edit_link(slot, other, |_| edges);
             }
             Missed::Flag(vertex, is_flagged) => {
                 self.admit(vertex);
@@ -121,7 +121,7 @@ impl Compacted {
             Missed::Place(VertexRef { id, place }) => {
                 self.copy.index.slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
             }
-            Missed::Tidying => drop(self.copy.tidy()),
+            Missed::Tidying => drop(self.copy.commit()),
         }
     }
 
@@ -147,7 +147,7 @@ mod tests {
     fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
         let end = |id: VertexId| {
             let unknown = VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
-            partition.index.slot(id).map_or(unknown, |slot| partition.end(slot))
+            partition.index.slot(id).map_or(unknown, |slot| partition.vertex_ref(slot))
         };
         let (src, dst) = (end(src), end(dst));
         match (kind, partition.index.slot(src.id)) {
@@ -157,7 +157,7 @@ mod tests {
             }
             (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
             (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
-            (3, _) => drop(partition.tidy()),
+            (3, _) => drop(partition.commit()),
             (4, _) => partition.advance(partition.clock.now..partition.clock.now + 1, |_, _| {}),
             _ => partition.remove_edge(src, dst),
         }
@@ -165,12 +165,12 @@ mod tests {
 
     /// All that is known of the vertex in a slot, in terms of ids.
     fn describe(partition: &Partition, slot: Slot) -> impl PartialEq + std::fmt::Debug + use<> {
-        let describe_tie = |tie: Neighbour| (partition.id(tie.other), (tie.link, partition.edge(slot, tie)));
-        let ties: BTreeMap<_, _> = partition.ties(slot).map(describe_tie).collect();
+        let describe_tie = |tie: Neighbour| (partition.id(tie.other), (tie.edges, partition.edge(slot, tie)));
+        let ties: BTreeMap<_, _> = partition.edge_pairs(slot).map(describe_tie).collect();
         let has_turns = partition.turns.iter().flat_map(|turns| turns.due(0..100)).any(|due| due == slot);
-        let mut watchers: Vec<_> = partition.watchers(slot).map(|watcher| partition.id(watcher)).collect();
+        let mut watchers: Vec<_> = partition.mirror_neighbours(slot).map(|watcher| partition.id(watcher)).collect();
         watchers.sort_unstable();
-        (partition.end(slot), partition.owns(slot), partition.is_flagged(slot), has_turns, ties, watchers)
+        (partition.vertex_ref(slot), partition.owns(slot), partition.is_flagged(slot), has_turns, ties, watchers)
     }
 
     proptest! {
@@ -180,7 +180,7 @@ mod tests {
         ) {
             let mut partition = Partition::new(Graph::new(0), Some(Window::new(20)));
             changes[..100].iter().for_each(|&step| change(&mut partition, step));
-            partition.tidy();
+            partition.commit();
             let work = partition.begin_compaction();
             changes[100..200].iter().for_each(|&step| change(&mut partition, step));
             let mut copy = work();
@@ -188,7 +188,7 @@ mod tests {
                 change(&mut partition, step);
                 partition.update_copy(&mut copy, 1);
             }
-            partition.tidy();
+            partition.commit();
             let (old, old_slots) = partition.adopt(copy).unwrap();
             for slot in partition.index.slots_from(0) {
                 prop_assert_eq!(describe(&partition, slot), describe(&old, old_slots[slot as usize]));

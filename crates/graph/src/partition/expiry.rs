@@ -11,7 +11,7 @@ use crate::{EdgePair, Neighbour, PREFETCH_BATCH, Slot};
 /// What is left of an edge, some of whose calls have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Remainder {
+pub struct EdgeExpiry {
     pub src: VertexId,
     pub dst: VertexId,
     pub weight: u32,
@@ -19,8 +19,8 @@ pub struct Remainder {
 
 impl Partition {
     /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose turns come.
-    /// What `tell` is given for another worker must reach its [`Partition::accept_remainder`] before any later update.
-    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, Remainder)) {
+    /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
+    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
         self.graph.clock.now = times.end;
         let mut callers = Vec::from_iter(self.turns.iter().flat_map(|turns| turns.due(times.clone())));
         callers.sort_unstable();
@@ -34,11 +34,11 @@ impl Partition {
 
     /// Takes another worker's word for an edge to a vertex here. Returns whether there is such an edge.
     #[must_use]
-    pub fn accept_remainder(&mut self, Remainder { src, dst, weight }: Remainder) -> bool {
+    pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
         let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
-        let is_known = self.link(callee, caller).received > weight;
+        let is_known = self.edge_pair(callee, caller).received > weight;
         if is_known {
-            self.edit_link(callee, caller, |link| EdgePair { received: weight, ..link });
+            self.edit_link(callee, caller, |edges| EdgePair { received: weight, ..edges });
         }
         is_known
     }
@@ -50,10 +50,10 @@ impl Partition {
         // A hub that only receives calls is not scanned.
         for caller in self.prefetching(callers, |_| {}).filter(|&caller| self.out_degree(caller) > 0) {
             let [first, next] = [times.start, times.end].map(|time| window.next_turn(self.id(caller), time.into()));
-            self.ties(caller).for_each(|Neighbour { other, link }| {
-                let made = link.made.after_turns(first..next);
-                if made != link.made {
-                    changed.push((caller, Neighbour { other, link: EdgePair { made, ..link } }));
+            self.edge_pairs(caller).for_each(|Neighbour { other, edges }| {
+                let made = edges.made.after_turns(first..next);
+                if made != edges.made {
+                    changed.push((caller, Neighbour { other, edges: EdgePair { made, ..edges } }));
                 }
             });
         }
@@ -63,16 +63,16 @@ impl Partition {
     fn end_calls(
         &mut self,
         caller: Slot,
-        Neighbour { other: callee, link }: Neighbour,
-        tell: &mut impl FnMut(Rank, Remainder),
+        Neighbour { other: callee, edges }: Neighbour,
+        tell: &mut impl FnMut(Rank, EdgeExpiry),
     ) {
-        let (made, weight) = (link.made, link.made.weight());
+        let (made, weight) = (edges.made, edges.made.weight());
         // The tie's other edge may have changed since it was read.
-        let before = self.edit_link(caller, callee, |link| EdgePair { made, ..link });
+        let before = self.edit_link(caller, callee, |edges| EdgePair { made, ..edges });
         if self.owns(callee) {
-            self.edit_link(callee, caller, |link| EdgePair { received: weight, ..link });
+            self.edit_link(callee, caller, |edges| EdgePair { received: weight, ..edges });
         } else if weight < before.made.weight() {
-            tell(self.place(callee).owner(), Remainder { src: self.id(caller), dst: self.id(callee), weight });
+            tell(self.place(callee).owner(), EdgeExpiry { src: self.id(caller), dst: self.id(callee), weight });
         }
     }
 }
@@ -94,7 +94,7 @@ mod tests {
     fn advance(partitions: &mut [Partition; 2], times: Range<Time>) {
         let mut told = Vec::new();
         partitions.iter_mut().for_each(|it| it.advance(times.clone(), |rank, remainder| told.push((rank, remainder))));
-        told.into_iter().for_each(|(rank, remainder)| assert!(partitions[rank].accept_remainder(remainder)));
+        told.into_iter().for_each(|(rank, remainder)| assert!(partitions[rank].apply_expiry(remainder)));
     }
 
     /// The graph of the calls that count, each with the earliest time that has the same end.
@@ -136,13 +136,13 @@ mod tests {
                         0 => partition.remove_edge(end(src), end(dst)),
                         _ => partition.add_calls(call, end(src).place, end(dst).place),
                     }
-                    partition.tidy();
+                    partition.commit();
                 }
                 calls.push(call);
                 calls.retain(|call| weight > 0 || (call.src, call.dst) != (src, dst));
 
                 let edges_of = |it: &Partition| -> Vec<Edge> {
-                    it.owned().flat_map(|slot| it.ties(slot).filter_map(move |tie| it.edge(slot, tie))).collect()
+                    it.owned().flat_map(|slot| it.edge_pairs(slot).filter_map(move |tie| it.edge(slot, tie))).collect()
                 };
                 let mut edges = Vec::from_iter(partitions.iter().flat_map(edges_of));
                 edges.sort_unstable();

@@ -6,7 +6,7 @@ use crate::journal::Entry;
 use crate::{MigratedVertex, Neighbour, PREFETCH_BATCH, Slot};
 
 impl Partition {
-    /// Prepares for [`Graph::parcel`](crate::Graph::parcel) and [`Partition::depart`].
+    /// Prepares for [`Graph::pack_vertex`](crate::Graph::pack_vertex) and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
         let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
@@ -21,7 +21,7 @@ impl Partition {
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
     pub fn depart(&mut self, slot: Slot) {
         assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
-        let ties: Vec<Neighbour> = self.ties(slot).collect();
+        let ties: Vec<Neighbour> = self.edge_pairs(slot).collect();
         self.count_moving_vertex(Sign::REMOVE, slot, &ties);
         let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
         self.watchers.replace(slot, &local);
@@ -35,7 +35,8 @@ impl Partition {
 
     /// Prepares for [`Partition::arrive`].
     pub fn prefetch_for_arrival(&self, parcels: &[MigratedVertex]) {
-        let ends = parcels.iter().flat_map(|parcel| parcel.ties.iter().map(|(end, _)| end).chain([&parcel.vertex]));
+        let ends =
+            parcels.iter().flat_map(|parcel| parcel.neighbours.iter().map(|(end, _)| end).chain([&parcel.vertex]));
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
         self.index.prefetch(ends.map(|end| end.id), |slot| {
             self.prefetch_place(slot);
@@ -52,14 +53,14 @@ impl Partition {
         if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
             return None;
         }
-        let mut ties = Vec::with_capacity(parcel.ties.len());
-        for &(neighbour, link) in &parcel.ties {
+        let mut ties = Vec::with_capacity(parcel.neighbours.len());
+        for &(neighbour, edges) in &parcel.neighbours {
             let other = self.admit_as_mirror(neighbour);
             if !self.owns(other) {
                 self.watchers.set(other, slot, Some(slot));
             }
-            self.journal.record(|| Entry::EdgePair(parcel.vertex, neighbour, link));
-            ties.push(Neighbour { other, link });
+            self.journal.record(|| Entry::EdgePair(parcel.vertex, neighbour, edges));
+            ties.push(Neighbour { other, edges });
         }
         if parcel.is_flagged {
             self.graph.flagged.insert(slot as usize);
@@ -77,7 +78,7 @@ impl Partition {
         let id = self.id(slot);
         self.count_vertex(sign, slot);
         for tie in ties {
-            let (is_local, calls) = (self.owns(tie.other), tie.link.calls());
+            let (is_local, calls) = (self.owns(tie.other), tie.edges.weights());
             self.counts.count_calls(sign, id, self.graph.id(tie.other), calls, !is_local);
             // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
             sign.apply(&mut self.counts.edges_cut, u64::from(is_local && calls.received > 0).wrapping_neg());

@@ -51,7 +51,7 @@ impl Graph {
                     list.sort_unstable_by_key(|tie| (is_written(tie), tie.other.wrapping_sub(slot)));
                     let unwritten = &list[..list.partition_point(|tie| !is_written(tie))];
                     write_ties(&mut writer, slot, unwritten, &dense);
-                    list.iter().for_each(|tie| write_times(&mut writer, tie.link.made));
+                    list.iter().for_each(|tie| write_times(&mut writer, tie.edges.made));
                 }
                 ties.release(slot);
             }
@@ -81,7 +81,7 @@ impl Graph {
             neighbours.append(other_ends.of(slot));
             for (other, Weights { made, received }) in neighbours.drain(..) {
                 match read_times(&mut reader, made) {
-                    Ok(made) => ties.push(Neighbour { other, link: EdgePair { made, received } }),
+                    Ok(made) => ties.push(Neighbour { other, edges: EdgePair { made, received } }),
                     Err(_) => is_sound = false,
                 }
             }
@@ -108,7 +108,7 @@ impl Graph {
             let is_first = |(other, calls): (Slot, Weights)| {
                 calls != Weights::default() && std::mem::replace(&mut last_tied_to[other as usize], slot) != slot
             };
-            !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).calls().all(is_first)
+            !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).iter().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
@@ -131,7 +131,7 @@ fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Neighbour], dense: &[Slot
     writer.put(Column::Degrees, ties.len() as u32);
     let mut previous = dense[slot as usize];
     for tie in ties {
-        let (other, calls) = (dense[tie.other as usize], tie.link.calls());
+        let (other, calls) = (dense[tie.other as usize], tie.edges.weights());
         writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
         writer.put(Column::Weights, calls.made);
         writer.put(Column::Weights, calls.received);
@@ -219,14 +219,14 @@ mod tests {
                     _ => partition.add_calls(Edge { src: src.id, dst: dst.id, weight, time }, src.place, dst.place),
                 }
             }
-            partition.tidy();
+            partition.commit();
             Graph::clone(&partition)
         })
     }
 
     fn contents(graph: &Graph) -> BTreeMap<VertexId, crate::MigratedVertex> {
-        let mut parcels: BTreeMap<_, _> = graph.owned().map(|slot| (graph.id(slot), graph.parcel(slot))).collect();
-        parcels.values_mut().for_each(|parcel| parcel.ties.sort_by_key(|(neighbour, _)| neighbour.id));
+        let mut parcels: BTreeMap<_, _> = graph.owned().map(|slot| (graph.id(slot), graph.pack_vertex(slot))).collect();
+        parcels.values_mut().for_each(|parcel| parcel.neighbours.sort_by_key(|(neighbour, _)| neighbour.id));
         parcels
     }
 
