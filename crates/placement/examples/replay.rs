@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     cluster.effort = options.effort;
     let mut passes = 0;
     while cluster.step() {
-        if options.passes && std::mem::replace(&mut passes, cluster.standings[0].signal.passes) < passes {
+        if options.passes && std::mem::replace(&mut passes, cluster.loads[0].signal.passes) < passes {
             println!(
                 "pass {passes}: cut {:.4} after {} rounds and {} moves",
                 cluster.cut(),
@@ -101,9 +101,9 @@ fn report(title: &str, cluster: &mut Cluster) {
          {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",
         cluster.cut(),
         cluster.imbalance(),
-        cluster.standings.iter().map(|standing| standing.mirrors).max().unwrap_or(0),
+        cluster.loads.iter().map(|standing| standing.mirrors).max().unwrap_or(0),
         moves as f64 / cluster.vertices() as f64,
         cluster.rounds,
-        cluster.standings[0].signal.passes,
+        cluster.loads[0].signal.passes,
     );
 }

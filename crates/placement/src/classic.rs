@@ -8,7 +8,7 @@ use crate::dice::Dice;
 use crate::quota::grant_within;
 use crate::tally::Tally;
 use crate::worklist::Worklist;
-use crate::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing};
+use crate::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot};
 
 /// A worker's capacity, over the mean load.
 const CAPACITY: f64 = 1.05;
@@ -58,12 +58,18 @@ impl Classic {
         }
     }
 
-    fn destination(&mut self, graph: &impl LocalGraph, slot: Slot, round: Round<'_>, capacity: f64) -> Option<Rank> {
-        self.edges_to.count_edges(graph, slot, round.standings.len());
+    fn destination(
+        &mut self,
+        graph: &impl LocalGraph,
+        slot: Slot,
+        round: MigrationStep<'_>,
+        capacity: f64,
+    ) -> Option<Rank> {
+        self.edges_to.count_edges(graph, slot, round.loads.len());
         let degree = graph.load(slot).saturating_sub(1).max(1) as f64;
         let appeal = |rank: Rank| match self.rule {
             Rule::Xdgp => f64::from(self.edges_to.get(rank)),
-            Rule::Spinner => f64::from(self.edges_to.get(rank)) / degree - round.standings[rank].load as f64 / capacity,
+            Rule::Spinner => f64::from(self.edges_to.get(rank)) / degree - round.loads[rank].load as f64 / capacity,
         };
         let candidates = self.edges_to.iter().map(|(rank, _)| rank);
         let best = candidates.max_by(|&left, &right| appeal(left).total_cmp(&appeal(right)))?;
@@ -71,8 +77,8 @@ impl Classic {
     }
 }
 
-fn capacity(standings: &[Standing]) -> f64 {
-    CAPACITY * Standing::total(standings, |standing| standing.load) as f64 / standings.len() as f64
+fn capacity(loads: &[LoadReport]) -> f64 {
+    CAPACITY * LoadReport::total(loads, |standing| standing.load) as f64 / loads.len() as f64
 }
 
 impl<Graph: LocalGraph> Policy<Graph> for Classic {
@@ -92,10 +98,10 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         Signal { figures: [self.pending.len() as u64, 0, 0], passes: self.passes }
     }
 
-    fn wants_round(&mut self, standings: &[Standing]) -> bool {
-        let total = |figure| Standing::total(standings, figure);
+    fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
+        let total = |figure| LoadReport::total(loads, figure);
         let (load, edges) = (total(|standing| standing.load), total(|standing| standing.edges));
-        if standings.len() < 2 || edges == 0 {
+        if loads.len() < 2 || edges == 0 {
             return false;
         }
         let cut = total(|standing| standing.cut_edges) as f64 / edges as f64;
@@ -108,8 +114,8 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         self.rounds_without_gain < PATIENCE_ROUNDS && total(|standing| standing.signal.figures[0]) > 0
     }
 
-    fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer> {
-        let capacity = capacity(round.standings);
+    fn offer(&mut self, graph: &Graph, round: MigrationStep<'_>) -> Vec<Offer> {
+        let capacity = capacity(round.loads);
         let (mut ties, mut allowance) = (0, round.load_allowance);
         let mut offers = Vec::new();
         if self.pass_left == 0 {
@@ -140,7 +146,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Classic {
         offers
     }
 
-    fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool> {
-        grant_within(requests, (capacity(round.standings) as u64).saturating_sub(round.standings[round.rank].load))
+    fn grant(&mut self, requests: &[Request], round: MigrationStep<'_>) -> Vec<bool> {
+        grant_within(requests, (capacity(round.loads) as u64).saturating_sub(round.loads[round.rank].load))
     }
 }

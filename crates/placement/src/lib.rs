@@ -16,5 +16,5 @@ mod strategy;
 mod tally;
 mod worklist;
 
-pub use policy::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing, Still};
+pub use policy::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot, Stationary};
 pub use strategy::{Strategy, UnknownStrategy};

@@ -31,7 +31,7 @@ impl LocalGraph for Partition {
     }
 
     #[inline]
-    fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
+    fn for_each_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
         self.neighbour_slice(slot).iter().for_each(|(other, calls)| visit(other, calls.edges()));
     }
 

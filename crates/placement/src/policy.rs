@@ -17,7 +17,7 @@ pub trait LocalGraph {
     /// An owned vertex's load: 1 plus the edges at it, in and out.
     fn load(&self, slot: Slot) -> u64;
     /// Calls `visit` with each neighbour of an owned vertex, and the number of directed edges between them: 1 or 2.
-    fn for_each_tie(&self, slot: Slot, visit: impl FnMut(Slot, u32));
+    fn for_each_neighbour(&self, slot: Slot, visit: impl FnMut(Slot, u32));
 
     /// Whether worker `rank` may offer the vertex in a slot in the ordinary way: it owns it, and it is no hub.
     #[inline]
@@ -33,7 +33,7 @@ pub trait LocalGraph {
 
 /// What every worker knows about one worker, as of the last superstep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct LoadReport {
     /// The vertices that it owns.
     pub vertices: u64,
     /// The sum of their loads.
@@ -57,20 +57,20 @@ pub struct Signal {
     pub passes: u64,
 }
 
-impl Standing {
+impl LoadReport {
     /// One figure, added up over the cluster.
-    pub(crate) fn total(standings: &[Self], figure: fn(&Self) -> u64) -> u64 {
-        standings.iter().map(figure).sum()
+    pub(crate) fn total(loads: &[Self], figure: fn(&Self) -> u64) -> u64 {
+        loads.iter().map(figure).sum()
     }
 }
 
 /// The circumstances of one round. All but `rank` are the same on every worker.
 #[derive(Clone, Copy, Debug)]
-pub struct Round<'a> {
+pub struct MigrationStep<'a> {
     /// This worker.
     pub rank: Rank,
     /// Every worker, by rank.
-    pub standings: &'a [Standing],
+    pub loads: &'a [LoadReport],
     /// The most load that one worker may offer in this round, if an operator has capped migration.
     pub load_allowance: u64,
     /// How much work to do, where 1 is about a tenth of a second's. Updates wait while a round runs.
@@ -110,36 +110,36 @@ pub trait Policy<Graph: LocalGraph>: Send {
     /// Called when every slot has been given a new number.
     fn forget_slots(&mut self) {}
 
-    /// A few numbers for the other workers' policies, which find them in [`Standing::signal`].
+    /// A few numbers for the other workers' policies, which find them in [`LoadReport::signal`].
     fn signal(&self) -> Signal {
         Signal::default()
     }
 
     /// Called after every superstep: whether a round follows it. The answer must be the same on every worker, so it may
-    /// depend only on the standings, present and past. While it is yes, supersteps go on even with no updates.
-    fn wants_round(&mut self, standings: &[Standing]) -> bool;
+    /// depend only on the loads, present and past. While it is yes, supersteps go on even with no updates.
+    fn wants_step(&mut self, loads: &[LoadReport]) -> bool;
 
     /// This worker's offers. The next superstep waits for this, so long work is spread over several rounds.
-    fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer>;
+    fn offer(&mut self, graph: &Graph, round: MigrationStep<'_>) -> Vec<Offer>;
 
     /// For each request made to this worker, whether it is granted.
-    fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool>;
+    fn grant(&mut self, requests: &[Request], round: MigrationStep<'_>) -> Vec<bool>;
 }
 
 /// Never moves anything.
 #[derive(Clone, Copy, Debug)]
-pub struct Still;
+pub struct Stationary;
 
-impl<Graph: LocalGraph> Policy<Graph> for Still {
-    fn wants_round(&mut self, _: &[Standing]) -> bool {
+impl<Graph: LocalGraph> Policy<Graph> for Stationary {
+    fn wants_step(&mut self, _: &[LoadReport]) -> bool {
         false
     }
 
-    fn offer(&mut self, _: &Graph, _: Round<'_>) -> Vec<Offer> {
+    fn offer(&mut self, _: &Graph, _: MigrationStep<'_>) -> Vec<Offer> {
         Vec::new()
     }
 
-    fn grant(&mut self, requests: &[Request], _: Round<'_>) -> Vec<bool> {
+    fn grant(&mut self, requests: &[Request], _: MigrationStep<'_>) -> Vec<bool> {
         vec![false; requests.len()]
     }
 }

@@ -10,7 +10,7 @@ use tidewater_model::hash::mix_all;
 use crate::adaptive::{Adaptive, Aftercare};
 use crate::classic::{Classic, Rule};
 use crate::dice::Dice;
-use crate::{LocalGraph, Policy, Still};
+use crate::{LocalGraph, Policy, Stationary};
 
 /// A policy, by name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Strategy {
     pub fn policy<Graph: LocalGraph>(self, rank: Rank, seed: u64) -> Box<dyn Policy<Graph>> {
         let dice = Dice::new(mix_all([seed, rank as u64]));
         match self {
-            Self::Hash => Box::new(Still),
+            Self::Hash => Box::new(Stationary),
             Self::Adaptive => Box::new(Adaptive::new(rank, Aftercare::Maintain, dice)),
             Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, dice)),
             Self::Frozen => Box::new(Adaptive::new(rank, Aftercare::Freeze, dice)),

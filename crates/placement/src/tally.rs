@@ -34,7 +34,7 @@ impl Tally {
     /// Starts afresh, with the edges from one vertex to each of so many workers.
     pub(crate) fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
         self.reset(workers);
-        graph.for_each_tie(slot, |neighbour, edges| {
+        graph.for_each_neighbour(slot, |neighbour, edges| {
             if let Some(owner) = graph.owner(neighbour) {
                 self.add(owner, edges);
             }

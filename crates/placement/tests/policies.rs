@@ -13,11 +13,11 @@ type Edges = Vec<(VertexId, VertexId)>;
 fn settle(cluster: &mut Cluster) -> f64 {
     let (mut worst, limit) = (None::<f64>, cluster.rounds + 5_000);
     loop {
-        let wants_round = cluster.step();
+        let wants_step = cluster.step();
         let imbalance = cluster.imbalance();
         worst = worst.map(|worst| worst.max(imbalance)).or((imbalance <= 1.15).then_some(imbalance));
         assert!(cluster.rounds < limit, "it never settles");
-        if !wants_round {
+        if !wants_step {
             return worst.unwrap_or(imbalance);
         }
     }
@@ -81,7 +81,7 @@ fn groups_find_the_towns_that_single_vertices_miss() {
 #[test]
 fn a_seed_replays_exactly() {
     let edges = towns(&[200; 20]);
-    assert_eq!(built(4, &edges).standings, built(4, &edges).standings);
+    assert_eq!(built(4, &edges).loads, built(4, &edges).loads);
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn a_hub_that_outweighs_a_worker_gets_one_to_itself() {
     let edges = (1..20_000).map(|caller| (caller, 0)).collect::<Edges>();
     let mut cluster = Cluster::new(Strategy::Adaptive, 8, 1, &edges);
     settle(&mut cluster);
-    let mut loads: Vec<u64> = cluster.standings.iter().map(|standing| standing.load).collect();
+    let mut loads: Vec<u64> = cluster.loads.iter().map(|standing| standing.load).collect();
     loads.sort_unstable();
     assert!(loads[7] < 20_200 && loads[6] < 8_000, "{loads:?}");
 }
@@ -232,7 +232,7 @@ fn built_among_visitors(effort: f32) -> Cluster {
         }
         assert!(cluster.rounds < 2_000 && cluster.imbalance() <= 1.15);
     }
-    assert!(cluster.standings.iter().all(|standing| standing.load > 1_400_000));
+    assert!(cluster.loads.iter().all(|standing| standing.load > 1_400_000));
     assert!(cluster.cut() < 0.05, "{}", cluster.cut());
     cluster
 }

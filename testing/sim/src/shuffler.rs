@@ -7,7 +7,7 @@ use tidewater_engine::PolicyMaker;
 use tidewater_graph::{Partition, Slot, SlotSet};
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Rank, VertexId};
-use tidewater_placement::{Offer, Policy, Request, Round, Standing};
+use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
 
 use crate::world::Witness;
 
@@ -51,12 +51,12 @@ impl Policy<Partition> for Shuffler {
         self.witness.count("compactions", 1_u64);
     }
 
-    fn wants_round(&mut self, standings: &[Standing]) -> bool {
-        standings.len() > 1 && self.shared_dice.u8(..5) < 3
+    fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
+        loads.len() > 1 && self.shared_dice.u8(..5) < 3
     }
 
-    fn offer(&mut self, graph: &Partition, round: Round<'_>) -> Vec<Offer> {
-        let worker_count = round.standings.len();
+    fn offer(&mut self, graph: &Partition, round: MigrationStep<'_>) -> Vec<Offer> {
+        let worker_count = round.loads.len();
         let percent = [0, 3, 3, 30, 100][self.shared_dice.usize(..5)];
         // Everything piling onto one worker empties the others, which makes them compact their slots.
         let herd = Some(self.shared_dice.usize(..worker_count * 4)).filter(|&to| to < worker_count);
@@ -76,7 +76,7 @@ impl Policy<Partition> for Shuffler {
         offers
     }
 
-    fn grant(&mut self, requests: &[Request], _: Round<'_>) -> Vec<bool> {
+    fn grant(&mut self, requests: &[Request], _: MigrationStep<'_>) -> Vec<bool> {
         requests.iter().map(|_| self.dice.u8(..10) > 0).collect()
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
-use tidewater_placement::Standing;
+use tidewater_placement::LoadReport;
 use tidewater_programs::{Row, Schema};
 
 pub use self::history::{Crossing, Crossings, Threshold};
@@ -64,7 +64,7 @@ pub struct VertexResult {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerReport {
     /// Its share of the graph.
-    pub standing: Standing,
+    pub standing: LoadReport,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
     /// How far that is from its limit, if it has one.
@@ -134,7 +134,7 @@ impl Summary {
         Some(least.saturating_mul((self.workers.len() as u64) << 20))
     }
 
-    fn total(&self, figure: impl Fn(&Standing) -> u64) -> u64 {
+    fn total(&self, figure: impl Fn(&LoadReport) -> u64) -> u64 {
         self.workers.iter().map(|worker| figure(&worker.standing)).sum()
     }
 }

@@ -1,6 +1,6 @@
 //! What every worker reports in each superstep, and the checks that it must pass before anything is shown.
 
-use tidewater_placement::Standing;
+use tidewater_placement::LoadReport;
 
 use super::run::Run;
 use crate::error::EpochError;
@@ -15,7 +15,7 @@ pub(crate) const MEMORY_FULL_PERCENT: u64 = 80;
 impl Run {
     pub(super) fn report(&mut self, outbox: &mut Outbox) {
         let (counts, runtime) = (self.partition.counts(), &self.shared.host.runtime);
-        let standing = Standing {
+        let standing = LoadReport {
             vertices: counts.vertices,
             load: counts.load(),
             edges: counts.edges_out,

@@ -6,7 +6,7 @@
 
 use tidewater_graph::{MigratedVertex, PREFETCH_BATCH, Partition, Place, Slot, VertexRef};
 use tidewater_model::Rank;
-use tidewater_placement::{Offer, Request, Round, Standing};
+use tidewater_placement::{LoadReport, MigrationStep, Offer, Request};
 
 use super::run::Run;
 use crate::Summary;
@@ -25,13 +25,13 @@ impl Run {
         if plan.load_allowance == 0 {
             return Ok(Placing::PutOff);
         }
-        let standings: Vec<Standing> = summary.workers.iter().map(|worker| worker.standing).collect();
+        let standings: Vec<LoadReport> = summary.workers.iter().map(|worker| worker.standing).collect();
         let was_placing = std::mem::take(&mut self.is_placement_undecided) || self.is_placing;
-        self.is_placing = self.policy.wants_round(&standings);
+        self.is_placing = self.policy.wants_step(&standings);
         let mut granted_anywhere = 0;
         if self.is_placing {
             let SuperstepPlan { load_allowance, effort, .. } = *plan;
-            let round = Round { rank: self.partition.rank(), standings: &standings, load_allowance, effort };
+            let round = MigrationStep { rank: self.partition.rank(), loads: &standings, load_allowance, effort };
             let moves;
             (moves, granted_anywhere) = self.negotiate(round).await?;
             if granted_anywhere > 0 {
@@ -44,7 +44,7 @@ impl Run {
     }
 
     /// Returns this worker's granted moves, and how many offers were granted in the whole cluster.
-    async fn negotiate(&mut self, round: Round<'_>) -> Result<(Vec<(Slot, Rank)>, u64), EpochError> {
+    async fn negotiate(&mut self, round: MigrationStep<'_>) -> Result<(Vec<(Slot, Rank)>, u64), EpochError> {
         let offers = self.policy.offer(&self.partition, round);
         let mut requests = SendBuffers::default();
         offers.iter().enumerate().for_each(|(number, offer)| requests.write(offer.to, &(number, offer.request)));

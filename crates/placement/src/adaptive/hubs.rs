@@ -3,20 +3,25 @@
 
 use super::market::Market;
 use super::report::Report;
-use crate::{LocalGraph, Offer, Request, Round, Slot};
+use crate::{LocalGraph, MigrationStep, Offer, Request, Slot};
 
 /// The score that tells a hub from a group.
 const EVICTION: f32 = f32::INFINITY;
 
 /// Offers one of these hubs to the worker that has least of them, if they overload this worker and that would help.
-pub(super) fn evict(graph: &impl LocalGraph, hubs: &mut Vec<Slot>, market: &Market, round: Round<'_>) -> Option<Offer> {
+pub(super) fn evict(
+    graph: &impl LocalGraph,
+    hubs: &mut Vec<Slot>,
+    market: &Market,
+    round: MigrationStep<'_>,
+) -> Option<Offer> {
     hubs.retain(|&slot| graph.owner(slot) == Some(round.rank));
     let hub_load: u64 = hubs.iter().map(|&slot| graph.load(slot)).sum();
     if hub_load <= market.capacity() {
         return None;
     }
-    let burden = |rank: usize| (Report::from(round.standings[rank].signal).hub_load, round.standings[rank].load);
-    let to = (0..round.standings.len()).filter(|&rank| rank != round.rank).min_by_key(|&rank| burden(rank))?;
+    let burden = |rank: usize| (Report::from(round.loads[rank].signal).hub_load, round.loads[rank].load);
+    let to = (0..round.loads.len()).filter(|&rank| rank != round.rank).min_by_key(|&rank| burden(rank))?;
     let hub = hubs.iter().copied().min_by_key(|&slot| graph.load(slot))?;
     let load = graph.load(hub);
     let helps = hubs.len() > 1 && burden(to).0 + load < hub_load && load <= round.load_allowance;

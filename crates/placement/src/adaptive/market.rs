@@ -8,7 +8,7 @@ use tidewater_model::Rank;
 use tidewater_model::hash::{below, mix_all};
 
 use super::burden;
-use crate::Standing;
+use crate::LoadReport;
 use crate::tally::Tally;
 
 /// The price of room on a full worker, in edges for each unit of load. It is zero at the mean, and negative below.
@@ -72,8 +72,8 @@ pub(super) struct Market {
 }
 
 impl Market {
-    pub(super) fn new(rank: Rank, standings: &[Standing], terms: Terms) -> Self {
-        let (mean_load, shares) = burden::shares(standings, 0.0);
+    pub(super) fn new(rank: Rank, loads: &[LoadReport], terms: Terms) -> Self {
+        let (mean_load, shares) = burden::shares(loads, 0.0);
         let share = |rank: Rank| shares[rank];
         let as_load = |share: f32| (share.max(0.0) * mean_load) as u64;
         let (own, full) = (share(rank), 1.0 + terms.slack);
@@ -82,7 +82,7 @@ impl Market {
                 - VACANCY_DISCOUNT * (DISCOUNT_SHARE - share(rank)).max(0.0)
         };
         let others_below = |limit: f32| -> Vec<Rank> {
-            (0..standings.len()).filter(|&other| other != rank && share(other) < limit).collect()
+            (0..loads.len()).filter(|&other| other != rank && share(other) < limit).collect()
         };
         let vacant = others_below(VACANT_SHARE);
         // Moves that gain nothing themselves are worth their bytes only if they make way for others, or fill a vacancy.
@@ -93,7 +93,7 @@ impl Market {
             mean_load,
             terms,
             rooms: shares.iter().map(|share| as_load(full - share)).collect(),
-            prices: (0..standings.len()).map(price).collect(),
+            prices: (0..loads.len()).map(price).collect(),
             takers: if vacant.is_empty() { others_below(1.0) } else { vacant },
             excess: as_load(own - full),
             spare: if makes_way { as_load(own - 1.0) / SPARE_ROUNDS } else { 0 },

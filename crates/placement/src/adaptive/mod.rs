@@ -3,7 +3,7 @@
 //! A vertex alone gains nothing by leaving its household, even when the household as a whole is on the wrong worker.
 //! So in a [`pass`] each worker clusters its own vertices, at every scale up to half of itself, and offers the
 //! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only
-//! when the standings call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
+//! when the loads call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
 
 mod burden;
 mod grouping;
@@ -26,7 +26,7 @@ use self::report::Report;
 use self::steering::{Stage, Steering};
 use self::upkeep::Upkeep;
 use crate::dice::Dice;
-use crate::{LocalGraph, Offer, Policy, Request, Round, Signal, Slot, Standing, quota};
+use crate::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot, quota};
 
 /// The ties that a worker looks at in a round with an effort of 1: about a tenth of a second.
 const ROUND_TIES: u64 = 5_000_000;
@@ -64,12 +64,12 @@ impl Adaptive {
         }
     }
 
-    fn market(&self, standings: &[Standing]) -> Market {
-        Market::new(self.rank, standings, self.steering.terms())
+    fn market(&self, loads: &[LoadReport]) -> Market {
+        Market::new(self.rank, loads, self.steering.terms())
     }
 }
 
-fn scaled(work: u64, round: Round<'_>) -> u64 {
+fn scaled(work: u64, round: MigrationStep<'_>) -> u64 {
     (work as f32 * round.effort) as u64
 }
 
@@ -101,25 +101,25 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         report.into()
     }
 
-    fn wants_round(&mut self, standings: &[Standing]) -> bool {
+    fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
         let passes = self.steering.passes();
-        let wants_round = self.steering.observe(standings);
+        let wants_step = self.steering.observe(loads);
         if self.steering.passes() > passes {
             let stage = self.steering.stage();
-            let is_needed = stage != Stage::Relieving || self.market(standings).excess() > 0;
+            let is_needed = stage != Stage::Relieving || self.market(loads).excess() > 0;
             if is_needed && !self.pass.is_busy() {
                 self.pass.begin(stage == Stage::Surveying);
             }
         }
-        self.upkeep_market = self.steering.upkeep_terms().map(|terms| Market::new(self.rank, standings, terms));
+        self.upkeep_market = self.steering.upkeep_terms().map(|terms| Market::new(self.rank, loads, terms));
         if self.upkeep_market.is_none() {
             self.upkeep = Upkeep::default();
         }
-        wants_round
+        wants_step
     }
 
-    fn offer(&mut self, graph: &Graph, round: Round<'_>) -> Vec<Offer> {
-        let mut market = self.market(round.standings);
+    fn offer(&mut self, graph: &Graph, round: MigrationStep<'_>) -> Vec<Offer> {
+        let mut market = self.market(round.loads);
         let allowance = round.load_allowance.min(scaled(ROUND_LOAD, round));
         if self.steering.stage() == Stage::Watching {
             return self.upkeep.offer(graph, &mut market, allowance);
@@ -130,8 +130,8 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         }
     }
 
-    fn grant(&mut self, requests: &[Request], round: Round<'_>) -> Vec<bool> {
-        let room = self.market(round.standings).room(self.rank).min(scaled(ROUND_LOAD, round));
+    fn grant(&mut self, requests: &[Request], round: MigrationStep<'_>) -> Vec<bool> {
+        let room = self.market(round.loads).room(self.rank).min(scaled(ROUND_LOAD, round));
         hubs::admit(requests).unwrap_or_else(|| quota::grant_within(requests, room))
     }
 }

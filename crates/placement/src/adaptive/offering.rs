@@ -150,7 +150,7 @@ impl Offering {
         for place in group.clone().step_by(stride as usize) {
             let Some(slot) = self.member(graph, place, market) else { continue };
             load += graph.load(slot);
-            graph.for_each_tie(slot, |neighbour, edges| {
+            graph.for_each_neighbour(slot, |neighbour, edges| {
                 let is_inside = self.places.get(neighbour as usize).is_some_and(|place| group.contains(place));
                 if !is_inside && let Some(owner) = graph.owner(neighbour) {
                     self.edges_to.add(owner, edges * stride);

@@ -113,7 +113,7 @@ impl Drawing {
             let mut load = 0;
             if graph.is_movable(slot, self.rank) {
                 load = 1;
-                graph.for_each_tie(slot, |neighbour, edges| {
+                graph.for_each_neighbour(slot, |neighbour, edges| {
                     load += edges;
                     match self.targets.get(neighbour as usize).map(|&target| target as usize) {
                         Some(rank) if rank < self.workers => self.sketch.outer.add(rank, edges),

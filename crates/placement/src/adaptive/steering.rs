@@ -1,4 +1,4 @@
-//! Decides what the cluster is doing about placement. Every worker runs this on the same standings, so they all come to
+//! Decides what the cluster is doing about placement. Every worker runs this on the same loads, so they all come to
 //! the same conclusions without a message or a leader.
 //!
 //! ```text
@@ -15,7 +15,7 @@
 use super::market::{Terms, VACANT_SHARE};
 use super::report::Report;
 use super::{Aftercare, burden};
-use crate::Standing;
+use crate::LoadReport;
 
 /// While building, workers may be this much fuller than the mean, so that large groups have somewhere to go.
 const LOOSE_SLACK: f32 = 0.14;
@@ -84,14 +84,14 @@ struct Picture {
 }
 
 impl Picture {
-    fn of(standings: &[Standing]) -> Self {
-        let total = |figure| Standing::total(standings, figure);
+    fn of(loads: &[LoadReport]) -> Self {
+        let total = |figure| LoadReport::total(loads, figure);
         let (load, cut_edges) = (total(|standing| standing.load), total(|standing| standing.cut_edges));
         Self {
             load,
             cut_edges,
             cut: cut_edges as f32 / total(|standing| standing.edges).max(1) as f32,
-            shares: burden::shares(standings, MIRROR_LEEWAY).1,
+            shares: burden::shares(loads, MIRROR_LEEWAY).1,
         }
     }
 
@@ -172,24 +172,24 @@ impl Steering {
         Terms { slack, fare, margin, round: self.rounds, pass: self.passes }
     }
 
-    /// Takes in one superstep's standings, and returns whether a round follows.
-    pub(super) fn observe(&mut self, standings: &[Standing]) -> bool {
-        let reports = || standings.iter().map(|standing| Report::from(standing.signal));
-        let stragglers_max = if self.is_another_pass_certain() { standings.len() / STRAGGLER_RARITY } else { 0 };
-        if standings.len() > 1 && reports().filter(|report| report.is_busy).count() <= stragglers_max {
-            let now = Picture::of(standings);
+    /// Takes in one superstep's loads, and returns whether a round follows.
+    pub(super) fn observe(&mut self, loads: &[LoadReport]) -> bool {
+        let reports = || loads.iter().map(|standing| Report::from(standing.signal));
+        let stragglers_max = if self.is_another_pass_certain() { loads.len() / STRAGGLER_RARITY } else { 0 };
+        if loads.len() > 1 && reports().filter(|report| report.is_busy).count() <= stragglers_max {
+            let now = Picture::of(loads);
             self.enter(self.next_stage(&now, reports().map(|report| report.prospect).sum()), now);
         }
 
         let restless: u64 = reports().map(|report| u64::from(report.restless)).sum();
-        let vertices = Standing::total(standings, |standing| standing.vertices);
+        let vertices = LoadReport::total(loads, |standing| standing.vertices);
         let patience =
             if self.supersteps_since_round < UPKEEP_PERIOD_SUPERSTEPS { vertices / RESTLESS_RARITY } else { 0 };
-        let wants_round =
+        let wants_step =
             self.stage != Stage::Watching || restless > patience || reports().any(|report| report.has_backlog);
-        self.rounds += u64::from(wants_round);
-        self.supersteps_since_round = if wants_round { 0 } else { self.supersteps_since_round + 1 };
-        wants_round
+        self.rounds += u64::from(wants_step);
+        self.supersteps_since_round = if wants_step { 0 } else { self.supersteps_since_round + 1 };
+        wants_step
     }
 
     fn is_another_pass_certain(&self) -> bool {

@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 use tidewater_model::hash::{Map, below, mix};
 use tidewater_model::{Rank, VertexId};
-use tidewater_placement::{LocalGraph, Offer, Policy, Round, Slot, Standing, Strategy};
+use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Slot, Strategy};
 
 const HUB_NEIGHBOURS: usize = 1024;
 
@@ -34,7 +34,7 @@ pub struct Partition {
     vertices: Vec<Option<Vertex>>,
     free: Vec<Slot>,
     changed: Vec<Slot>,
-    standing: Standing,
+    standing: LoadReport,
     ties_read: AtomicU64,
 }
 
@@ -73,7 +73,7 @@ impl Partition {
                 tie.slot = if owner == self.rank { slot } else { owner as Slot };
             }
         }
-        let (mut standing, mut mirrors) = (Standing::default(), FixedBitSet::with_capacity(places.len()));
+        let (mut standing, mut mirrors) = (LoadReport::default(), FixedBitSet::with_capacity(places.len()));
         for vertex in self.vertices.iter().flatten() {
             standing.vertices += 1;
             standing.load += vertex.load;
@@ -113,7 +113,7 @@ impl LocalGraph for Partition {
         self.vertex(slot).load
     }
 
-    fn for_each_tie(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
+    fn for_each_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
         self.ties_read.fetch_add(self.vertex(slot).ties.len() as u64, Relaxed);
         for tie in &self.vertex(slot).ties {
             visit(tie.slot, u32::from(tie.outward) + u32::from(tie.inward));
@@ -134,7 +134,7 @@ pub struct Cluster {
     /// Of every round.
     pub effort: f32,
     /// As of the last superstep.
-    pub standings: Vec<Standing>,
+    pub loads: Vec<LoadReport>,
     pub supersteps: u64,
     pub rounds: u64,
     pub moves: u64,
@@ -158,7 +158,7 @@ impl Cluster {
             last_moves: Map::default(),
             load_allowance: u64::MAX,
             effort: 1.0,
-            standings: Vec::new(),
+            loads: Vec::new(),
             supersteps: 0,
             rounds: 0,
             moves: 0,
@@ -184,7 +184,7 @@ impl Cluster {
             vertices: (0..workers).map(|_| None).collect(),
             free: Vec::new(),
             changed: Vec::new(),
-            standing: Standing::default(),
+            standing: LoadReport::default(),
             ties_read: AtomicU64::default(),
         };
         let mut old = std::mem::replace(&mut self.partitions, (0..workers).map(empty).collect());
@@ -246,15 +246,15 @@ impl Cluster {
     pub fn step(&mut self) -> bool {
         self.supersteps += 1;
         let workers = self.partitions.par_iter_mut().zip(&mut self.policies);
-        self.standings = workers
+        self.loads = workers
             .map(|(partition, policy)| {
                 partition.refresh(&self.places);
                 let changed = std::mem::take(&mut partition.changed);
                 policy.notice(partition, &changed);
-                Standing { signal: policy.signal(), ..partition.standing }
+                LoadReport { signal: policy.signal(), ..partition.standing }
             })
             .collect();
-        let answers: Vec<bool> = self.policies.iter_mut().map(|policy| policy.wants_round(&self.standings)).collect();
+        let answers: Vec<bool> = self.policies.iter_mut().map(|policy| policy.wants_step(&self.loads)).collect();
         assert!(answers.iter().all(|&answer| answer == answers[0]), "the workers disagree about holding a round");
         if answers[0] {
             self.hold_round();
@@ -266,12 +266,12 @@ impl Cluster {
 
     fn hold_round(&mut self) {
         self.rounds += 1;
-        let (standings, load_allowance, effort) = (self.standings.clone(), self.load_allowance, self.effort);
-        let round = |rank| Round { rank, standings: &standings, load_allowance, effort };
+        let (loads, load_allowance, effort) = (self.loads.clone(), self.load_allowance, self.effort);
+        let round = |rank| MigrationStep { rank, loads: &loads, load_allowance, effort };
         let workers = self.partitions.par_iter().zip(&mut self.policies);
         let offered: Vec<Vec<Offer>> =
             workers.map(|(partition, policy)| policy.offer(partition, round(partition.rank))).collect();
-        let mut inboxes = vec![Vec::new(); standings.len()];
+        let mut inboxes = vec![Vec::new(); loads.len()];
         for (from, offers) in offered.iter().enumerate() {
             self.offered_max = self.offered_max.max(offers.iter().map(|offer| offer.request.load).sum());
             for offer in offers {
@@ -308,8 +308,8 @@ impl Cluster {
         }
     }
 
-    fn total(&self, field: fn(&Standing) -> u64) -> u64 {
-        self.standings.iter().map(field).sum()
+    fn total(&self, field: fn(&LoadReport) -> u64) -> u64 {
+        self.loads.iter().map(field).sum()
     }
 
     pub fn vertices(&self) -> u64 {
@@ -322,8 +322,8 @@ impl Cluster {
 
     /// Each worker's load, over the mean.
     pub fn shares(&self) -> impl Iterator<Item = f64> {
-        let mean = self.total(|standing| standing.load) as f64 / self.standings.len() as f64;
-        self.standings.iter().map(move |standing| standing.load as f64 / mean)
+        let mean = self.total(|standing| standing.load) as f64 / self.loads.len() as f64;
+        self.loads.iter().map(move |standing| standing.load as f64 / mean)
     }
 
     pub fn imbalance(&self) -> f64 {
