@@ -13,7 +13,7 @@ use crate::{Route, SourceBudgets};
 pub struct Settings {
     /// The sliding window, in seconds. It is part of what the log means, so it is fixed for the cluster's life.
     pub window: Option<Time>,
-    /// The programs to run, as a [`Catalog`](crate::Catalog) names them.
+    /// The programs to run, as a [`Catalog`](crate::Catalog) names them. The first answers the reads that name none.
     pub programs: Vec<String>,
     /// How vertices are placed.
     pub placement: Strategy,
@@ -34,7 +34,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             window: None,
-            programs: vec!["fraud".into()],
+            programs: Vec::new(),
             placement: Strategy::default(),
             route: Route::default(),
             checkpoint_interval: Duration::from_secs(3),

@@ -1,4 +1,4 @@
-//! What a vertex program is, and the three that ship.
+//! What a vertex program is, and two that ship.
 //!
 //! A program says what one vertex computes in each round from its neighbours' previous values. It knows nothing of
 //! placement, of transport, or of what changed: the engine works that out, once, for all programs.
@@ -6,16 +6,13 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cdlp;
-mod fraud;
 mod margin;
 mod pagerank;
 mod program;
 mod schema;
-pub mod scoring;
 mod votes;
 
 pub use cdlp::Cdlp;
-pub use fraud::Fraud;
 pub use margin::{Margin, NeighbourChange};
 pub use pagerank::PageRank;
 pub use program::{HUB_DEGREE, Hubs, Program, Totals, Vertex, VertexContext, Word};

@@ -5,7 +5,8 @@ use tidewater_model::{VertexId, Weights};
 
 use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
 
-/// Only a vertex with more neighbours than this is ever treated as a hub.
+/// Only a vertex with more neighbours than this is ever treated as a hub. It tunes the engine, and no program's
+/// results depend on it.
 pub const HUB_DEGREE: usize = 1024;
 
 /// Plain data that can be compared, stored and sent as it is.
@@ -24,8 +25,28 @@ pub enum Hubs {
     /// Only [`VertexContext::winner`] and [`VertexContext::vote_total`], which the engine keeps up to date for a hub from
     /// changes that each worker has combined.
     Tallied,
-    /// Nothing: a vertex with over [`HUB_DEGREE`] neighbours never looks at them.
-    Ignored,
+    /// Nothing: a vertex with more neighbours than this never looks at them.
+    IgnoredAbove(usize),
+}
+
+impl Hubs {
+    /// Whether the engine must show a hub its neighbours. It must, too, if the program only ignores those of larger
+    /// vertices than the engine's smallest hubs.
+    ///
+    /// ```
+    /// use tidewater_programs::{HUB_DEGREE, Hubs};
+    ///
+    /// assert!(!Hubs::IgnoredAbove(HUB_DEGREE).are_scanned());
+    /// assert!(Hubs::IgnoredAbove(HUB_DEGREE + 1).are_scanned());
+    /// ```
+    #[inline]
+    pub const fn are_scanned(self) -> bool {
+        match self {
+            Self::Scanned => true,
+            Self::Tallied => false,
+            Self::IgnoredAbove(degree) => degree > HUB_DEGREE,
+        }
+    }
 }
 
 /// What a vertex knows about itself.

@@ -4,10 +4,9 @@ use std::cell::Cell;
 
 use proptest::prelude::*;
 use proptest::test_runner::TestCaseResult;
+use tidewater_fraud::Fraud;
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{
-    Cdlp, Fraud, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Winner, plurality,
-};
+use tidewater_programs::{Cdlp, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Winner, plurality};
 
 const NEIGHBOURS: usize = 9;
 

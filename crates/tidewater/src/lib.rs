@@ -19,7 +19,7 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 pub use tidewater_engine::Catalog;
 use tidewater_model::hash::TableKey;
-pub use {tidewater_model as model, tidewater_programs as programs};
+pub use {tidewater_builtin as builtin, tidewater_model as model, tidewater_programs as programs};
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_engine::{
-    Catalog, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Worker, WorkerConfig,
+    ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Worker, WorkerConfig,
 };
 use tidewater_host::{Address, Host};
 
@@ -184,7 +184,7 @@ impl Cluster {
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
             memory_limit: Some(MEMORY_LIMIT),
-            catalog: Catalog::default().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
+            catalog: tidewater_builtin::catalog().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
         };
         let worker = Worker::new(host, config);

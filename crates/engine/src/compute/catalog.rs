@@ -3,19 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_programs::{Cdlp, Fraud, PageRank, Program, ROW_COLUMNS_MAX, Schema};
+use tidewater_programs::{Program, ROW_COLUMNS_MAX, Schema};
 
 use super::{Computation, Incremental};
 use crate::epoch::Homes;
 
-const DEFAULT_ROUNDS: usize = 10;
 const ROUNDS_MAX: usize = u8::MAX as usize;
 
 /// Makes a program's computation from any rounds named after the colon, its position and the number of workers.
 type Maker = dyn Fn(Option<usize>, u8, Homes) -> Box<dyn Computation> + Send + Sync;
 
-/// The programs that can be named in the settings, as `name` or `name:rounds`. The default has the three that ship.
-#[derive(Clone)]
+/// The programs that can be named in the settings, as `name` or `name:rounds`. It starts empty.
+#[derive(Clone, Default)]
 pub struct Catalog(BTreeMap<String, Arc<Maker>>);
 
 /// Why a list of programs cannot be run.
@@ -30,15 +29,6 @@ pub enum CatalogError {
     Repeated(String),
     #[error("name at least one program")]
     Empty,
-}
-
-impl Default for Catalog {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-            .with(|_| Fraud)
-            .with(|rounds| Cdlp { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
-            .with(|rounds| PageRank { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
-    }
 }
 
 impl Catalog {

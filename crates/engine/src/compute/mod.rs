@@ -153,7 +153,7 @@ impl<P: Program> Incremental<P> {
     /// Whether a vertex needs its neighbours' values.
     #[inline]
     fn listens(place: Place) -> bool {
-        P::HUBS == Hubs::Scanned || !place.is_hub()
+        P::HUBS.are_scanned() || !place.is_hub()
     }
 
     fn make_room(&mut self, partition: &Partition) {
@@ -196,7 +196,7 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
-        if P::HUBS != Hubs::Scanned {
+        if !P::HUBS.are_scanned() {
             self.work.audiences = None;
             // An introduction replaces a mirror's starting value unnoticed, and a tie that is gone led to the old one.
             self.work.due.extend(self.work.ties.iter().map(|change| change.slot));

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 
 use tidewater_api::{Community, Edge, RingParts};
 use tidewater_engine::Contact;
+use tidewater_fraud::scoring::HUB_DEGREE;
+use tidewater_fraud::scoring::{cohesion, evidence};
 use tidewater_model::VertexId;
-use tidewater_programs::HUB_DEGREE;
-use tidewater_programs::scoring::{cohesion, evidence};
 
 use super::{COMMUNITY, Inquiry};
 use crate::refusal::Refusal;

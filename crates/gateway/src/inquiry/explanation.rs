@@ -10,9 +10,9 @@ use std::collections::{BTreeSet, HashMap};
 use axum::http::StatusCode;
 use tidewater_api::{Contributor, Explanation, Profile};
 use tidewater_engine::{Contact, VertexResult};
+use tidewater_fraud::scoring::HUB_DEGREE;
+use tidewater_fraud::scoring::{self, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR};
 use tidewater_model::VertexId;
-use tidewater_programs::HUB_DEGREE;
-use tidewater_programs::scoring::{self, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR};
 
 use super::{Inquiry, contradiction};
 use crate::limits::EXPLANATION_TIES_MAX;

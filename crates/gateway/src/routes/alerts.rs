@@ -15,8 +15,8 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{Alert, AlertEvent, Wanted};
 use tidewater_engine::{self as engine, Crossing, Crossings, Health, Layout, ReadError, Reader, Threshold};
+use tidewater_fraud::scoring::SCORE_MAX;
 use tidewater_model::Superstep;
-use tidewater_programs::scoring::SCORE_MAX;
 use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};

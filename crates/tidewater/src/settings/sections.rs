@@ -71,7 +71,7 @@ impl Engine {
         let gaps_per_source = self.gaps_per_source.unwrap_or(default.source_budgets.gaps_per_source);
         let settings = Settings {
             window: self.window.as_ref().map(|window| window.0),
-            programs: self.programs.clone().unwrap_or(default.programs),
+            programs: self.programs.clone().unwrap_or_else(|| vec![tidewater_builtin::DEFAULT_PROGRAM.into()]),
             placement: self.placement.as_deref().copied().unwrap_or(default.placement),
             route: self.route.unwrap_or(default.route),
             checkpoint_interval: self.checkpoint_interval.as_ref().map_or(default.checkpoint_interval, |time| time.0),

@@ -9,11 +9,11 @@ use tidewater_model::Weights;
 use tidewater_model::hash::{mix, unmix};
 
 use crate::scoring::{
-    self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
+    self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, HUB_DEGREE, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
 };
-use crate::{
-    Column, HUB_DEGREE, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote,
-    Winner, plurality, row,
+use tidewater_programs::{
+    Column, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote, Winner,
+    plurality, row,
 };
 
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
@@ -26,6 +26,11 @@ const HUB: u8 = 2;
 /// The fraud team's program.
 #[derive(Clone, Copy, Debug)]
 pub struct Fraud;
+
+impl Fraud {
+    /// What settings and readers call it.
+    pub const NAME: &str = "fraud";
+}
 
 /// What a subscriber shows to its contacts.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
@@ -119,14 +124,14 @@ impl Program for Fraud {
     type Value = Value;
     type Outcome = Outcome;
 
-    const HUBS: Hubs = Hubs::Ignored;
+    const HUBS: Hubs = Hubs::IgnoredAbove(HUB_DEGREE);
 
     fn schema(&self) -> Schema {
         let number = |name, bytes| Column::new(name, Meaning::Number, bytes);
         let (community, label) = (Column::new("community", Meaning::Id, 8), Column::new("label", Meaning::Id, 8));
         let counts = ["score", "size", "flagged", "inside", "total"].map(|name| number(name, 8));
         Schema {
-            name: "fraud".into(),
+            name: Self::NAME.into(),
             rounds: 6,
             columns: vec![
                 community,

@@ -1,7 +1,7 @@
 //! The constants and formulas of `docs/scoring.md`, shared by the fraud program and by whatever explains its scores.
 
-use crate::HUB_DEGREE;
-
+/// A subscriber with more contacts than this is a hub, and none of them is live.
+pub const HUB_DEGREE: usize = 1024;
 /// A subscriber with more ties than this is busy.
 pub const BUSY_DEGREE: usize = 64;
 /// The fewest calls that make a busy subscriber's tie live.
