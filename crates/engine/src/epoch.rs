@@ -83,7 +83,7 @@ impl Epoch {
 
 /// Which worker is the home of what.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Homes {
+pub struct Homes {
     key: u64,
     count: usize,
 }
@@ -92,20 +92,21 @@ impl Homes {
     /// Those of a cluster with one worker.
     pub(crate) const SINGLE: Self = Self { key: 0, count: 1 };
 
-    pub(crate) fn count(self) -> usize {
+    /// How many there are.
+    pub fn count(self) -> usize {
         self.count
     }
 
     /// The worker that records a vertex's owner and serves its results.
     #[inline]
-    pub(crate) fn of(self, id: VertexId) -> Rank {
+    pub fn of(self, id: VertexId) -> Rank {
         below(mix(id ^ self.key), self.count)
     }
 
     /// The worker that gathers the group with this key. Programs may choose keys by the published hash, as communities
     /// are named after the member whose hash is least, so it is mixed once more.
     #[inline]
-    pub(crate) fn of_group(self, key: u64) -> Rank {
+    pub fn of_group(self, key: u64) -> Rank {
         self.of(mix(key))
     }
 }

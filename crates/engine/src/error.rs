@@ -9,7 +9,8 @@ use crate::{CatalogError, ControlError, Halt};
 
 /// Whatever goes wrong, the worker stops and reports it, and the coordinator starts a new epoch.
 #[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum EpochError {
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum EpochError {
     #[error("a message from worker {0} was lost")]
     Lost(Rank),
     #[error("worker {0} does not answer")]

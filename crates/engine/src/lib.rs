@@ -20,7 +20,7 @@ mod epoch;
 mod error;
 mod health;
 mod leader;
-mod peers;
+pub mod peers;
 mod protocol;
 mod publish;
 mod reader;
@@ -39,7 +39,8 @@ pub use control::{
     SkipError, WorkerState,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
-pub use epoch::{Epoch, Member};
+pub use epoch::{Epoch, Homes, Member};
+pub use error::EpochError;
 pub use health::{Dependency, Health, Monitor};
 pub use peers::{Route, Traffic};
 pub use publish::{

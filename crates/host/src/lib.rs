@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod log;
+mod memory;
 mod network;
 mod runtime;
 mod store;
@@ -13,6 +14,7 @@ mod store;
 use std::sync::Arc;
 
 pub use log::{Entry, Log, LogError, LogReader};
+pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};

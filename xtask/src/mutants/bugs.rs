@@ -80,7 +80,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A checkpoint is committed before its bases are saved",
         file: "crates/engine/src/checkpoint/plan.rs",
-        find: "sum(Sum::UnsavedBases) == 0",
+        find: "progress.unsaved_bases == 0",
         replace: "true",
     },
     Bug {
@@ -116,7 +116,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A former hub is not sent its neighbours' values",
         file: "crates/engine/src/worker/compute.rs",
-        find: "inbox.sum(Sum::Demotions) > 0",
+        find: "inbox.sum::<Demotions>().count > 0",
         replace: "false",
     },
     Bug {

@@ -18,6 +18,7 @@ pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
 use self::plan::Urgency;
 pub(crate) use self::plan::{Barrier, Planner};
+pub use self::save::SaveProgress;
 pub(crate) use self::save::Saver;
 use crate::{Checkpoint, Epoch};
 

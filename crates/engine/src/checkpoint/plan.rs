@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use crate::peers::Sum;
+use super::SaveProgress;
 use crate::{ControlRecord, Epoch};
 
 /// A cut that every worker is to make at the end of a superstep.
@@ -46,7 +46,7 @@ pub(crate) struct Planner {
     /// Whether an import awaits its base, and whether the newest base is an import's.
     has_import: bool,
     is_base_urgent: bool,
-    are_bases_worn: bool,
+    are_bases_outgrown: bool,
     has_moves: bool,
     committed: (u64, u64),
 }
@@ -68,7 +68,7 @@ impl Planner {
             reach: (0, 0),
             has_import: false,
             is_base_urgent: false,
-            are_bases_worn: false,
+            are_bases_outgrown: false,
             has_moves: false,
             committed: (0, 0),
         }
@@ -103,7 +103,8 @@ impl Planner {
         }
         self.head += 1;
         (self.head_cutoff, self.head_time, self.has_moves) = (cutoff, Some(now), false);
-        let wants_base = self.last_gap > self.base || self.are_bases_worn || self.head - self.base > self.deltas_max;
+        let wants_base =
+            self.last_gap > self.base || self.are_bases_outgrown || self.head - self.base > self.deltas_max;
         let paced = (wants_base && self.saved_base == self.base).then_some(Urgency::Paced);
         let base = self.is_urgent().then_some(Urgency::Urgent).or(paced);
         if let Some(urgency) = base {
@@ -117,13 +118,13 @@ impl Planner {
     }
 
     /// Takes in the workers' progress. Returns the record that commits a checkpoint, if a new one is whole.
-    pub(crate) fn observe(&mut self, sum: impl Fn(Sum) -> u64) -> Option<ControlRecord> {
-        self.is_head_saved = sum(Sum::UnsavedDeltas) == 0;
-        self.are_bases_worn = sum(Sum::WornBases) > 0;
-        if sum(Sum::UnsavedBases) == 0 {
+    pub(crate) fn observe(&mut self, progress: SaveProgress) -> Option<ControlRecord> {
+        self.is_head_saved = progress.unsaved_deltas == 0;
+        self.are_bases_outgrown = progress.outgrown_bases > 0;
+        if progress.unsaved_bases == 0 {
             self.saved_base = self.base;
         }
-        if sum(Sum::Gaps) > 0 {
+        if progress.gaps > 0 {
             self.last_gap = self.head;
         }
         if self.base >= self.last_gap {
@@ -147,11 +148,21 @@ impl Planner {
 mod tests {
     use super::*;
 
-    /// A superstep at so many seconds, whose cutoff is the same number, after which some workers report `trouble`.
+    const SAVED: SaveProgress =
+        SaveProgress { unsaved_deltas: 0, unsaved_bases: 0, failing: 0, gaps: 0, outgrown_bases: 0 };
+    const SAVING: SaveProgress = SaveProgress { unsaved_bases: 1, ..SAVED };
+    const SAVED_WITH_GAP: SaveProgress = SaveProgress { gaps: 1, ..SAVED };
+    const SAVING_WITH_GAP: SaveProgress = SaveProgress { gaps: 1, ..SAVING };
+
+    /// A superstep at so many seconds, whose cutoff is the same number, after which the workers report `progress`.
     /// Returns the base that it begins, and the base and cutoff of the checkpoint that it commits.
-    fn superstep(planner: &mut Planner, second: u64, trouble: &[Sum]) -> (Option<Urgency>, Option<(u64, Position)>) {
+    fn superstep(
+        planner: &mut Planner,
+        second: u64,
+        progress: SaveProgress,
+    ) -> (Option<Urgency>, Option<(u64, Position)>) {
         let cut = planner.cut(second, Duration::from_secs(second));
-        let committed = planner.observe(|sum| trouble.contains(&sum).into()).map(|record| match record {
+        let committed = planner.observe(progress).map(|record| match record {
             ControlRecord::Checkpoint { base, cutoff, .. } => (base, cutoff),
             other => panic!("{other:?} commits nothing"),
         });
@@ -165,23 +176,23 @@ mod tests {
     #[test]
     fn a_base_counts_as_far_as_the_first_gap_after_it() {
         let planner = &mut planner();
-        assert_eq!(superstep(planner, 10, &[Sum::UnsavedBases, Sum::Gaps]), (Some(Urgency::Paced), None));
-        assert_eq!(superstep(planner, 20, &[Sum::UnsavedBases]), (None, None));
-        assert_eq!(superstep(planner, 30, &[Sum::UnsavedBases, Sum::Gaps]), (None, None));
-        assert_eq!(superstep(planner, 40, &[]), (None, Some((1, 20))));
-        assert_eq!(superstep(planner, 50, &[Sum::UnsavedBases]), (Some(Urgency::Paced), None));
-        assert_eq!(superstep(planner, 60, &[]), (None, Some((5, 60))));
+        assert_eq!(superstep(planner, 10, SAVING_WITH_GAP), (Some(Urgency::Paced), None));
+        assert_eq!(superstep(planner, 20, SAVING), (None, None));
+        assert_eq!(superstep(planner, 30, SAVING_WITH_GAP), (None, None));
+        assert_eq!(superstep(planner, 40, SAVED), (None, Some((1, 20))));
+        assert_eq!(superstep(planner, 50, SAVING), (Some(Urgency::Paced), None));
+        assert_eq!(superstep(planner, 60, SAVED), (None, Some((5, 60))));
     }
 
     #[test]
     fn an_import_gets_a_base_in_its_own_superstep_unless_another_import_is_being_saved() {
         let planner = &mut planner();
-        superstep(planner, 10, &[Sum::UnsavedBases, Sum::Gaps]);
+        superstep(planner, 10, SAVING_WITH_GAP);
         planner.note_import();
-        assert_eq!(superstep(planner, 11, &[Sum::UnsavedBases, Sum::Gaps]), (Some(Urgency::Urgent), None));
+        assert_eq!(superstep(planner, 11, SAVING_WITH_GAP), (Some(Urgency::Urgent), None));
         planner.note_import();
-        assert_eq!(superstep(planner, 20, &[Sum::UnsavedBases, Sum::Gaps]), (None, None));
-        assert_eq!(superstep(planner, 21, &[Sum::Gaps]), (None, Some((2, 11))));
-        assert_eq!(superstep(planner, 22, &[]), (Some(Urgency::Urgent), Some((4, 22))));
+        assert_eq!(superstep(planner, 20, SAVING_WITH_GAP), (None, None));
+        assert_eq!(superstep(planner, 21, SAVED_WITH_GAP), (None, Some((2, 11))));
+        assert_eq!(superstep(planner, 22, SAVED), (Some(Urgency::Urgent), Some((4, 22))));
     }
 }

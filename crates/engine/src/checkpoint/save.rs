@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytemuck::{Pod, Zeroable};
 use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use tidewater_graph::{Graph, Journal, Partition};
@@ -12,7 +13,7 @@ use tidewater_model::format::append;
 
 use super::{Barrier, FOLDER, Kind, Origin, Urgency, key, seal};
 use crate::Epoch;
-use crate::peers::{Outbox, Sum};
+use crate::peers::{Aggregate, Outbox};
 use crate::tasks::{RETRY_PAUSE, Task};
 
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
@@ -27,6 +28,26 @@ const TIME_PER_ENCODING: u32 = 6;
 const REST_MAX: Duration = Duration::from_secs(4);
 /// Roughly what a base takes for each vertex and each end of an edge, before it is compressed.
 const BYTES_PER_LOAD: usize = 8;
+
+/// How far the workers are with their checkpoints. Each field counts workers.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct SaveProgress {
+    /// Those whose last delta is still on its way.
+    pub unsaved_deltas: u64,
+    /// Those whose last base is.
+    pub unsaved_bases: u64,
+    /// Those whose last attempt the store refused.
+    pub failing: u64,
+    /// Those that had no delta at the last barrier, because their journals had overflowed.
+    pub gaps: u64,
+    /// Those whose deltas have grown larger than their bases.
+    pub outgrown_bases: u64,
+}
+
+impl Aggregate for SaveProgress {
+    const TAG: [u8; 4] = *b"save";
+}
 
 pub(crate) struct Saver {
     host: Host,
@@ -105,16 +126,17 @@ impl Saver {
         let is_pending = |upload: &Option<Upload>| {
             upload.as_ref().is_some_and(|upload| !upload.progress.is_done.load(Ordering::Acquire))
         };
-        outbox.add(Sum::UnsavedDeltas, is_pending(&self.delta));
-        outbox.add(Sum::UnsavedBases, is_pending(&self.base));
-        for upload in self.delta.iter().chain(&self.base) {
-            outbox.add(Sum::FailingSaves, upload.progress.is_failing.load(Ordering::Relaxed));
-        }
-        outbox.add(Sum::Gaps, self.has_gap);
+        let is_failing = |upload: &Upload| upload.progress.is_failing.load(Ordering::Relaxed);
         // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that
         // the first cut after placement has been built is a base.
         let is_fresh = journal.length().is_some_and(|bytes| self.delta_bytes_since_base + bytes <= self.base_bytes());
-        outbox.add(Sum::WornBases, !is_fresh);
+        outbox.add(SaveProgress {
+            unsaved_deltas: is_pending(&self.delta).into(),
+            unsaved_bases: is_pending(&self.base).into(),
+            failing: self.delta.iter().chain(&self.base).any(is_failing).into(),
+            gaps: self.has_gap.into(),
+            outgrown_bases: (!is_fresh).into(),
+        });
     }
 
     /// Clears the cache of everything from before the newest committed base.

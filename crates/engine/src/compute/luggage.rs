@@ -94,14 +94,14 @@ impl<P: Program> Incremental<P> {
             let tallies = tallies.iter().map(|tally| tally.votes().collect()).collect();
             belongings.write(place.owner(), &Belongings { id: partition.id(slot), outcome, tallies });
         }
-        outbox.post(Channel::Luggage(self.number), self.write_all_rounds(wanted, partition));
-        outbox.post(Channel::Belongings(self.number), belongings);
+        outbox.post(Channel::MigratedValues(self.number), self.write_all_rounds(wanted, partition));
+        outbox.post(Channel::MigratedState(self.number), belongings);
     }
 
     pub(super) fn unpack_luggage(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         self.make_room(partition);
-        self.read_all_rounds(Channel::Luggage(self.number), partition, inbox)?;
-        for item in inbox.items(Channel::Belongings(self.number)) {
+        self.read_all_rounds(Channel::MigratedValues(self.number), partition, inbox)?;
+        for item in inbox.items(Channel::MigratedState(self.number)) {
             let (_, Belongings { id, outcome, tallies }) = item?;
             let slot = known_slot(partition, id)?;
             self.outcomes[slot as usize] = take_plain(&mut outcome.as_slice())?;

@@ -35,7 +35,7 @@ use self::spread::Audiences;
 use self::tally::Tally;
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, Outbox};
+use crate::peers::{Aggregate, Channel, Inbox, Outbox};
 
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
 pub(crate) trait Computation: Send {
@@ -75,6 +75,15 @@ pub(crate) trait Computation: Send {
 struct Keyed<T> {
     id: VertexId,
     data: T,
+}
+
+/// How one round has changed a program's totals.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+struct TotalsChange(Totals);
+
+impl Aggregate for TotalsChange {
+    const TAG: [u8; 4] = *b"totl";
 }
 
 struct Incremental<P: Program> {

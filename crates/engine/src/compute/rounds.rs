@@ -8,7 +8,7 @@ use super::spread::{Changed, SWEEP_SLOTS_PER_CHANGE};
 use super::tally::Tally;
 use super::{Incremental, Keyed, known_slot};
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
 
 impl<P: Program> Incremental<P> {
     /// Works out what this superstep's updates stir up, and introduces vertices to the workers of their new neighbours.
@@ -57,8 +57,8 @@ impl<P: Program> Incremental<P> {
         partition: &Partition,
         inbox: &Inbox,
     ) -> Result<(), EpochError> {
-        for (index, total) in (0..).zip(&mut self.totals[round]) {
-            let change = inbox.sum(Sum::Totals(self.number, index));
+        let super::TotalsChange(changes) = inbox.sum_for(self.number);
+        for (total, change) in self.totals[round].iter_mut().zip(changes) {
             *total = total.wrapping_add(change);
             self.work.is_sweep |= change != 0;
         }

@@ -10,7 +10,7 @@ use tidewater_programs::{Hubs, NeighbourChange, Program, Totals};
 
 use super::tally::VoteChanges;
 use super::{Incremental, Keyed};
-use crate::peers::{Channel, Outbox, SendBuffers, Sum};
+use crate::peers::{Channel, Outbox, SendBuffers};
 
 /// Once one slot in this many has changed, nearly every vertex is due anyway.
 pub(super) const SWEEP_SLOTS_PER_CHANGE: usize = 6;
@@ -105,7 +105,7 @@ impl<P: Program> Incremental<P> {
 
         outbox.post(Channel::Values(self.number), sending.values);
         outbox.post(Channel::Votes(self.number), sending.votes.combined(partition));
-        (0..).zip(sending.totals).for_each(|(index, change)| outbox.add(Sum::Totals(self.number, index), change));
+        outbox.add_for(self.number, super::TotalsChange(sending.totals));
     }
 
     /// In a full run every value is new, yet most are what they were a round before. Everyone assumes so, and only the

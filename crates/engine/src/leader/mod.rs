@@ -139,7 +139,7 @@ impl Leader {
                     .send((PinId { epoch: self.epoch.number, number: self.pins_granted }, Arc::clone(summary))),
             );
         }
-        if let Some(record) = self.planner.observe(|sum| reports.sum(sum)) {
+        if let Some(record) = self.planner.observe(reports.sum()) {
             self.committing = Some(self.propose_in_background(record));
         }
         self.catch_up.note_superstep(summary.duration);

@@ -5,21 +5,22 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
-use super::messages::{Channel, Message, Sums, add};
+use super::aggregate::Aggregates;
+use super::messages::{Channel, Message};
 use crate::protocol::Hop;
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 4 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 5 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {
     pub messages: Vec<Message>,
-    pub sums: Sums,
+    pub sums: Aggregates,
 }
 
 impl Frame {
     pub(super) fn merge(&mut self, other: Self) {
         self.messages.extend(other.messages);
-        other.sums.into_iter().for_each(|(sum, amount)| add(&mut self.sums, sum, amount));
+        self.sums.merge(other.sums);
     }
 }
 
@@ -32,17 +33,17 @@ pub(super) enum Packet {
 
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Frame(Hop, Rank, Sums),
+    Frame(Hop, Rank, Aggregates),
     Progress(Hop, Rank),
 }
 
 pub(super) fn encode_frame<'a>(
     hop: Hop,
     from: Rank,
-    sums: &Sums,
+    sums: &Aggregates,
     messages: impl Iterator<Item = &'a Message> + Clone,
 ) -> Bytes {
-    let size = messages.clone().map(|message| message.body.len() + 12).sum::<usize>() + 16 * sums.len() + 16;
+    let size = messages.clone().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
     MESSAGE.seal(size, |bytes| {
         append(bytes, &Header::Frame(hop, from, sums.clone()));
         for message in messages {

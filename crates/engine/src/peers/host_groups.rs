@@ -1,4 +1,4 @@
-//! Workers that share their dealings with the rest: a *crew*, which is usually a machine, and its few *relays*.
+//! Workers that share their dealings with the rest: a *host group*, which is usually a machine, and its few *relays*.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use tidewater_model::Rank;
 
 use crate::Member;
 
-/// Machines with fewer workers than this, on average, would make too many crews. Their workers are lumped together.
+/// Machines with fewer workers than this, on average, would make too many groups. Their workers are lumped together.
 const MACHINE_WORKERS_MIN: usize = 3;
 
 /// A division of the workers into runs of ranks.
@@ -14,12 +14,12 @@ const MACHINE_WORKERS_MIN: usize = 3;
 pub(super) struct HostGroups(Vec<Range<Rank>>);
 
 impl HostGroups {
-    /// Whether there are several machines, with enough workers on them to make crews.
+    /// Whether there are several machines, with enough workers on them to make groups.
     pub(super) fn are_machines(members: &[Member]) -> bool {
         (2..=members.len() / MACHINE_WORKERS_MIN).contains(&machine_sizes(members).len())
     }
 
-    /// Frames are fewest with about as many crews as each has workers, so a very large machine is split.
+    /// Frames are fewest with about as many groups as each has workers, so a very large machine is split.
     pub(super) fn new(members: &[Member]) -> Self {
         let (count, root) = (members.len(), members.len().isqrt());
         let (machines, size_max) =
@@ -41,7 +41,7 @@ impl HostGroups {
         self.0.last().map_or(0, |last| last.end)
     }
 
-    /// The crew that a worker is in.
+    /// The group that a worker is in.
     pub(super) fn of(&self, rank: Rank) -> usize {
         self.0.partition_point(|group| group.end <= rank)
     }
@@ -50,14 +50,14 @@ impl HostGroups {
         self.0[group].clone()
     }
 
-    /// Each relay more costs two frames for every worker of the crew, and takes a share of the messages off the others.
-    /// They are the crew's last workers, since the leader is the first.
+    /// Each relay more costs two frames for every worker of the group, and takes a share of the messages off the others.
+    /// They are the group's last workers, since the leader is the first.
     pub(super) fn relays(&self, group: usize) -> Range<Rank> {
         let workers = self.workers(group);
         workers.end - workers.len().isqrt().min(self.count())..workers.end
     }
 
-    /// The worker of `group` that sends to the `other` crew, and hears from it.
+    /// The worker of `group` that sends to the `other` group, and hears from it.
     pub(super) fn relay(&self, group: usize, other: usize) -> Rank {
         let relays = self.relays(group);
         relays.start + other % relays.len()
@@ -83,7 +83,7 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_crew_is_a_machine_unless_machines_are_very_small_or_very_large() {
+    fn a_host_group_is_a_machine_unless_machines_are_very_small_or_very_large() {
         assert_eq!(sizes(&[8, 8, 1, 7]), [8, 8, 1, 7]);
         assert_eq!(sizes(&[1; 25]), [5; 5]);
         assert_eq!(sizes(&[60, 4]), [15, 15, 15, 15, 4]);

@@ -1,7 +1,5 @@
 //! What goes into an exchange, and what comes out.
 
-use std::collections::BTreeMap;
-
 use bytemuck::Pod;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -10,32 +8,51 @@ use tidewater_graph::PREFETCH_BATCH;
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
+use super::aggregate::{Aggregate, Aggregates};
+
 /// What a message is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Channel {
+pub enum Channel {
+    /// What the leader tells every worker.
     Plan,
+    /// Updates, on their way to the owners of their ends.
     Updates,
-    /// What is left of edges whose calls have ended.
-    Remainders,
+    /// The weights that are left on edges after calls have left the window.
+    Expiries,
+    /// Vertices' owners, and whether they are hubs.
     Places,
+    /// Vertices that have ceased to exist.
     Vanished,
+    /// Every round's values, for new mirrors.
     Introductions(u8),
+    /// One round's changed values, for mirrors.
     Values(u8),
+    /// Changes to hubs' tallies.
     Votes(u8),
+    /// Outcomes, for their groups' homes.
     Members(u8),
+    /// Vertices that have left their groups.
     Leavers(u8),
+    /// Which vertices a worker has gained or lost, for the published results.
     Owners,
+    /// Changed results, for their homes.
     Rows(u8),
+    /// Changes to a ranking.
     Ranks(u8),
+    /// Every worker's load and memory.
     Reports,
+    /// Vertices that their owners offer to move.
     Offers,
+    /// The offers that are accepted.
     Grants,
+    /// The new places of migrating vertices.
     Moves,
-    Parcels,
-    /// The values that moving vertices need.
-    Luggage(u8),
+    /// Their flags and edges.
+    MigratedEdges,
+    /// The values that they need.
+    MigratedValues(u8),
     /// Their outcomes and tallies.
-    Belongings(u8),
+    MigratedState(u8),
 }
 
 /// What bytes between workers were spent on.
@@ -67,52 +84,17 @@ impl Traffic {
 impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
-            Self::Updates | Self::Remainders | Self::Places | Self::Vanished => Traffic::Updates,
+            Self::Updates | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
             Self::Introductions(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
-            Self::Offers | Self::Grants | Self::Moves | Self::Parcels | Self::Luggage(_) | Self::Belongings(_) => {
-                Traffic::Migration
-            }
+            Self::Offers
+            | Self::Grants
+            | Self::Moves
+            | Self::MigratedEdges
+            | Self::MigratedValues(_)
+            | Self::MigratedState(_) => Traffic::Migration,
             Self::Plan | Self::Reports => Traffic::Control,
         }
-    }
-}
-
-/// A number that is added up over all workers on the way, modulo 2^64.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Sum {
-    Demotions,
-    /// A program, and which of its totals.
-    Totals(u8, u8),
-    Granted,
-    FailedLoads,
-    /// Of those, the ones that failed only because the store did not answer; later, the ones that it still fails.
-    AwaitingStore,
-    EdgesOut,
-    EdgesIn,
-    OwnersByOwners,
-    OwnersByHomes,
-    Rows,
-    Moves,
-    Bytes(Traffic),
-    FullWorkers,
-    CompactionsDue,
-    CompactionsBehind,
-    UnsavedDeltas,
-    UnsavedBases,
-    FailingSaves,
-    Gaps,
-    WornBases,
-    /// The bytes that are left for later instalments of an exchange.
-    Unsent,
-}
-
-pub(super) type Sums = BTreeMap<Sum, u64>;
-
-pub(super) fn add(sums: &mut Sums, sum: Sum, amount: u64) {
-    if amount != 0 {
-        let total = sums.entry(sum).or_default();
-        *total = total.wrapping_add(amount);
     }
 }
 
@@ -127,11 +109,12 @@ pub(super) struct Message {
 
 /// A run of items being written for each worker.
 #[derive(Debug, Default)]
-pub(crate) struct SendBuffers(Vec<Vec<u8>>);
+pub struct SendBuffers(Vec<Vec<u8>>);
 
 impl SendBuffers {
+    /// The bytes for one worker.
     #[inline]
-    pub(crate) fn to(&mut self, rank: Rank) -> &mut Vec<u8> {
+    pub fn to(&mut self, rank: Rank) -> &mut Vec<u8> {
         if rank >= self.0.len() {
             self.0.resize(rank + 1, Vec::new());
         }
@@ -140,18 +123,18 @@ impl SendBuffers {
 
     /// Adds an item in a compact form, for [`Inbox::items`].
     #[inline]
-    pub(crate) fn write(&mut self, rank: Rank, item: &impl Serialize) {
+    pub fn write(&mut self, rank: Rank, item: &impl Serialize) {
         append(self.to(rank), item);
     }
 
     /// Adds an item just as it is in memory, for [`Inbox::plain_items`].
     #[inline]
-    pub(crate) fn write_plain(&mut self, rank: Rank, item: &impl Pod) {
+    pub fn write_plain(&mut self, rank: Rank, item: &impl Pod) {
         self.to(rank).extend_from_slice(bytemuck::bytes_of(item));
     }
 
     /// Gives each worker's buffer to its backup too.
-    pub(crate) fn with_copies(self, backups: &[Option<Rank>]) -> Self {
+    pub fn with_copies(self, backups: &[Option<Rank>]) -> Self {
         let mut copied = Self(self.0.clone());
         for (buffer, backup) in self.0.iter().zip(backups) {
             if let Some(backup) = backup {
@@ -164,68 +147,80 @@ impl SendBuffers {
 
 /// What one worker puts into an exchange.
 #[derive(Debug, Default)]
-pub(crate) struct Outbox {
+pub struct Outbox {
     pub(super) messages: Vec<(Channel, Option<Rank>, Bytes)>,
-    pub(super) sums: Sums,
+    pub(super) sums: Aggregates,
 }
 
 impl Outbox {
-    pub(crate) fn of(channel: Channel, buffers: SendBuffers) -> Self {
+    /// An outbox with one channel's messages.
+    pub fn of(channel: Channel, buffers: SendBuffers) -> Self {
         let mut outbox = Self::default();
         outbox.post(channel, buffers);
         outbox
     }
 
-    pub(crate) fn post(&mut self, channel: Channel, buffers: SendBuffers) {
+    /// Sends each worker its buffer, unless that is empty.
+    pub fn post(&mut self, channel: Channel, buffers: SendBuffers) {
         let written = buffers.0.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
         self.messages.extend(written.map(|(rank, buffer)| (channel, Some(rank), buffer.into())));
     }
 
     /// Sends one item to every worker, this one included.
-    pub(crate) fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
+    pub fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
         let mut body = Vec::new();
         append(&mut body, item);
         self.messages.push((channel, None, body.into()));
     }
 
-    pub(crate) fn add(&mut self, sum: Sum, amount: impl Into<u64>) {
-        add(&mut self.sums, sum, amount.into());
+    /// Adds this worker's share to an aggregate.
+    pub fn add(&mut self, amounts: impl Aggregate) {
+        self.add_for(0, amounts);
+    }
+
+    /// The same, for an aggregate of which there are several instances, such as one for each program.
+    pub fn add_for(&mut self, instance: u8, amounts: impl Aggregate) {
+        self.sums.add(instance, amounts);
     }
 }
 
 /// What one worker gets out of an exchange. Each channel is in the order of the senders' ranks, and then as written.
 #[derive(Debug)]
-pub(crate) struct Inbox {
+pub struct Inbox {
     messages: Vec<Message>,
-    sums: Sums,
+    sums: Aggregates,
 }
 
 impl Inbox {
-    pub(super) fn new(mut messages: Vec<Message>, sums: Sums) -> Self {
+    pub(super) fn new(mut messages: Vec<Message>, sums: Aggregates) -> Self {
         messages.sort_by_key(|message| (message.channel, message.from));
         Self { messages, sums }
     }
 
-    pub(crate) fn sum(&self, sum: Sum) -> u64 {
-        self.sums.get(&sum).copied().unwrap_or(0)
+    /// What all workers together gave to [`Outbox::add`].
+    pub fn sum<A: Aggregate>(&self) -> A {
+        self.sum_for(0)
     }
 
-    pub(crate) fn messages(&self, channel: Channel) -> impl Iterator<Item = (Rank, &[u8])> {
+    /// What all workers together gave to [`Outbox::add_for`].
+    pub fn sum_for<A: Aggregate>(&self, instance: u8) -> A {
+        self.sums.sum(instance)
+    }
+
+    /// Each message's bytes, with its sender.
+    pub fn messages(&self, channel: Channel) -> impl Iterator<Item = (Rank, &[u8])> {
         let first = self.messages.partition_point(|message| message.channel < channel);
         let messages = self.messages[first..].iter().take_while(move |message| message.channel == channel);
         messages.map(|message| (message.from, &*message.body))
     }
 
     /// Each item with its sender.
-    pub(crate) fn items<T: DeserializeOwned>(
-        &self,
-        channel: Channel,
-    ) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
+    pub fn items<T: DeserializeOwned>(&self, channel: Channel) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
         self.messages(channel).flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
     }
 
     /// A channel's items a few at a time, so that what they refer to can be prefetched. Each batch has one sender.
-    pub(crate) fn batches<T: DeserializeOwned>(
+    pub fn batches<T: DeserializeOwned>(
         &self,
         channel: Channel,
     ) -> impl Iterator<Item = Result<(Rank, Vec<T>), FormatError>> {
@@ -241,7 +236,7 @@ impl Inbox {
     }
 
     /// The items of a channel, a message at a time. They must be packed, so that any address will do.
-    pub(crate) fn plain_items<T: Pod>(&self, channel: Channel) -> impl Iterator<Item = Result<&[T], FormatError>> {
+    pub fn plain_items<T: Pod>(&self, channel: Channel) -> impl Iterator<Item = Result<&[T], FormatError>> {
         self.messages(channel)
             .map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("message")))
     }

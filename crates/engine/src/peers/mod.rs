@@ -4,12 +4,14 @@
 //! exchanges no message is in flight.
 //! A frame that a broken connection loses is sent again; if that keeps happening, the epoch ends.
 
+mod aggregate;
 mod frame;
 mod host_groups;
+mod in_memory;
+mod instalments;
 mod mailbox;
 mod messages;
 mod route;
-mod unsent;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,19 +20,21 @@ use futures::future::join_all;
 use tidewater_host::Host;
 use tidewater_model::Rank;
 
+pub use self::aggregate::Aggregate;
+use self::aggregate::Aggregates;
 use self::frame::Frame;
+pub use self::in_memory::in_memory;
+use self::instalments::Instalments;
 pub(crate) use self::mailbox::Mailbox;
-pub use self::messages::Traffic;
-pub(crate) use self::messages::{Channel, Inbox, Outbox, SendBuffers, Sum};
-use self::messages::{Message, Sums};
+use self::messages::Message;
+pub use self::messages::{Channel, Inbox, Outbox, SendBuffers, Traffic};
 use self::route::Leg;
 pub use self::route::Route;
-use self::unsent::Unsent;
-use crate::Epoch;
 use crate::calls::ask;
 use crate::error::EpochError;
 use crate::protocol::{Hop, ToWorker};
 use crate::tasks::race;
+use crate::{Epoch, Homes};
 
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
@@ -41,8 +45,37 @@ const PROBES_IN_TRANSIT_MAX: usize = 240;
 /// How often one frame is asked for again.
 const RESENDS_MAX: usize = 3;
 
-/// One worker's end of an epoch's exchanges.
-pub(crate) struct Exchange {
+/// One worker's place among the workers of an epoch, and its end of their exchanges.
+///
+/// ```
+/// use tidewater_engine::Settings;
+/// use tidewater_engine::peers::{self, Aggregate, Channel, Outbox, SendBuffers};
+///
+/// #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+/// #[repr(C)]
+/// struct Census {
+///     workers: u64,
+/// }
+///
+/// impl Aggregate for Census {
+///     const TAG: [u8; 4] = *b"cens";
+/// }
+///
+/// // Each of three workers sends its rank to the next, and counts itself.
+/// let heard = peers::in_memory(3, Settings::default(), async |mut peers| {
+///     let mut buffers = SendBuffers::default();
+///     buffers.write((peers.rank() + 1) % peers.size(), &peers.rank());
+///     let mut outbox = Outbox::of(Channel::Updates, buffers);
+///     outbox.add(Census { workers: 1 });
+///
+///     let inbox = peers.exchange(outbox).await?;
+///     assert_eq!(inbox.sum::<Census>().workers, 3);
+///     Ok(inbox.items::<usize>(Channel::Updates).next().unwrap()?.1)
+/// })?;
+/// assert_eq!(heard, [2, 0, 1]);
+/// # Ok::<(), tidewater_engine::EpochError>(())
+/// ```
+pub struct Peers {
     host: Host,
     epoch: Arc<Epoch>,
     rank: Rank,
@@ -53,7 +86,7 @@ pub(crate) struct Exchange {
     waited: Duration,
 }
 
-impl Exchange {
+impl Peers {
     pub(crate) fn new(host: &Host, epoch: &Arc<Epoch>, rank: Rank, mailbox: &Arc<Mailbox>) -> Self {
         Self {
             host: host.clone(),
@@ -67,25 +100,61 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn bytes_sent(&self, traffic: Traffic) -> u64 {
+    /// This worker's rank.
+    #[inline]
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    /// How many workers there are, this one included.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.epoch.members.len()
+    }
+
+    /// Whether this worker reads the update log and declares supersteps.
+    pub fn is_leader(&self) -> bool {
+        self.rank == Epoch::LEADER
+    }
+
+    /// Which worker is the home of what.
+    #[inline]
+    pub fn homes(&self) -> Homes {
+        self.epoch.homes()
+    }
+
+    /// The workers and their settings.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
+    }
+
+    /// This worker's clock, store and logs.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// How much this worker has sent to others in this epoch.
+    pub fn bytes_sent(&self, traffic: Traffic) -> u64 {
         self.bytes_sent[traffic as usize]
     }
 
     /// How long this worker has spent waiting for others.
-    pub(crate) fn waited(&self) -> Duration {
+    pub fn waited(&self) -> Duration {
         self.waited
     }
 
+    /// Sends the outbox, and waits for what every worker has sent here.
+    ///
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
-    pub(crate) async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let (mut unsent, legs) = (Unsent::new(outbox, self.rank), Arc::clone(&self.legs));
+    pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        let (mut unsent, legs) = (Instalments::new(outbox, self.rank), Arc::clone(&self.legs));
         let mut received = Frame::default();
         loop {
             let mut frame = unsent.take(self.epoch.settings.limits.instalment_bytes_max);
             for leg in &*legs {
                 frame = self.travel(leg, frame).await?;
             }
-            let is_last = frame.sums.remove(&Sum::Unsent).is_none();
+            let is_last = Instalments::is_last(&frame);
             received.merge(frame);
             if is_last {
                 return Ok(Inbox::new(received.messages, received.sums));
@@ -126,7 +195,7 @@ impl Exchange {
             if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
-            if frame.messages.iter().any(|message| message.from >= self.epoch.members.len()) {
+            if frame.messages.iter().any(|message| message.from >= self.size()) {
                 return Err(EpochError::Inconsistent("a message from nobody"));
             }
             gathered.merge(frame);
@@ -134,7 +203,7 @@ impl Exchange {
         Ok(gathered)
     }
 
-    fn send<'a>(&mut self, to: Rank, sums: &Sums, messages: impl Iterator<Item = &'a Message> + Clone) {
+    fn send<'a>(&mut self, to: Rank, sums: &Aggregates, messages: impl Iterator<Item = &'a Message> + Clone) {
         let frame = frame::encode_frame(self.hop, self.rank, sums, messages.clone());
         let mut overhead = frame.len();
         for message in messages {
@@ -174,7 +243,7 @@ impl Exchange {
 
     /// Whether others are as silent as `peer`, so that the fault is more likely here than there.
     async fn is_cut_off(&self, peer: Rank) -> bool {
-        let answers = join_all(self.epoch.witnesses(&[peer, self.rank]).map(|witness| self.probe(witness))).await;
+        let answers = join_all(self.epoch.witnesses(&[peer, self.rank]).map(|other| self.probe(other))).await;
         !answers.is_empty() && answers.iter().all(Option::is_none)
     }
 
@@ -189,5 +258,37 @@ impl Exchange {
     async fn probe(&self, peer: Rank) -> Option<Hop> {
         let probe = ToWorker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
         ask(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Settings};
+
+    #[test]
+    fn every_route_delivers_each_message_once_and_sums_each_share_once() {
+        for route in [Route::Direct, Route::Grid, Route::Relays] {
+            let limits = Limits { instalment_bytes_max: 4, ..Limits::default() };
+            let outcome = in_memory(11, Settings { route, limits, ..Settings::default() }, async |mut peers| {
+                let mut buffers = SendBuffers::default();
+                (0..11).for_each(|to| buffers.write(to, &to));
+                let mut outbox = Outbox::of(Channel::Updates, buffers);
+                outbox.add([1, peers.rank() as u64, 0]);
+                let inbox = peers.exchange(outbox).await?;
+                assert!(inbox.items(Channel::Updates).eq((0..11).map(|from| Ok((from, peers.rank())))));
+                Ok(inbox.sum::<[u64; 3]>())
+            });
+            assert_eq!(outcome.unwrap(), [[11, 55, 0]; 11]);
+        }
+    }
+
+    #[test]
+    fn a_worker_that_stops_ends_the_epoch() {
+        let outcome = in_memory(2, Settings::default(), async |mut peers| match peers.rank() {
+            0 => peers.exchange(Outbox::default()).await.map(drop),
+            _ => Ok(()),
+        });
+        assert!(matches!(outcome, Err(EpochError::Silent(1))));
     }
 }

@@ -7,6 +7,7 @@
 //! Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
 //! there first, and the wave's updates are applied afterwards.
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{EdgeExpiry, Place, VertexRef};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
@@ -16,8 +17,19 @@ use super::run::Run;
 use super::timing::{Pace, PhaseTimer};
 use crate::error::EpochError;
 use crate::leader::{AdmittedChunk, Leader, SuperstepPlan, Wave, address};
-use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 use crate::tasks::RETRY_PAUSE;
+
+/// The workers that the store still fails.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct AwaitingStore {
+    workers: u64,
+}
+
+impl Aggregate for AwaitingStore {
+    const TAG: [u8; 4] = *b"wait";
+}
 
 impl Run {
     /// Applies the log up to the next cutoff. On an idle cluster, this is where everyone waits.
@@ -51,7 +63,7 @@ impl Run {
             let mut outbox = Outbox::of(Channel::Updates, self.place_callers(inbox)?);
             let mut remainders = SendBuffers::default();
             self.partition.advance(wave.times, |owner, remainder| remainders.write(owner, &remainder));
-            outbox.post(Channel::Remainders, remainders);
+            outbox.post(Channel::Expiries, remainders);
             inbox = self.exchange.exchange(outbox).await?;
             self.apply_expirys(&inbox)?;
             self.change_partition(inbox)?;
@@ -78,10 +90,10 @@ impl Run {
             EpochError::Trimmed(_) => EpochError::FallbackEnded("the log has been trimmed"),
             error => error,
         })?;
-        outbox.add(Sum::AwaitingStore, fallback.is_waiting());
+        outbox.add(AwaitingStore { workers: fallback.is_waiting().into() });
         let inbox = self.exchange.exchange(outbox).await?;
         let is_slower = |reached| fallback.is_slower_than_loading(reached, self.shared.host.runtime.now());
-        if inbox.sum(Sum::AwaitingStore) == 0 && reached.is_some_and(is_slower) {
+        if inbox.sum::<AwaitingStore>().workers == 0 && reached.is_some_and(is_slower) {
             return Err(EpochError::FallbackEnded("the store is back"));
         }
         Ok(inbox)
@@ -135,7 +147,7 @@ impl Run {
     }
 
     fn apply_expirys(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for batch in inbox.batches::<EdgeExpiry>(Channel::Remainders) {
+        for batch in inbox.batches::<EdgeExpiry>(Channel::Expiries) {
             let (_, batch) = batch?;
             self.partition.prefetch_for_change(batch.iter().flat_map(|edge| [edge.src, edge.dst]));
             if !batch.into_iter().all(|remainder| self.partition.apply_expiry(remainder)) {

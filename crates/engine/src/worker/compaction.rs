@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tidewater_graph::{Compacted, Slot};
@@ -17,7 +18,7 @@ use tidewater_graph::{Compacted, Slot};
 use super::run::Run;
 use crate::error::EpochError;
 use crate::leader::SuperstepPlan;
-use crate::peers::{Inbox, Outbox, Sum};
+use crate::peers::{Aggregate, Inbox, Outbox};
 
 /// So few slots, or so little load, are never worth it.
 const TOLERATED: usize = 64;
@@ -27,17 +28,31 @@ const CATCH_UP_CHANGES: usize = 20_000;
 /// A compacted copy, or the work of making it.
 pub(super) type Compaction = MaybeDone<BoxFuture<'static, Compacted>>;
 
+/// What the workers say about compaction.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct CompactionVotes {
+    /// Those that need one.
+    pub(super) due: u64,
+    /// Those whose copies are not ready to be adopted.
+    pub(super) behind: u64,
+}
+
+impl Aggregate for CompactionVotes {
+    const TAG: [u8; 4] = *b"cmpt";
+}
+
 impl Run {
     pub(super) fn report_on_compaction(&mut self, outbox: &mut Outbox) {
         let Some(compaction) = &mut self.compaction else {
-            return outbox.add(Sum::CompactionsDue, self.is_compaction_due());
+            return outbox.add(CompactionVotes { due: self.is_compaction_due().into(), behind: 0 });
         };
         compaction.now_or_never();
         let is_ready = match compaction {
             MaybeDone::Done(copy) => self.partition.update_copy(copy, CATCH_UP_CHANGES),
             _ => false,
         };
-        outbox.add(Sum::CompactionsBehind, !is_ready);
+        outbox.add(CompactionVotes { due: 0, behind: (!is_ready).into() });
     }
 
     /// Placement that is at work would soon undo the order, so then only a great deal of free space counts.
@@ -51,10 +66,10 @@ impl Run {
     /// Begins or finishes, as all the workers' reports say.
     pub(super) async fn compact(&mut self, plan: &SuperstepPlan, reports: &Inbox) -> Result<(), EpochError> {
         if self.compaction.is_some() {
-            if reports.sum(Sum::CompactionsBehind) == 0 {
+            if reports.sum::<CompactionVotes>().behind == 0 {
                 self.finish_compaction().await?;
             }
-        } else if reports.sum(Sum::CompactionsDue) > 0 {
+        } else if reports.sum::<CompactionVotes>().due > 0 {
             self.begin_compaction(plan);
         }
         Ok(())

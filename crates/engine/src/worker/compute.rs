@@ -6,21 +6,33 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Place, Slot, VertexRef};
 use tidewater_programs::HUB_DEGREE;
 
 use super::run::Run;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 use crate::publish::Table;
 
 /// Well above the degree for demotion, so that a vertex near the line does not go back and forth.
 const PROMOTION_DEGREE: usize = HUB_DEGREE + HUB_DEGREE / 4;
 
+/// The hubs that have shrunk in this superstep.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Demotions {
+    count: u64,
+}
+
+impl Aggregate for Demotions {
+    const TAG: [u8; 4] = *b"demo";
+}
+
 impl Run {
     pub(super) async fn compute_rounds(&mut self) -> Result<(), EpochError> {
         let (inbox, demoted) = self.round(0, self.demotions()).await?;
-        if inbox.sum(Sum::Demotions) > 0 {
+        if inbox.sum::<Demotions>().count > 0 {
             self.introduce_neighbours(&demoted).await?;
         }
         drop(inbox);
@@ -81,7 +93,7 @@ impl Run {
     fn demotions(&self) -> Outbox {
         let shrunk = self.touched_where(|is_hub, degree| is_hub && degree <= HUB_DEGREE);
         let mut outbox = Outbox::of(Channel::Places, self.announce(&shrunk, false));
-        outbox.add(Sum::Demotions, shrunk.len() as u64);
+        outbox.add(Demotions { count: shrunk.len() as u64 });
         outbox
     }
 

@@ -4,6 +4,7 @@
 //! vertex's old owner. Everyone learns every new place before anything is shipped, which is what lets both ends of an
 //! edge move at once.
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{MigratedVertex, PREFETCH_BATCH, Partition, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Request};
@@ -12,10 +13,21 @@ use super::run::Run;
 use crate::Summary;
 use crate::error::EpochError;
 use crate::leader::{Placing, SuperstepPlan};
-use crate::peers::{Channel, Inbox, Outbox, SendBuffers, Sum};
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 
 /// So many vertices have about a batch of ties.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
+
+/// The offers that were accepted in a migration step.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Granted {
+    offers: u64,
+}
+
+impl Aggregate for Granted {
+    const TAG: [u8; 4] = *b"grnt";
+}
 
 impl Run {
     pub(super) async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<Placing, EpochError> {
@@ -55,7 +67,7 @@ impl Run {
         let (mut grants, mut outbox) = (SendBuffers::default(), Outbox::default());
         for ((from, (number, _)), _) in asked.iter().zip(verdicts).filter(|(_, is_granted)| *is_granted) {
             grants.write(*from, number);
-            outbox.add(Sum::Granted, true);
+            outbox.add(Granted { offers: 1 });
         }
         outbox.post(Channel::Grants, grants);
         let inbox = self.exchange.exchange(outbox).await?;
@@ -70,7 +82,7 @@ impl Run {
         if moves.array_windows().any(|[(first, _), (second, _)]| first == second) {
             return Err(EpochError::Inconsistent("a vertex was granted two moves"));
         }
-        Ok((moves, inbox.sum(Sum::Granted)))
+        Ok((moves, inbox.sum::<Granted>().offers))
     }
 
     /// Tells each moving vertex's home, its owner, and every worker that mirrors it.
@@ -110,7 +122,7 @@ impl Run {
             }
         }
         self.moves += departing.len() as u64;
-        outbox.post(Channel::Parcels, parcels);
+        outbox.post(Channel::MigratedEdges, parcels);
         let inbox = self.exchange.exchange(outbox).await?;
 
         self.arrived.extend(receive_parcels(&mut self.partition, &inbox)?);
@@ -125,7 +137,7 @@ impl Run {
 /// Takes in the vertices that have been sent here, and returns their slots.
 pub(super) fn receive_parcels(partition: &mut Partition, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
     let mut slots = Vec::new();
-    for parcels in inbox.batches::<MigratedVertex>(Channel::Parcels) {
+    for parcels in inbox.batches::<MigratedVertex>(Channel::MigratedEdges) {
         let (_, parcels) = parcels?;
         for batch in parcels.chunks(PREFETCH_VERTICES) {
             partition.prefetch_for_arrival(batch);

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Graph, Partition};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId, Window};
@@ -19,7 +20,7 @@ use super::timing::PhaseTimer;
 use crate::checkpoint::{Fallback, Loader, Saver};
 use crate::error::EpochError;
 use crate::leader::{Leader, Sequencer};
-use crate::peers::{Channel, Exchange, Outbox, SendBuffers, Sum};
+use crate::peers::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use crate::publish::Table;
 use crate::{Checkpoint, Control, ControlState, Epoch, Layout, Member};
 
@@ -33,6 +34,19 @@ struct Inheritance {
     sequencer: Sequencer,
 }
 
+/// The workers that could not read their shares of a checkpoint.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct LoadFailures {
+    all: u64,
+    /// Those that failed only because the store did not answer.
+    awaiting_store: u64,
+}
+
+impl Aggregate for LoadFailures {
+    const TAG: [u8; 4] = *b"load";
+}
+
 impl Run {
     pub(super) async fn recover(
         shared: &Arc<Shared>,
@@ -42,7 +56,7 @@ impl Run {
     ) -> Result<Self, EpochError> {
         let (host, settings) = (&shared.host, &epoch.settings);
         let layout = Layout { epoch: Arc::clone(epoch), schemas: shared.config.catalog.schemas(&settings.programs)? };
-        let mut exchange = Exchange::new(host, epoch, rank, &shared.mailbox);
+        let mut exchange = Peers::new(host, epoch, rank, &shared.mailbox);
         let (epoch_began, mut timer) = (host.runtime.now(), PhaseTimer::start(&host.runtime));
 
         let (partition, leader, fallback) = inherit(shared, epoch, rank, &control, &mut exchange, &mut timer).await?;
@@ -92,7 +106,7 @@ async fn inherit(
     epoch: &Arc<Epoch>,
     rank: Rank,
     control: &ControlState,
-    exchange: &mut Exchange,
+    exchange: &mut Peers,
     timer: &mut PhaseTimer,
 ) -> Result<(Partition, Option<Leader>, Option<Fallback>), EpochError> {
     let take_charge = |graph, sequencer| {
@@ -112,7 +126,7 @@ async fn inherit(
         match read_share(&loader, checkpoint, epoch, rank, timer).await {
             Ok(Inheritance { graph, parcels, sequencer }) => {
                 prepared = Some(take_charge(graph, sequencer));
-                outbox.post(Channel::Parcels, parcels);
+                outbox.post(Channel::MigratedEdges, parcels);
                 timer.end("index");
             }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
@@ -121,19 +135,20 @@ async fn inherit(
             }
             Err(error) => {
                 tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
-                outbox.add(Sum::FailedLoads, true);
+                outbox.add(LoadFailures { all: 1, awaiting_store: 0 });
             }
         }
         let awaited = loader.take_awaited();
-        outbox.add(Sum::AwaitingStore, awaited.is_some());
+        outbox.add(LoadFailures { all: 0, awaiting_store: awaited.is_some().into() });
         let inbox = exchange.exchange(outbox).await?;
+        let failures: LoadFailures = inbox.sum();
         timer.end("agree");
-        if let Some((mut partition, leader)) = prepared.filter(|_| inbox.sum(Sum::FailedLoads) == 0) {
+        if let Some((mut partition, leader)) = prepared.filter(|_| failures.all == 0) {
             receive_parcels(&mut partition, &inbox)?;
             timer.end("parcels");
             return Ok((partition, leader, fall_back(checkpoint.cutoff, passed_over)));
         }
-        if inbox.sum(Sum::AwaitingStore) == inbox.sum(Sum::FailedLoads) {
+        if failures.awaiting_store == failures.all {
             passed_over.get_or_insert((checkpoint.cutoff, awaited));
         }
     }

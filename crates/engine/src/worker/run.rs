@@ -15,14 +15,14 @@ use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
 use crate::compute::Computation;
 use crate::leader::Leader;
-use crate::peers::Exchange;
+use crate::peers::Peers;
 use crate::publish::{Published, Table};
 
 /// One worker's state in one epoch. None of it survives a failure, and none of it needs to.
 pub(super) struct Run {
     pub shared: Arc<Shared>,
     pub epoch: Arc<Epoch>,
-    pub exchange: Exchange,
+    pub exchange: Peers,
     /// Only on worker 0.
     pub leader: Option<Leader>,
 

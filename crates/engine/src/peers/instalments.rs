@@ -2,19 +2,32 @@
 
 use std::collections::VecDeque;
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_model::Rank;
 use tidewater_model::hash::mix;
 
+use super::aggregate::{Aggregate, Aggregates};
 use super::frame::Frame;
-use super::messages::{Message, Outbox, Sum, Sums, add};
+use super::messages::{Message, Outbox};
 
-pub(super) struct Unsent {
-    messages: VecDeque<Message>,
-    bytes: usize,
-    sums: Sums,
+/// What is left for later instalments.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Remaining {
+    bytes: u64,
 }
 
-impl Unsent {
+impl Aggregate for Remaining {
+    const TAG: [u8; 4] = *b"rest";
+}
+
+pub(super) struct Instalments {
+    messages: VecDeque<Message>,
+    bytes: usize,
+    sums: Aggregates,
+}
+
+impl Instalments {
     pub(super) fn new(outbox: Outbox, from: Rank) -> Self {
         let messages: VecDeque<_> =
             outbox.messages.into_iter().map(|(channel, to, body)| Message { channel, from, to, body }).collect();
@@ -26,8 +39,8 @@ impl Unsent {
         if self.bytes > bytes_max {
             // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Messages to
             // one addressee keep their order.
-            let turn = |message: &Message| message.to.map(|to| mix((message.from << 16 | to) as u64));
-            self.messages.make_contiguous().sort_by_key(turn);
+            let order = |message: &Message| message.to.map(|to| mix((message.from << 16 | to) as u64));
+            self.messages.make_contiguous().sort_by_key(order);
         }
         let (mut frame, left) = (Frame::default(), self.bytes.saturating_sub(bytes_max));
         while let Some(message) = self.messages.pop_front_if(|_| self.bytes > left) {
@@ -35,8 +48,13 @@ impl Unsent {
             frame.messages.push(message);
         }
         frame.sums = std::mem::take(&mut self.sums);
-        add(&mut frame.sums, Sum::Unsent, self.bytes as u64);
+        frame.sums.add(0, Remaining { bytes: self.bytes as u64 });
         frame
+    }
+
+    /// Whether an instalment that has arrived was every worker's last.
+    pub(super) fn is_last(arrived: &Frame) -> bool {
+        arrived.sums.sum::<Remaining>(0).bytes == 0
     }
 }
 
@@ -46,20 +64,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn instalments_are_bounded_and_keep_each_addressees_letters_in_order() {
+    fn instalments_are_bounded_and_keep_each_addressees_messages_in_order() {
         let mut outbox = Outbox::default();
-        outbox.add(Sum::Moves, 7_u64);
+        outbox.add([7_u64; 3]);
         for number in 0..3_u8 {
             let mut buffers = SendBuffers::default();
             (0..10).for_each(|to| buffers.write_plain(to, &[number; 10]));
             outbox.post(Channel::Updates, buffers);
         }
-        let mut unsent = Unsent::new(outbox, 4);
-        let frames: Vec<Frame> = (0..3).map(|_| unsent.take(100)).collect();
+        let mut instalments = Instalments::new(outbox, 4);
+        let frames: Vec<Frame> = (0..3).map(|_| instalments.take(100)).collect();
 
-        let sums = |sum| frames.iter().map(|frame| frame.sums.get(&sum).copied()).collect::<Vec<_>>();
-        assert_eq!(sums(Sum::Unsent), [Some(200), Some(100), None]);
-        assert_eq!(sums(Sum::Moves), [Some(7), None, None]);
+        assert!(frames.iter().map(|frame| frame.sums.sum::<Remaining>(0).bytes).eq([200, 100, 0]));
+        assert!(frames.iter().map(|frame| frame.sums.sum::<[u64; 3]>(0)[0]).eq([7, 0, 0]));
         for to in 0..10 {
             let messages = frames.iter().flat_map(|frame| &frame.messages).filter(|message| message.to == Some(to));
             assert_eq!(messages.map(|message| message.body[0]).collect::<Vec<_>>(), [0, 1, 2]);
