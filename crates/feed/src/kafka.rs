@@ -9,7 +9,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance, Stre
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
-use tidewater_storage::kafka::{KafkaSpec, roam};
+use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
@@ -34,13 +34,13 @@ impl Kafka {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
         let tuned = [("session.timeout.ms", "10000"), ("check.crcs", "true")];
         let fixed = [("group.id", group), ("enable.auto.commit", "false"), ("auto.offset.reset", "earliest")];
-        Ok(roaming(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
+        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.
     pub(crate) fn producer(&self) -> Result<Arc<FutureProducer>, Error> {
         let config = self.config(&[], &[("enable.idempotence", "true"), ("message.timeout.ms", "0")]);
-        Ok(roaming(config.create()?, FutureProducer::client))
+        Ok(with_failover(config.create()?, FutureProducer::client))
     }
 
     /// How many partitions a topic has, if it exists.
@@ -97,12 +97,15 @@ impl ConsumerContext for Rebalances {
     }
 }
 
-/// Has a client [`roam`] now and then, for as long as it is in use, so that it never trusts one broker for ever.
-fn roaming<T: Send + Sync + 'static, C: ClientContext + 'static>(owner: T, client: fn(&T) -> &Client<C>) -> Arc<T> {
+/// Calls [`contact_all_brokers`] now and then while a client is in use, so that it never trusts one broker for ever.
+fn with_failover<T: Send + Sync + 'static, C: ClientContext + 'static>(
+    owner: T,
+    client: fn(&T) -> &Client<C>,
+) -> Arc<T> {
     let owner = Arc::new(owner);
     let watched = Arc::downgrade(&owner);
     std::thread::spawn(move || {
-        while watched.upgrade().map(|owner| roam(client(&owner))).is_some() {
+        while watched.upgrade().map(|owner| contact_all_brokers(client(&owner))).is_some() {
             std::thread::sleep(ROAMING_PAUSE);
         }
     });

@@ -7,23 +7,23 @@
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
-mod board;
 mod history;
 mod jars;
-mod keeper;
-mod ledger;
 mod listeners;
 mod local;
+mod membership;
 mod node;
 mod repair;
+mod status;
+mod supervisor;
 
 use std::io;
 use std::path::Path;
 
-pub use board::Member;
 pub use jars::{Jars, cache_folder};
 pub use local::LocalKafka;
 pub use node::{Node, Process, Role, Voter};
+pub use status::Member;
 
 /// How many brokers hold each partition.
 const REPLICAS: usize = 4;

@@ -6,23 +6,27 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
-use crate::board::{Board, Member};
-use crate::keeper::Keeper;
+use crate::status::{Member, Status};
+use crate::supervisor::Supervisor;
 use crate::{Error, Jars};
 
 /// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
 pub struct LocalKafka {
     brokers: String,
-    board: Arc<Mutex<Board>>,
-    keeper: Option<JoinHandle<()>>,
+    status: Arc<Mutex<Status>>,
+    supervisor: Option<JoinHandle<()>>,
 }
 
 impl LocalKafka {
     /// Begins to found or resume the cluster in `folder`, which nobody else may be using. It takes eight ports.
     pub fn start(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
-        let board = Arc::new(Mutex::new(Board::default()));
-        let keeper = Keeper::new(folder, first_port, jars, board.clone())?;
-        Ok(Self { brokers: keeper.brokers().join(","), board, keeper: Some(std::thread::spawn(|| keeper.run())) })
+        let status = Arc::new(Mutex::new(Status::default()));
+        let supervisor = Supervisor::new(folder, first_port, jars, status.clone())?;
+        Ok(Self {
+            brokers: supervisor.brokers().join(","),
+            status,
+            supervisor: Some(std::thread::spawn(|| supervisor.run())),
+        })
     }
 
     /// The brokers' addresses, separated by commas. They never change.
@@ -32,28 +36,28 @@ impl LocalKafka {
 
     /// The processes that are running now.
     pub fn members(&self) -> Vec<Member> {
-        self.board.lock().members.clone()
+        self.status.lock().members.clone()
     }
 
     /// Whether, a moment ago, there were brokers enough for a new topic and every partition took writes.
     pub fn is_writable(&self) -> bool {
-        self.board.lock().health.is_writable
+        self.status.lock().health.is_writable
     }
 
     /// Whether, a moment ago, every member was up, every controller had its vote and every replica was in sync.
     pub fn is_whole(&self) -> bool {
-        self.board.lock().health.is_whole
+        self.status.lock().health.is_whole
     }
 
     /// Reports, once, that the cluster has stopped because it cannot go on safely.
     pub fn check(&self) -> Result<(), Error> {
-        self.board.lock().failure.take().map_or(Ok(()), Err)
+        self.status.lock().failure.take().map_or(Ok(()), Err)
     }
 }
 
 impl Drop for LocalKafka {
     fn drop(&mut self) {
-        self.board.lock().stopping = true;
-        drop(self.keeper.take().map(JoinHandle::join));
+        self.status.lock().stopping = true;
+        drop(self.supervisor.take().map(JoinHandle::join));
     }
 }

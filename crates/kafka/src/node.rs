@@ -139,7 +139,7 @@ impl Node {
     pub fn take_over_from(&self, lost: i32) -> Result<bool, Error> {
         let quorum = admin::Quorum::find(&self.controllers)?;
         match self.role() {
-            Role::Controller => repair::seat_controller(&quorum, self, lost),
+            Role::Controller => repair::promote_controller(&quorum, self, lost),
             Role::Broker => {
                 quorum.unregister(lost)?;
                 let topology = admin::Topology::ask(&self.address())?;

@@ -7,7 +7,7 @@ use crate::admin::{Quorum, Topology};
 use crate::{Error, Node, REPLICAS};
 
 /// Gives `node` the vote that the controller `lost` had, once it has caught up. Says whether it has the vote.
-pub(crate) fn seat_controller(quorum: &Quorum, node: &Node, lost: i32) -> Result<bool, Error> {
+pub(crate) fn promote_controller(quorum: &Quorum, node: &Node, lost: i32) -> Result<bool, Error> {
     let Some(disk) = node.disk_id() else { return Ok(false) };
     if quorum.voters.contains(&(node.id, disk)) {
         return Ok(true);

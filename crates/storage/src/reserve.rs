@@ -1,5 +1,5 @@
 //! A folder's disk is seldom its own. Checkpoints can wait or be done without, so they leave the last of it to those
-//! who cannot: logs, brokers, audit trails.
+//! who cannot: logs, brokers, audit logs.
 
 use std::path::{Path, PathBuf};
 

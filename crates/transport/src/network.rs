@@ -18,22 +18,22 @@ use crate::link::Link;
 
 /// [`Network`] over TCP. Dropping it closes its connections.
 pub struct TcpNetwork {
-    shared: Arc<Shared>,
+    state: Arc<NetworkState>,
     io: Handle,
     /// Makes of each address a stream number that no other process uses.
     streams: RandomState,
     next_generation: AtomicU64,
 }
 
-struct Shared {
+struct NetworkState {
     identity: Identity,
     reporter: Reporter,
-    /// By [`Lane`].
+    /// By [`Traffic`].
     links: [Mutex<HashMap<Address, Arc<Link>>>; 2],
 }
 
 #[derive(Clone, Copy)]
-enum Lane {
+enum Traffic {
     Messages,
     Calls,
 }
@@ -42,40 +42,40 @@ impl TcpNetwork {
     /// A network whose sockets are driven by the current tokio runtime.
     pub fn new(identity: Identity) -> Self {
         Self {
-            shared: Arc::new(Shared { identity, reporter: Reporter::default(), links: Default::default() }),
+            state: Arc::new(NetworkState { identity, reporter: Reporter::default(), links: Default::default() }),
             io: Handle::current(),
             streams: RandomState::new(),
             next_generation: AtomicU64::new(0),
         }
     }
 
-    fn link(&self, to: &Address, lane: Lane) -> Arc<Link> {
-        let mut links = self.shared.links[lane as usize].lock();
+    fn link(&self, to: &Address, traffic: Traffic) -> Arc<Link> {
+        let mut links = self.state.links[traffic as usize].lock();
         if let Some(link) = links.get(to) {
             return link.clone();
         }
-        let purpose = match lane {
-            Lane::Calls => Purpose::Calls,
-            Lane::Messages => Purpose::Messages {
+        let purpose = match traffic {
+            Traffic::Calls => Purpose::Calls,
+            Traffic::Messages => Purpose::Messages {
                 stream: self.streams.hash_one(to),
                 generation: self.next_generation.fetch_add(1, Ordering::Relaxed),
             },
         };
         let link = Arc::new(Link::new());
         links.insert(to.clone(), link.clone());
-        self.io.spawn(self.shared.clone().drive(link.clone(), to.clone(), lane, purpose));
+        self.io.spawn(self.state.clone().drive(link.clone(), to.clone(), traffic, purpose));
         link
     }
 }
 
-impl Shared {
-    async fn drive(self: Arc<Self>, link: Arc<Link>, to: Address, lane: Lane, purpose: Purpose) {
+impl NetworkState {
+    async fn drive(self: Arc<Self>, link: Arc<Link>, to: Address, traffic: Traffic, purpose: Purpose) {
         let failure = match Connection::dial(&to, &self.identity, purpose).await {
             Ok(connection) => link.run(connection).await,
             Err(failure) => failure,
         };
         // In this order, a caller that hears of the failure and tries again gets a new link.
-        self.links[lane as usize].lock().remove(&to);
+        self.links[traffic as usize].lock().remove(&to);
         link.close(&failure);
         self.reporter.report(to, &failure);
     }
@@ -84,17 +84,17 @@ impl Shared {
 #[async_trait]
 impl Network for TcpNetwork {
     fn send(&self, to: &Address, message: Bytes) {
-        self.link(to, Lane::Messages).send(message);
+        self.link(to, Traffic::Messages).send(message);
     }
 
     async fn call(&self, to: &Address, request: Bytes) -> Result<Bytes, Unreachable> {
-        self.link(to, Lane::Calls).call(request).await.map_err(|reason| Unreachable { address: to.clone(), reason })
+        self.link(to, Traffic::Calls).call(request).await.map_err(|reason| Unreachable { address: to.clone(), reason })
     }
 }
 
 impl Drop for TcpNetwork {
     fn drop(&mut self) {
-        for links in &self.shared.links {
+        for links in &self.state.links {
             links.lock().values().for_each(|link| link.close(&Failure::Closed));
         }
     }
@@ -111,7 +111,7 @@ mod tests {
         network.send(&nobody, Bytes::new());
         assert!(network.call(&nobody, Bytes::new()).await.is_err());
         let reclaimed = async {
-            while network.shared.links.iter().any(|links| !links.lock().is_empty()) {
+            while network.state.links.iter().any(|links| !links.lock().is_empty()) {
                 tokio::task::yield_now().await;
             }
         };

@@ -19,8 +19,8 @@ use crate::error::Failure;
 use crate::frame::{Frame, HEADER_BYTES};
 use crate::limits::{FRAME_BYTES, TURN_BYTES};
 
-/// The most pieces in one system call. A frame is two.
-const PIECES_PER_WRITE: usize = 64;
+/// The most slices in one system call. A frame is two.
+const SLICES_PER_WRITE: usize = 64;
 
 type Unsent = bytes::buf::Chain<io::Cursor<[u8; HEADER_BYTES]>, bytes::Bytes>;
 
@@ -124,9 +124,9 @@ impl State {
     fn write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Progress>> {
         let mut writer = Pin::new(self.writer.as_mut().expect("only an open, connected outbox writes").as_mut());
         if !self.backlog.is_empty() {
-            let mut pieces = [IoSlice::new(&[]); PIECES_PER_WRITE];
-            let count = gather(&self.backlog, &mut pieces);
-            let written = ready!(writer.as_mut().poll_write_vectored(context, &pieces[..count]))?;
+            let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+            let count = gather(&self.backlog, &mut slices);
+            let written = ready!(writer.as_mut().poll_write_vectored(context, &slices[..count]))?;
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
@@ -154,13 +154,13 @@ impl State {
     }
 }
 
-/// Points `pieces` at the front of the backlog, and returns how many it used.
-fn gather<'a>(backlog: &'a VecDeque<Unsent>, pieces: &mut [IoSlice<'a>]) -> usize {
+/// Points `slices` at the front of the backlog, and returns how many it used.
+fn gather<'a>(backlog: &'a VecDeque<Unsent>, slices: &mut [IoSlice<'a>]) -> usize {
     let waiting = backlog.iter().flat_map(|frame| [frame.first_ref().chunk(), frame.last_ref().chunk()]);
     let (mut count, mut room) = (0, TURN_BYTES);
-    for (piece, bytes) in pieces.iter_mut().zip(waiting) {
-        *piece = IoSlice::new(&bytes[..bytes.len().min(room)]);
-        room -= piece.len();
+    for (slice, bytes) in slices.iter_mut().zip(waiting) {
+        *slice = IoSlice::new(&bytes[..bytes.len().min(room)]);
+        room -= slice.len();
         count += 1;
     }
     count
@@ -214,8 +214,8 @@ mod tests {
     async fn a_peer_that_stops_reading_is_given_up() {
         let (near, _far) = tokio::io::duplex(64);
         let outbox = Outbox::new(1000);
-        let flood = async { (0..20).for_each(|_| outbox.write(Frame::message(vec![0; 100].into()))) };
-        let (failure, ()) = tokio::join!(outbox.pump(Box::new(near)), flood);
+        let overfill = async { (0..20).for_each(|_| outbox.write(Frame::message(vec![0; 100].into()))) };
+        let (failure, ()) = tokio::join!(outbox.pump(Box::new(near)), overfill);
         assert!(matches!(failure, Failure::Backlog));
         assert!(outbox.state.lock().backlog.is_empty());
     }

@@ -43,7 +43,8 @@ impl Server {
     /// Serves until it is dropped, which closes every connection.
     pub async fn serve(self, service: Arc<dyn Service>) -> Infallible {
         let Self { listener, identity, .. } = self;
-        let shared = Arc::new(Shared { service, identity, streams: Mutex::default(), reporter: Reporter::default() });
+        let shared =
+            Arc::new(ServerState { service, identity, streams: Mutex::default(), reporter: Reporter::default() });
         let mut connections = JoinSet::new();
         loop {
             tokio::select! {
@@ -60,7 +61,7 @@ impl Server {
     }
 }
 
-struct Shared {
+struct ServerState {
     service: Arc<dyn Service>,
     identity: Identity,
     /// The newest generation of each stream that still has a connection.
@@ -70,41 +71,41 @@ struct Shared {
 
 /// One connection's right to deliver its stream's messages. It lapses when a newer connection is admitted, and so
 /// whatever the older one still holds is dropped rather than delivered late.
-struct Turn {
+struct Lease {
     generation: u64,
     newest: Arc<Mutex<u64>>,
 }
 
-impl Shared {
+impl ServerState {
     async fn attend(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) {
         let admit = |purpose| match purpose {
-            Purpose::Messages { stream, generation } => Some(self.take_turn(stream, generation)),
+            Purpose::Messages { stream, generation } => Some(self.take_lease(stream, generation)),
             Purpose::Calls => None,
         };
         let Err(failure) = match Connection::accept(socket, &self.identity, admit).await {
-            Ok((mut connection, Some(turn))) => self.deliver_messages(&mut connection.reader, turn).await,
+            Ok((mut connection, Some(lease))) => self.deliver_messages(&mut connection.reader, lease).await,
             Ok((connection, None)) => self.answer_calls(connection).await,
             Err(failure) => Err(failure),
         };
         self.reporter.report(peer, &failure);
     }
 
-    fn take_turn(&self, stream: u64, generation: u64) -> Turn {
+    fn take_lease(&self, stream: u64, generation: u64) -> Lease {
         let mut streams = self.streams.lock();
         streams.retain(|_, newest| newest.strong_count() > 0);
         let newest = streams.get(&stream).and_then(Weak::upgrade).unwrap_or_default();
         streams.insert(stream, Arc::downgrade(&newest));
         let mut known = newest.lock();
         *known = generation.max(*known);
-        Turn { generation, newest: newest.clone() }
+        Lease { generation, newest: newest.clone() }
     }
 
-    async fn deliver_messages(&self, reader: &mut Reader, turn: Turn) -> Result<Infallible, Failure> {
+    async fn deliver_messages(&self, reader: &mut Reader, lease: Lease) -> Result<Infallible, Failure> {
         loop {
             let frame = Frame::read(reader, FRAME_BYTES).await?;
             // Held through the delivery, so that no newer connection can be admitted in between.
-            let newest = turn.newest.lock();
-            if *newest != turn.generation {
+            let newest = lease.newest.lock();
+            if *newest != lease.generation {
                 return Err(Failure::Superseded);
             }
             self.service.receive(frame.payload);
@@ -190,7 +191,7 @@ mod tests {
         send(&mut new, "new").await;
         assert_eq!(inbox.recv().await.unwrap(), "new");
 
-        // Not even the newer connection's end gives the older one its turn back.
+        // Not even the newer connection's end gives the older one its lease back.
         drop(new);
         send(&mut old, "late").await;
         tokio::select! {

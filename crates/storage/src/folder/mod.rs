@@ -8,9 +8,9 @@
 //! The mark also tells accidents from damage. A broken record above it was never acknowledged and is cut off. A broken
 //! record below it was, and the log says that it cannot be trusted.
 
-mod bell;
 mod reader;
 mod segment;
+mod watch;
 mod writer;
 
 use std::path::Path;
@@ -23,9 +23,9 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
-use bell::Bell;
 use reader::FolderCursor;
 use segment::Segments;
+use watch::FolderWatch;
 use writer::Writer;
 
 /// A seek scans at most this much, and a trim frees this much at a time.
@@ -36,7 +36,7 @@ pub struct FolderLog {
     segments: Segments,
     runtime: Handle,
     writer: OnceLock<Writer>,
-    bell: OnceLock<Arc<Bell>>,
+    watch: OnceLock<Arc<FolderWatch>>,
 }
 
 impl FolderLog {
@@ -49,7 +49,7 @@ impl FolderLog {
     pub fn with_segment_bytes(folder: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Self, OpenError> {
         let segments = Segments::open(folder, segment_bytes)
             .map_err(|error| OpenError::new(format!("the log in {}", folder.display()), error))?;
-        Ok(Self { segments, runtime: runtime.clone(), writer: OnceLock::new(), bell: OnceLock::new() })
+        Ok(Self { segments, runtime: runtime.clone(), writer: OnceLock::new(), watch: OnceLock::new() })
     }
 }
 
@@ -67,8 +67,8 @@ impl Log for FolderLog {
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
-        let bell = self.bell.get_or_init(|| Arc::new(Bell::watch(self.segments.folder())));
-        tail::follow(FolderCursor::new(self.segments.clone(), bell.clone(), position))
+        let watch = self.watch.get_or_init(|| Arc::new(FolderWatch::watch(self.segments.folder())));
+        tail::follow(FolderCursor::new(self.segments.clone(), watch.clone(), position))
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {

@@ -5,21 +5,21 @@ use std::sync::Arc;
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
-use super::bell::Bell;
 use super::segment::{Place, Segment, Segments};
+use super::watch::FolderWatch;
 use crate::tail::Cursor;
 
 pub(super) struct FolderCursor {
     segments: Segments,
-    bell: Arc<Bell>,
+    watch: Arc<FolderWatch>,
     /// The last position that the reader has, or did not want.
     delivered: Position,
     open: Option<(Segment, Place)>,
 }
 
 impl FolderCursor {
-    pub fn new(segments: Segments, bell: Arc<Bell>, delivered: Position) -> Self {
-        Self { segments, bell, delivered, open: None }
+    pub fn new(segments: Segments, watch: Arc<FolderWatch>, delivered: Position) -> Self {
+        Self { segments, watch, delivered, open: None }
     }
 
     /// Opens the segment that holds the next record, or will. There is none while the newest is full.
@@ -70,9 +70,9 @@ impl FolderCursor {
 
 impl Cursor for FolderCursor {
     fn fetch(&mut self) -> Result<Vec<Entry>, LogError> {
-        let heard = self.bell.rings();
+        let seen = self.watch.changes();
         Ok(self.advance()?.unwrap_or_else(|| {
-            self.bell.wait_past(heard);
+            self.watch.wait_past(seen);
             Vec::new()
         }))
     }

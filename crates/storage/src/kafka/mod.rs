@@ -2,9 +2,9 @@
 //!
 //! What is public here is what any other client of Kafka needs too, such as a feed.
 
+mod failover;
 mod producer;
 mod reader;
-mod roam;
 mod spec;
 mod topics;
 
@@ -25,9 +25,9 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
+pub use failover::contact_all_brokers;
 use producer::{Producer, UNANSWERED};
 use reader::KafkaCursor;
-pub use roam::roam;
 pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.

@@ -1,4 +1,4 @@
-//! Records go to Kafka in convoys: all that are waiting leave together, as soon as the last convoy has been answered.
+//! Records go to Kafka in batches: all that are waiting leave together, as soon as the last batch has been answered.
 //!
 //! A broker works on one request of a connection at a time. Left to itself, the library seals the next request while
 //! the last is still out, so a record waits for both of those before its own. It also spins while five records are out.
@@ -21,23 +21,23 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
-use super::roam::{SILENCE_LIMIT, roam};
+use super::failover::{SILENCE_LIMIT, contact_all_brokers};
 use super::{Context, QUESTION_LIMIT};
 use crate::QUEUED_BYTES_MAX;
 
 /// No answer, or one that does not say where the record is.
 pub(super) const UNANSWERED: KafkaError = KafkaError::MessageProduction(RDKafkaErrorCode::MessageTimedOut);
 
-/// The library's producer, a task that sends convoys, and a thread for the chores that block.
+/// The library's producer, a task that sends batches, and a thread for the calls that block.
 pub(super) struct Producer {
-    route: Arc<Route>,
-    waiting: UnboundedSender<Passenger>,
+    dispatcher: Arc<Dispatcher>,
+    waiting: UnboundedSender<QueuedRecord>,
     /// In bytes.
     room: Arc<Semaphore>,
-    _dispatcher: JoinSet<()>,
+    _task: JoinSet<()>,
 }
 
-struct Passenger {
+struct QueuedRecord {
     payload: Bytes,
     reply: oneshot::Sender<Result<Position, KafkaError>>,
     _room: OwnedSemaphorePermit,
@@ -47,55 +47,55 @@ impl Producer {
     pub fn new(config: &ClientConfig, topic: &str, runtime: &Handle) -> Result<Self, KafkaError> {
         let library = config.create_with_context(Context::default())?;
         let linger_ms = config.get("linger.ms").and_then(|text| text.parse().ok()).unwrap_or(0.0);
-        let route = Arc::new(Route {
+        let dispatcher = Arc::new(Dispatcher {
             library,
             topic: topic.into(),
             linger: Duration::from_secs_f64(linger_ms / 1e3),
             has_delivered: AtomicBool::new(false),
         });
         let ((waiting, arrivals), (in_use, released)) = (unbounded_channel(), mpsc::channel());
-        let mut dispatcher = JoinSet::new();
-        dispatcher.spawn_on(route.clone().dispatch(arrivals).map(|()| drop(in_use)), runtime);
-        let last_handle = route.clone();
-        std::thread::spawn(move || last_handle.do_chores(&released));
+        let mut task = JoinSet::new();
+        task.spawn_on(dispatcher.clone().dispatch(arrivals).map(|()| drop(in_use)), runtime);
+        let last_handle = dispatcher.clone();
+        std::thread::spawn(move || last_handle.maintain(&released));
         let room = Arc::new(Semaphore::new(QUEUED_BYTES_MAX));
-        Ok(Self { route, waiting, room, _dispatcher: dispatcher })
+        Ok(Self { dispatcher, waiting, room, _task: task })
     }
 
     pub fn client(&self) -> &Client<impl ClientContext + use<>> {
-        self.route.library.client()
+        self.dispatcher.library.client()
     }
 
     /// Queues a record, unless too much is waiting already. The answer may never come.
     pub fn send(&self, payload: Bytes) -> Option<impl Future<Output = Result<Position, KafkaError>> + use<>> {
         let (room, (reply, answer)) =
             (self.room.clone().try_acquire_many_owned(payload.len() as u32), oneshot::channel());
-        self.waiting.send(Passenger { payload, reply, _room: room.ok()? }).ok()?;
+        self.waiting.send(QueuedRecord { payload, reply, _room: room.ok()? }).ok()?;
         Some(answer.map(|answer| answer.unwrap_or(Err(UNANSWERED))))
     }
 }
 
-struct Route {
+struct Dispatcher {
     library: FutureProducer<Context>,
     topic: String,
-    /// How long the library holds a convoy's first record, which is what keeps the others in the same request.
+    /// How long the library holds a batch's first record, which is what keeps the others in the same request.
     linger: Duration,
     /// Since the thread last looked.
     has_delivered: AtomicBool,
 }
 
-impl Route {
-    async fn dispatch(self: Arc<Self>, mut arrivals: UnboundedReceiver<Passenger>) {
+impl Dispatcher {
+    async fn dispatch(self: Arc<Self>, mut arrivals: UnboundedReceiver<QueuedRecord>) {
         let mut next = arrivals.recv().await;
         while let Some(first) = next.take() {
-            let departure = Instant::now() + self.linger;
+            let batch_closes = Instant::now() + self.linger;
             let waiting = std::iter::from_fn(|| arrivals.try_recv().ok());
-            let mut convoy: FuturesUnordered<_> = [first].into_iter().chain(waiting).map(|it| self.carry(it)).collect();
-            while !convoy.is_empty() {
+            let mut batch: FuturesUnordered<_> = [first].into_iter().chain(waiting).map(|it| self.submit(it)).collect();
+            while !batch.is_empty() {
                 tokio::select! {
-                    _ = convoy.next() => {}
+                    _ = batch.next() => {}
                     Some(late) = arrivals.recv(), if next.is_none() => {
-                        if Instant::now() < departure { convoy.push(self.carry(late)) } else { next = Some(late) }
+                        if Instant::now() < batch_closes { batch.push(self.submit(late)) } else { next = Some(late) }
                     }
                 }
             }
@@ -106,20 +106,21 @@ impl Route {
     }
 
     /// Hands a record to the library at once, and tells its writer the outcome when there is one.
-    fn carry(&self, passenger: Passenger) -> impl Future<Output = ()> {
-        let record = FutureRecord::<(), [u8]>::to(&self.topic).partition(0).payload(&passenger.payload);
+    fn submit(&self, queued: QueuedRecord) -> impl Future<Output = ()> {
+        let record = FutureRecord::<(), [u8]>::to(&self.topic).partition(0).payload(&queued.payload);
         let delivery = self.library.send_result(record).map_err(|(error, _)| error);
         async move {
             let outcome = async { delivery?.await.map_err(|_| UNANSWERED)?.map_err(|(error, _)| error) }.await;
             let offset = outcome.and_then(|delivered| u64::try_from(delivered.offset).map_err(|_| UNANSWERED));
             self.has_delivered.fetch_or(offset.is_ok(), Ordering::Relaxed);
-            let Passenger { reply, _room, .. } = passenger;
+            let QueuedRecord { reply, _room, .. } = queued;
             drop(reply.send(offset.map(|offset| offset + 1)));
         }
     }
 
-    /// Roams while nothing is delivered. It outlasts the dispatcher, since closing the library's producer blocks.
-    fn do_chores(self: Arc<Self>, released: &mpsc::Receiver<()>) {
+    /// Contacts every broker while nothing is delivered. It outlasts the task, since closing the library's producer
+    /// blocks.
+    fn maintain(self: Arc<Self>, released: &mpsc::Receiver<()>) {
         // A producer cannot send until it has an id, which it asks for when metadata comes from a broker that it
         // knows. The first answer only introduces the brokers, and left alone it would ask again in half a second.
         for _ in 0..2 {
@@ -127,7 +128,7 @@ impl Route {
         }
         while released.recv_timeout(SILENCE_LIMIT) == Err(RecvTimeoutError::Timeout) {
             if !self.has_delivered.swap(false, Ordering::Relaxed) {
-                roam(self.library.client());
+                contact_all_brokers(self.library.client());
             }
         }
     }

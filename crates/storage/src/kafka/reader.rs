@@ -13,7 +13,7 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
-use super::roam::{SILENCE_LIMIT, roam};
+use super::failover::{SILENCE_LIMIT, contact_all_brokers};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
 
@@ -70,7 +70,7 @@ impl KafkaCursor {
         let bounds = || consumer.fetch_watermarks(&self.topic, 0, QUESTION_LIMIT).map_err(unavailable);
         let ((mut start, mut end), place) = (bounds()?, self.delivered as i64);
         if end < place {
-            roam(consumer.client());
+            contact_all_brokers(consumer.client());
             std::thread::sleep(SILENCE_LIMIT);
             (start, end) = bounds()?;
         }
@@ -131,7 +131,7 @@ impl Cursor for KafkaCursor {
         }
         let entries = self.drain(&consumer)?;
         if entries.is_empty() {
-            roam(consumer.client());
+            contact_all_brokers(consumer.client());
         }
         self.consumer = Some(consumer);
         Ok(entries)

@@ -9,7 +9,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::MetadataPartition;
 use tidewater_host::LogError;
 
-use super::roam::roam;
+use super::failover::contact_all_brokers;
 use super::spec::BATCH_BYTES_MAX;
 use super::{Context, KafkaSpec, QUESTION_LIMIT, admin_options, misconfigured, unavailable};
 
@@ -63,7 +63,7 @@ impl KafkaSpec {
                     return Err(LogError::Unavailable(format!("{self}: {}", self.refusal().unwrap_or(reason))));
                 }
                 Err(LogError::Unavailable(_)) => {
-                    roam(topics.admin.inner());
+                    contact_all_brokers(topics.admin.inner());
                     std::thread::sleep(Duration::from_millis(100));
                 }
                 outcome => return outcome,

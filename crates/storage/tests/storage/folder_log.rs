@@ -168,8 +168,8 @@ async fn writers_may_be_killed_at_any_moment() {
     let log = open(folder.path(), 300_000);
     let mut follower = log.read_after(0);
     let acknowledged: Vec<Entry> = std::thread::scope(|scope| {
-        let lanes = [(); 4].map(|()| scope.spawn(|| (1..=25).flat_map(write_until_killed).collect::<Vec<_>>()));
-        lanes.into_iter().flat_map(|lane| lane.join().unwrap()).collect()
+        let writers = [(); 4].map(|()| scope.spawn(|| (1..=25).flat_map(write_until_killed).collect::<Vec<_>>()));
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
     });
     for entry in assert_holds(&*log, &acknowledged).await {
         assert!(follower.next().await == Ok(entry));

@@ -90,7 +90,7 @@ fn controllers(kafka: &LocalKafka) -> Vec<Member> {
 
 fn wipe(member: &Member) {
     signal(member.pid, Signal::STOP);
-    // The keeper may be quick enough to have begun a replacement in there.
+    // The supervisor may be quick enough to have begun a replacement in there.
     _ = fs::remove_dir_all(member.dir.join("member-0"));
 }
 

@@ -1,6 +1,6 @@
 //! The loop behind a local cluster: look at the disks, the processes and Kafka's own view, and mend what is wrong.
 
-mod staff;
+mod nodes;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::admin::{Partition, Quorum, Topology};
-use crate::board::{Board, Health};
 use crate::history::{History, safe_leader};
+use crate::status::{Health, Status};
 use crate::{Error, Jars, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, at, repair};
-use staff::{OnDuty, Staff};
+use nodes::{NodeSet, Wanted};
 
 const TICK: Duration = Duration::from_millis(250);
 /// How long Kafka gets to find a leader by itself once every surviving replica is up.
@@ -20,35 +20,35 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a forced election waits for its one broker before everything starts again.
 const RESCUE_LIMIT: Duration = Duration::from_secs(120);
 
-pub(crate) struct Keeper {
-    staff: Staff,
-    board: Arc<Mutex<Board>>,
+pub(crate) struct Supervisor {
+    nodes: NodeSet,
+    status: Arc<Mutex<Status>>,
     /// The lost brokers that Kafka has been told of.
     unregistered: Vec<i32>,
     stranded_since: Option<Instant>,
 }
 
-impl Keeper {
-    pub fn new(folder: &Path, first_port: u16, jars: Jars, board: Arc<Mutex<Board>>) -> Result<Self, Error> {
+impl Supervisor {
+    pub fn new(folder: &Path, first_port: u16, jars: Jars, status: Arc<Mutex<Status>>) -> Result<Self, Error> {
         Ok(Self {
-            staff: Staff::muster(folder, first_port, jars)?,
-            board,
+            nodes: NodeSet::open(folder, first_port, jars)?,
+            status,
             unregistered: Vec::new(),
             stranded_since: None,
         })
     }
 
     pub fn brokers(&self) -> Vec<String> {
-        self.staff.nodes(Role::Broker).iter().map(Node::address).collect()
+        self.nodes.with_role(Role::Broker).iter().map(Node::address).collect()
     }
 
     pub fn run(mut self) {
         let mut has_worked = false;
-        while !self.board.lock().stopping {
-            let outcome = self.tend().and_then(|()| self.mend());
-            let mut board = self.board.lock();
-            board.health = outcome.as_ref().copied().unwrap_or_default();
-            has_worked |= board.health.is_writable;
+        while !self.status.lock().stopping {
+            let outcome = self.start_missing().and_then(|()| self.mend());
+            let mut status = self.status.lock();
+            status.health = outcome.as_ref().copied().unwrap_or_default();
+            has_worked |= status.health.is_writable;
             match outcome {
                 Ok(_) => {}
                 Err(error @ Error::NotReady(_)) => tracing::debug!("{error}"),
@@ -57,35 +57,35 @@ impl Keeper {
                     tracing::warn!("keeping Kafka: {error}")
                 }
                 Err(error) => {
-                    board.failure = Some(error);
+                    status.failure = Some(error);
                     return;
                 }
             }
-            drop(board);
+            drop(status);
             std::thread::sleep(TICK);
         }
     }
 
-    fn tend(&mut self) -> Result<(), Error> {
-        let outcome = self.staff.tend();
-        let (members, mut board) = (self.staff.members(), self.board.lock());
-        board.health.is_whole &= board.members == members;
-        board.members = members;
+    fn start_missing(&mut self) -> Result<(), Error> {
+        let outcome = self.nodes.start_missing();
+        let (members, mut status) = (self.nodes.members(), self.status.lock());
+        status.health.is_whole &= status.members == members;
+        status.members = members;
         outcome
     }
 
     /// Takes the next step of every repair.
     fn mend(&mut self) -> Result<Health, Error> {
-        let quorum = Quorum::find(&self.staff.voters())?;
+        let quorum = Quorum::find(&self.nodes.voters())?;
         // Brokers that start before the controllers have a leader can fail to register.
-        self.staff.assign(OnDuty::Everyone);
-        let mut seated = true;
-        for controller in self.staff.nodes(Role::Controller) {
-            let outcome = repair::seat_controller(&quorum, &controller, controller.id);
-            seated &= outcome.inspect_err(|error| tracing::debug!("{error}")).unwrap_or(false);
+        self.nodes.assign(Wanted::Everyone);
+        let mut are_all_voting = true;
+        for controller in self.nodes.with_role(Role::Controller) {
+            let outcome = repair::promote_controller(&quorum, &controller, controller.id);
+            are_all_voting &= outcome.inspect_err(|error| tracing::debug!("{error}")).unwrap_or(false);
         }
 
-        let lost = self.staff.lost_brokers();
+        let lost = self.nodes.lost_brokers();
         if lost != self.unregistered {
             lost.iter().try_for_each(|&id| quorum.unregister(id))?;
             self.unregistered.clone_from(&lost);
@@ -115,12 +115,12 @@ impl Keeper {
             let outcome = stranded.into_iter().try_for_each(|partition| self.rescue(partition));
             // A forced election that went unanswered could still be held later, among the wrong brokers. Restarting
             // the controllers cancels it.
-            self.staff.assign(if outcome.is_ok() { OnDuty::Everyone } else { OnDuty::Nobody });
+            self.nodes.assign(if outcome.is_ok() { Wanted::Everyone } else { Wanted::Nobody });
             outcome?;
         }
-        let is_whole = seated && moved && alive == brokers.len() && all_in_sync(REPLICAS);
+        let is_whole = are_all_voting && moved && alive == brokers.len() && all_in_sync(REPLICAS);
         if is_whole {
-            self.staff.sweep()?;
+            self.nodes.delete_replaced()?;
         }
         Ok(Health { is_writable: alive >= REPLICAS && all_in_sync(REPLICAS_SYNCED_MIN), is_whole })
     }
@@ -131,9 +131,9 @@ impl Keeper {
     /// replica. So all brokers stop, their disks are compared,
     /// and the election is held with only the right one running.
     fn rescue(&mut self, partition: &Partition) -> Result<(), Error> {
-        self.staff.assign(OnDuty::Controllers);
-        self.staff.inspect_disks()?;
-        let mut survivors = self.staff.nodes(Role::Broker);
+        self.nodes.assign(Wanted::Controllers);
+        self.nodes.inspect_disks()?;
+        let mut survivors = self.nodes.with_role(Role::Broker);
         let lost = partition.replicas.iter().filter(|&&id| survivors.iter().all(|broker| broker.id != id)).count();
         let replica = |broker: &Node| broker.data().join(partition.name());
         survivors.retain(|broker| partition.replicas.contains(&broker.id) || replica(broker).exists());
@@ -144,16 +144,16 @@ impl Keeper {
         let leader = &survivors[safe_leader(&histories, lost).ok_or_else(unprovable)?];
         tracing::warn!("{} lost its last leader; broker {} has all of it and will lead", partition.name(), leader.id);
 
-        self.staff.assign(OnDuty::ControllersAnd(leader.id));
+        self.nodes.assign(Wanted::ControllersAnd(leader.id));
         let started = Instant::now();
         while !Topology::ask(&leader.address()).is_ok_and(|topology| topology.alive == [leader.id]) {
-            let replaced = self.staff.lost_brokers().contains(&leader.id);
-            if self.board.lock().stopping || replaced || started.elapsed() > RESCUE_LIMIT {
+            let replaced = self.nodes.lost_brokers().contains(&leader.id);
+            if self.status.lock().stopping || replaced || started.elapsed() > RESCUE_LIMIT {
                 return Err(Error::NotReady(format!("broker {} did not come back", leader.id)));
             }
             std::thread::sleep(TICK);
-            self.tend()?;
+            self.start_missing()?;
         }
-        Quorum::find(&self.staff.voters())?.force_election(partition)
+        Quorum::find(&self.nodes.voters())?.force_election(partition)
     }
 }

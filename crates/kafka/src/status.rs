@@ -1,4 +1,4 @@
-//! All that passes between a local cluster's keeper and its owner.
+//! All that passes between a local cluster's supervisor and its owner.
 
 use std::path::PathBuf;
 
@@ -19,9 +19,9 @@ pub struct Member {
     pub dir: PathBuf,
 }
 
-/// What the keeper and its owner tell each other.
+/// What the supervisor and its owner tell each other.
 #[derive(Default)]
-pub(crate) struct Board {
+pub(crate) struct Status {
     pub members: Vec<Member>,
     pub health: Health,
     pub failure: Option<Error>,

@@ -1,7 +1,7 @@
 //! Who the members of a local cluster are, kept apart from their disks so that it can tell when one has changed.
 //!
-//! Every second each disk gets a higher *stamp*, first on the disk and then in the ledger. A disk whose stamp is
-//! missing, or lower than the ledger's, has been emptied or put back from a copy.
+//! Every second each disk gets a higher *stamp*, first on the disk and then here. A disk whose stamp is
+//! missing, or lower than the one recorded, has been emptied or put back from a copy.
 //! No crash can make a good disk look so.
 
 use std::fs::{self, File};
@@ -19,34 +19,35 @@ const BROKERS: i32 = 5;
 const FIRST_BROKER_ID: i32 = 11;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct Membership {
     version: u32,
-    pub cluster: String,
+    cluster: String,
     /// The controllers remember each other's addresses, so these cannot change.
-    pub first_port: u16,
-    pub seats: Vec<Seat>,
+    first_port: u16,
+    #[serde(rename = "seats")]
+    records: Vec<MemberRecord>,
 }
 
-/// A place in the cluster, with a port and a disk of its own, and the member that now has it.
+/// A name in the cluster, with a port and a disk of its own, and the member that now has it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct MemberRecord {
     pub name: String,
     /// A new broker gets a new id. A new controller keeps it, since Kafka knows a voter by its disk as well.
     pub id: i32,
-    /// How many members had the seat before.
+    /// How many members had the name before.
     pub generation: u32,
     /// 0 until the member is formatted. It has never run then, so it may be formatted again.
     pub stamp: u64,
 }
 
-impl Seat {
+impl MemberRecord {
     pub fn role(&self) -> Role {
         if self.id < FIRST_BROKER_ID { Role::Controller } else { Role::Broker }
     }
 }
 
-impl Ledger {
-    /// The ledger at `path`, or that of a cluster yet to be founded.
+impl Membership {
+    /// The membership at `path`, or that of a cluster yet to be founded.
     pub fn load(path: &Path, first_port: u16) -> Result<Self, Error> {
         let text = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::found(first_port)),
@@ -58,19 +59,23 @@ impl Ledger {
                 Err(refuse(format!("has format version {found}, and this build reads only version {VERSION}")))
             }
             Self { first_port: fixed, .. } if fixed != first_port => {
-                Err(refuse(format!("ties this Kafka to the ports from {fixed}, so it cannot move to {first_port}")))
+                Err(refuse(format!("binds this Kafka to the ports from {fixed}, so it cannot move to {first_port}")))
             }
-            ledger => Ok(ledger),
+            membership => Ok(membership),
         }
     }
 
     fn found(first_port: u16) -> Self {
-        let seat =
-            |role: Role, number, id| Seat { name: format!("{}-{number}", role.name()), id, generation: 0, stamp: 0 };
-        let controllers = (0..CONTROLLERS).map(|number| seat(Role::Controller, number, number + 1));
-        let brokers = (0..BROKERS).map(|number| seat(Role::Broker, number, FIRST_BROKER_ID + number));
+        let record = |role: Role, number, id| MemberRecord {
+            name: format!("{}-{number}", role.name()),
+            id,
+            generation: 0,
+            stamp: 0,
+        };
+        let controllers = (0..CONTROLLERS).map(|number| record(Role::Controller, number, number + 1));
+        let brokers = (0..BROKERS).map(|number| record(Role::Broker, number, FIRST_BROKER_ID + number));
         let cluster = uuid::Uuid::new_v4().to_string();
-        Self { version: VERSION, cluster, first_port, seats: controllers.chain(brokers).collect() }
+        Self { version: VERSION, cluster, first_port, records: controllers.chain(brokers).collect() }
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {
@@ -85,23 +90,40 @@ impl Ledger {
         save().map_err(at(path))
     }
 
-    /// Gives a seat to a new member.
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
+    pub fn first_port(&self) -> u16 {
+        self.first_port
+    }
+
+    pub fn records(&self) -> &[MemberRecord] {
+        &self.records
+    }
+
+    /// Records the stamp that a member's disk has just been given.
+    pub fn set_stamp(&mut self, index: usize, stamp: u64) {
+        self.records[index].stamp = stamp;
+    }
+
+    /// Gives a name, with its port and disk, to a new member.
     pub fn replace(&mut self, index: usize) {
         let unused_id = self.unused_id();
-        let seat = &mut self.seats[index];
-        if seat.role() == Role::Broker {
-            seat.id = unused_id;
+        let record = &mut self.records[index];
+        if record.role() == Role::Broker {
+            record.id = unused_id;
         }
-        (seat.generation, seat.stamp) = (seat.generation + 1, 0);
+        (record.generation, record.stamp) = (record.generation + 1, 0);
     }
 
     /// The ids of all the brokers that have been replaced.
     pub fn lost_brokers(&self) -> Vec<i32> {
-        (FIRST_BROKER_ID..self.unused_id()).filter(|&id| self.seats.iter().all(|seat| seat.id != id)).collect()
+        (FIRST_BROKER_ID..self.unused_id()).filter(|&id| self.records.iter().all(|record| record.id != id)).collect()
     }
 
     fn unused_id(&self) -> i32 {
-        self.seats.iter().map(|seat| seat.id + 1).fold(FIRST_BROKER_ID, i32::max)
+        self.records.iter().map(|record| record.id + 1).fold(FIRST_BROKER_ID, i32::max)
     }
 }
 

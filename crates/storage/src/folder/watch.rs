@@ -12,36 +12,36 @@ const WATCHED_SLEEP: Duration = Duration::from_secs(1);
 /// How long it sleeps when the system has no watches left to give.
 const UNWATCHED_SLEEP: Duration = Duration::from_millis(2);
 
-pub(super) struct Bell {
-    rings: Arc<(Mutex<u64>, Condvar)>,
+pub(super) struct FolderWatch {
+    changes: Arc<(Mutex<u64>, Condvar)>,
     watcher: Option<RecommendedWatcher>,
 }
 
-impl Bell {
+impl FolderWatch {
     pub fn watch(folder: &Path) -> Self {
-        let rings = Arc::new((Mutex::new(0), Condvar::new()));
-        let shared = rings.clone();
-        let ring = move |event: notify::Result<notify::Event>| {
+        let changes = Arc::new((Mutex::new(0), Condvar::new()));
+        let shared = changes.clone();
+        let on_event = move |event: notify::Result<notify::Event>| {
             // Readers open files themselves, and must not wake themselves by it.
             if !event.is_ok_and(|event| event.kind.is_access()) {
                 *shared.0.lock() += 1;
                 shared.1.notify_all();
             }
         };
-        let watcher = notify::recommended_watcher(ring)
+        let watcher = notify::recommended_watcher(on_event)
             .and_then(|mut watcher| watcher.watch(folder, RecursiveMode::NonRecursive).map(|()| watcher))
             .inspect_err(|error| tracing::warn!("polling {}, which cannot be watched: {error}", folder.display()));
-        Self { rings, watcher: watcher.ok() }
+        Self { changes, watcher: watcher.ok() }
     }
 
-    /// How often it has rung. Ask before looking at the folder, and no change can slip in before the wait.
-    pub fn rings(&self) -> u64 {
-        *self.rings.0.lock()
+    /// How many changes it has seen. Ask before looking at the folder, and no change can slip in before the wait.
+    pub fn changes(&self) -> u64 {
+        *self.changes.0.lock()
     }
 
-    /// Waits a while for it to have rung more than `heard` times.
-    pub fn wait_past(&self, heard: u64) {
+    /// Waits a while for there to have been more than `seen` changes.
+    pub fn wait_past(&self, seen: u64) {
         let limit = if self.watcher.is_some() { WATCHED_SLEEP } else { UNWATCHED_SLEEP };
-        self.rings.1.wait_while_for(&mut self.rings.0.lock(), |rings| *rings == heard, limit);
+        self.changes.1.wait_while_for(&mut self.changes.0.lock(), |changes| *changes == seen, limit);
     }
 }

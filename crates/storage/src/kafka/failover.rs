@@ -17,6 +17,6 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 ///
 /// Listing groups is the one call that the library sends to all brokers.
 /// The answers do not matter, and may be refusals.
-pub fn roam(client: &Client<impl ClientContext>) {
+pub fn contact_all_brokers(client: &Client<impl ClientContext>) {
     drop(client.fetch_group_list(Some("tidewater"), Duration::ZERO));
 }
