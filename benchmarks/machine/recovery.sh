@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # How soon results are fresh again after each kind of node is killed or frozen. Every coordinator, broker and controller
-# has its turn, so the one in charge is among them. Worker 0 is the lead until it is lost.
+# has its turn, so the one in charge is among them. Worker 0 is the leader until it is lost.
 . "$(dirname "$0")/common.sh"
 
 faults=kill:worker-0@4,kill:worker-5@12,kill:coordinator-0@20,kill:coordinator-1@25,kill:gateway-0@30

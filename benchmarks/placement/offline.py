@@ -1,4 +1,4 @@
-"""The yardstick: KaMinPar, given the whole graph at once, the same loads and 5% of slack."""
+"""The baseline: KaMinPar, given the whole graph at once, the same loads and 5% of slack."""
 
 import tempfile
 
@@ -18,13 +18,13 @@ def offline_cut(edges_csv, parts):
 
 
 def write_metis(file, src, dst):
-    """A vertex weighs 1 plus the edges at it, and a tie as many edges as it has."""
+    """A vertex weighs 1 plus the edges at it, and an edge pair as many edges as it has."""
     loads = numpy.bincount(numpy.concatenate([src, dst])) + 1
     count = len(loads)
-    ties, edges = numpy.unique(numpy.concatenate([src * count + dst, dst * count + src]), return_counts=True)
-    starts = (2 * numpy.searchsorted(ties // count, numpy.arange(count + 1))).tolist()
-    words = numpy.stack([ties % count + 1, edges], axis=1).ravel().tolist()
-    file.write(f"{count} {len(ties) // 2} 11\n")
+    pairs, edges = numpy.unique(numpy.concatenate([src * count + dst, dst * count + src]), return_counts=True)
+    starts = (2 * numpy.searchsorted(pairs // count, numpy.arange(count + 1))).tolist()
+    words = numpy.stack([pairs % count + 1, edges], axis=1).ravel().tolist()
+    file.write(f"{count} {len(pairs) // 2} 11\n")
     for load, start, end in zip(loads.tolist(), starts, starts[1:]):
         file.write(f"{load} {' '.join(map(str, words[start:end]))}\n")
     file.flush()

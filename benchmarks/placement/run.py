@@ -59,8 +59,8 @@ def parse_options():
 class Experiment:
     """One policy on one cluster."""
 
-    def __init__(self, options, policy, cluster, yardstick):
-        self.options, self.policy, self.cluster, self.yardstick = options, policy, cluster, yardstick
+    def __init__(self, options, policy, cluster, offline_baseline):
+        self.options, self.policy, self.cluster, self.offline_baseline = options, policy, cluster, offline_baseline
         self.streams, self.began = [], 0
 
     def workload(self):
@@ -114,7 +114,7 @@ class Experiment:
             raise RuntimeError("the cluster had to recover, which restarted its counters")
         samples = [{**sample, "seconds": sample["seconds"] - self.began} for sample in cluster.samples]
         samples = [sample for sample in samples if sample["seconds"] >= 0]
-        offline = None if self.options.no_offline else self.yardstick.start(cluster, after["checksum"])
+        offline = None if self.options.no_offline else self.offline_baseline.start(cluster, after["checksum"])
         return {"title": title, "offline_cut": offline} | figures(before, after, samples, report)
 
     def begin(self):
@@ -148,7 +148,7 @@ class Experiment:
         print(f"The steps took {self.cluster.seconds() - self.began:.1f} s.")
 
 
-class Yardstick:
+class OfflineBaseline:
     """KaMinPar's cuts, worked out in the background. All policies see the same graphs, so each is done once."""
 
     def __init__(self, pool, folder, parts):
@@ -206,7 +206,7 @@ def describe(stage):
 def main():
     options, runs = parse_options(), {}
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(2, get_context("spawn")) as pool:
-        yardstick = Yardstick(pool, Path(folder), options.workers)
+        offline_baseline = OfflineBaseline(pool, Path(folder), options.workers)
         if options.hard:
             options.edges = Path(folder, f"{options.hard}.csv")
             hard.write(options.hard, options.edges)
@@ -217,7 +217,7 @@ def main():
                 tempfile.TemporaryDirectory() as data,
                 Cluster(options.binary, data, options.port, settings) as cluster,
             ):
-                runs[policy] = Experiment(options, policy, cluster, yardstick).run()
+                runs[policy] = Experiment(options, policy, cluster, offline_baseline).run()
             for stage in runs[policy]:
                 stage["offline_cut"] = stage["offline_cut"] and stage["offline_cut"].result()
                 print(f"{policy}: {stage['title']}: {describe(stage)}", flush=True)

@@ -35,10 +35,10 @@ def now():
     return time.monotonic() - began
 
 
-def moments(gap, spread=0.0, dice=random):
+def moments(gap, spread=0.0, rng=random):
     """Yields about every `gap` seconds, until the last half gap of the stream."""
     due = 0
-    while (due := max(now(), due + gap * dice.uniform(1 - spread, 1 + spread))) < seconds - gap / 2:
+    while (due := max(now(), due + gap * rng.uniform(1 - spread, 1 + spread))) < seconds - gap / 2:
         time.sleep(max(0, due - now()))
         yield
 
@@ -59,16 +59,16 @@ def send(node, number):
 
 
 def do_harm():
-    dice, deck = random.Random(seed), []
-    for _ in moments(min(60, seconds / (len(HARMS) + 2)), spread=0.5, dice=dice):
-        deck = deck or dice.sample(HARMS, len(HARMS))
-        harm, role = deck.pop()
+    rng, remaining = random.Random(seed), []
+    for _ in moments(min(60, seconds / (len(HARMS) + 2)), spread=0.5, rng=rng):
+        remaining = remaining or rng.sample(HARMS, len(HARMS))
+        harm, role = remaining.pop()
         spared = () if harm == "freeze" else NEVER_KILLED
-        node = dice.choice([node for node in listing()["nodes"] if node["role"] == role and node["name"] not in spared])
+        node = rng.choice([node for node in listing()["nodes"] if node["role"] == role and node["name"] not in spared])
         record(fault=f"{harm} {node['name']}")
         send(node, signal.SIGSTOP)
         if harm == "freeze":
-            time.sleep(dice.uniform(*FREEZE_SECONDS))
+            time.sleep(rng.uniform(*FREEZE_SECONDS))
         if harm == "wipe":
             shutil.rmtree(node["dir"], ignore_errors=True)
         send(node, signal.SIGCONT if harm == "freeze" else signal.SIGKILL)

@@ -24,7 +24,7 @@ pub struct Expected {
     pub(crate) flags: Map<VertexId, bool>,
 }
 
-/// What one lane does. No other touches the same edges or flags.
+/// What one substream does. No other touches the same edges or flags.
 struct Effect {
     graph: Fingerprint,
     flags: Map<VertexId, bool>,
@@ -44,10 +44,10 @@ impl Touched {
 }
 
 impl Expected {
-    /// Replays the plan's stream, a lane to a core. Memory grows with the updates, not with the edges. So does time, if
-    /// there is no window and the base's fingerprint is given.
+    /// Replays the plan's stream, a substream to a core. Memory grows with the updates, not with the edges. So does
+    /// time, if there is no window and the base's fingerprint is given.
     pub fn after(plan: &Plan, base: Option<Fingerprint>) -> Result<Self, Error> {
-        let (world, lanes) = (plan.world.clone(), plan.lanes()?.into_par_iter());
+        let (world, substreams) = (plan.world.clone(), plan.substreams()?.into_par_iter());
         let flagged: Vec<_> = slices().flat_map_iter(|slice| world.flags(slice)).collect();
         let mut flags = Map::from_iter(flagged.into_iter().map(|id| (id, true)));
         if let Some(window) = world.model().window {
@@ -56,7 +56,7 @@ impl Expected {
             return Ok(Self { world, graph, repeated_edges: Some(repeated_edges), flags });
         }
         let mut graph = base.unwrap_or_else(|| Fingerprint::of_base(&world));
-        for effect in lanes.map(replay).collect::<Vec<_>>() {
+        for effect in substreams.map(replay).collect::<Vec<_>>() {
             graph = graph + effect.graph;
             flags.extend(effect.flags);
         }
@@ -83,9 +83,9 @@ impl fmt::Display for Expected {
     }
 }
 
-fn replay(mut lane: History) -> Effect {
+fn replay(mut substream: History) -> Effect {
     let (mut touched, mut flags) = (Map::<_, Touched>::default(), Map::default());
-    for sent in lane.by_ref().filter(|sent| !sent.is_retry) {
+    for sent in substream.by_ref().filter(|sent| !sent.is_retry) {
         match sent.change {
             Change::Insert(edge) => touched.entry((edge.src, edge.dst)).or_default().add(edge),
             Change::Expire { src, dst } => {
@@ -95,7 +95,7 @@ fn replay(mut lane: History) -> Effect {
             Change::Unflag(id) => _ = flags.insert(id, false),
         }
     }
-    let before = Fingerprint::of(lane.stream.base_visited().filter_map(|edge| {
+    let before = Fingerprint::of(substream.stream.base_visited().filter_map(|edge| {
         let it = touched.get_mut(&(edge.src, edge.dst))?;
         if !it.has_expired {
             it.add(edge);
@@ -119,7 +119,7 @@ pub(crate) mod tests {
         let mut graph = Graph::new(plan.world.model().window);
         plan.world.base(Share::WHOLE).for_each(|edge| graph.change(Change::Insert(edge)));
         plan.world.flags(Share::WHOLE).into_iter().for_each(|id| graph.change(Change::Flag(id)));
-        let history = Share::WHOLE.split(plan.writers).flat_map(|lane| plan.history(lane).unwrap());
+        let history = Share::WHOLE.split(plan.writers).flat_map(|substream| plan.history(substream).unwrap());
         history.filter(|sent| !sent.is_retry).for_each(|sent| graph.change(sent.change));
         graph.snapshot()
     }
@@ -150,7 +150,11 @@ pub(crate) mod tests {
         for seconds in [0, 1, 4, 15] {
             let plan = plan(model, 50_000.0, seconds);
             assert!(
-                plan.lanes().unwrap().into_iter().flatten().all(|sent| !matches!(sent.change, Change::Expire { .. }))
+                plan.substreams()
+                    .unwrap()
+                    .into_iter()
+                    .flatten()
+                    .all(|sent| !matches!(sent.change, Change::Expire { .. }))
             );
             let expected = Expected::after(&plan, None).unwrap();
             let (edges, repeated) = (expected.graph.edges as f64, expected.repeated_edges.unwrap() as f64);

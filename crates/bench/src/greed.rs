@@ -42,7 +42,7 @@ pub enum Abuse {
     /// Feeds of every alert, each begun as far back as possible
     Feeds,
     /// With no token: silent connections, and requests for what needs none
-    Strangers,
+    Anonymous,
     /// All of those at once
     All,
     /// None of them, for comparison
@@ -59,7 +59,7 @@ const TASKS: [(Abuse, usize); 9] = [
     (Abuse::Abandoned, 16),
     (Abuse::Unread, 64),
     (Abuse::Feeds, 64),
-    (Abuse::Strangers, 5000),
+    (Abuse::Anonymous, 5000),
 ];
 
 /// How many requests had each status. Those that were given up or got no answer are under 0.
@@ -165,11 +165,11 @@ impl Target {
                     }
                 }
                 Abuse::Feeds => drop(timeout(HOLD / 30, self.fetch(self.get("/v1/alerts?threshold=1&after=0"))).await),
-                Abuse::Strangers if task < 200 => {
+                Abuse::Anonymous if task < 200 => {
                     let path = ["/openapi.json", "/readyz", "/", "/v1/status"][turn % 4];
                     self.fetch(self.http.get(self.at(path))).await;
                 }
-                Abuse::Strangers => {
+                Abuse::Anonymous => {
                     let _silent = TcpStream::connect(self.url.authority()).await;
                     sleep(HOLD).await;
                 }

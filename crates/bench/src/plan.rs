@@ -17,7 +17,7 @@ pub struct Plan {
     pub duration: Duration,
     /// The runs that the cluster has had already, so that a large graph need be loaded only once.
     pub earlier: Vec<EarlierRun>,
-    /// How many lanes the stream has.
+    /// How many substreams the stream has.
     pub writers: u32,
     /// How many batches each may have on their way.
     pub in_flight: NonZero<usize>,
@@ -35,13 +35,13 @@ impl Plan {
         self.earlier.iter().map(|run| run.duration).sum()
     }
 
-    /// Every lane's [history](Plan::history).
-    pub(crate) fn lanes(&self) -> Result<Vec<History>, InvalidWorkload> {
-        Share::WHOLE.split(self.writers).map(|lane| self.history(lane)).collect()
+    /// Every substream's [history](Plan::history).
+    pub(crate) fn substreams(&self) -> Result<Vec<History>, InvalidWorkload> {
+        Share::WHOLE.split(self.writers).map(|substream| self.history(substream)).collect()
     }
 
-    /// One lane, from the start of the first run to the end of this one.
-    pub(crate) fn history(&self, lane: Share) -> Result<History, InvalidWorkload> {
+    /// One substream, from the start of the first run to the end of this one.
+    pub(crate) fn history(&self, substream: Share) -> Result<History, InvalidWorkload> {
         let offset_s = self.offset().as_secs_f64();
         let shift = |episode: Option<Episode>| episode.map(|it| Episode { start_s: it.start_s + offset_s, ..it });
         let Traffic { rate, surge, flash_crowd, relocation, .. } = self.traffic;
@@ -52,11 +52,11 @@ impl Plan {
             ..self.traffic
         };
         let runs = [&self.earlier[..], &[EarlierRun { rate, duration: self.duration }]].concat().into_iter();
-        Ok(History { stream: self.world.stream(traffic, lane)?, runs, run_end: Duration::ZERO, next: None })
+        Ok(History { stream: self.world.stream(traffic, substream)?, runs, run_end: Duration::ZERO, next: None })
     }
 }
 
-/// One lane's updates, through all the runs.
+/// One substream's updates, through all the runs.
 pub(crate) struct History {
     pub stream: Stream,
     runs: std::vec::IntoIter<EarlierRun>,

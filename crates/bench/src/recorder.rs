@@ -38,7 +38,7 @@ pub struct Second {
 }
 
 /// When a batch's updates were due, in order, each time with a count.
-pub(crate) type Dues = Vec<(Duration, u64)>;
+pub(crate) type DueTimes = Vec<(Duration, u64)>;
 
 /// All times count from the start of the session.
 #[derive(Default)]
@@ -49,7 +49,7 @@ pub(crate) struct Recorder {
     pub timeline: Vec<Second>,
     /// Both rise.
     sightings: Vec<(Position, Duration)>,
-    unseen: Vec<(Position, Dues)>,
+    unseen: Vec<(Position, DueTimes)>,
     /// From when a batch was due until it was seen, where that was too long.
     stale: Vec<Range<Duration>>,
 }
@@ -62,16 +62,16 @@ impl Recorder {
         &mut self.timeline[index]
     }
 
-    pub fn acknowledged(&mut self, position: Position, dues: Dues, at: Duration) {
-        for &(due, count) in &dues {
+    pub fn acknowledged(&mut self, position: Position, due_times: DueTimes, at: Duration) {
+        for &(due, count) in &due_times {
             self.acknowledgement.record(at.saturating_sub(due), count);
             let second = self.second(due);
             second.updates += count;
             raise(&mut second.acknowledgement_max_ms, at.saturating_sub(due));
         }
         match self.sightings.get(self.sightings.partition_point(|&(cutoff, _)| cutoff < position)) {
-            Some(&(_, seen)) => self.fresh(&dues, seen),
-            None => self.unseen.push((position, dues)),
+            Some(&(_, seen)) => self.fresh(&due_times, seen),
+            None => self.unseen.push((position, due_times)),
         }
     }
 
@@ -79,7 +79,7 @@ impl Recorder {
         if self.sightings.last().is_none_or(|&(latest, _)| latest < cutoff) {
             self.sightings.push((cutoff, at));
             let shown: Vec<_> = self.unseen.extract_if(.., |(position, _)| *position <= cutoff).collect();
-            shown.iter().for_each(|(_, dues)| self.fresh(dues, at));
+            shown.iter().for_each(|(_, due_times)| self.fresh(due_times, at));
         }
     }
 
@@ -112,13 +112,14 @@ impl Recorder {
         spells.map(|spell| spell.end - fault).max().unwrap_or_default()
     }
 
-    fn fresh(&mut self, dues: &Dues, seen: Duration) {
-        for &(due, count) in dues {
+    fn fresh(&mut self, due_times: &DueTimes, seen: Duration) {
+        for &(due, count) in due_times {
             let lag = seen.saturating_sub(due);
             self.freshness.record(lag, count);
             raise(&mut self.second(due).freshness_max_ms, lag);
         }
-        self.stale.extend(dues.first().map(|&(due, _)| due..seen).filter(|spell| spell.start + FRESH_LIMIT < seen));
+        self.stale
+            .extend(due_times.first().map(|&(due, _)| due..seen).filter(|spell| spell.start + FRESH_LIMIT < seen));
     }
 }
 

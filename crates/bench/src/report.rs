@@ -31,7 +31,8 @@ pub struct Report {
     pub read: Latency,
     /// Attempts to write a batch that had to be repeated.
     pub refused_writes: u64,
-    /// The longest that one lane was kept waiting by its generator, in all. Unless it is near 0, use more lanes.
+    /// The longest that one substream was kept waiting by its generator, in all. Unless it is near 0, use more
+    /// substreams.
     pub generator_late_s: f64,
     pub supersteps: u64,
     pub vertices: u64,

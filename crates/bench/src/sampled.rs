@@ -1,10 +1,10 @@
-//! Checks a few subscribers of a graph that no machine can recompute, by running the reference on their surroundings.
+//! Checks a few subscribers of a graph too large to recompute, by running the reference on the subgraph around them.
 //!
-//! A community comes from five rounds over live ties, so it is decided by the live ties of everyone within four of
-//! them. A risk comes from three, so the same ties decide the risks of everyone within two. A score also depends on
+//! A community comes from five rounds over live contacts, so it is decided by the live contacts of everyone within four
+//! hops. A risk comes from three, so the same contacts decide the risks of everyone within two. A score also depends on
 //! every other member of the community, and is not checked.
 //!
-//! The generator cannot say who calls a subscriber without making the whole graph, so the ties are read from the
+//! The generator cannot say who calls a subscriber without making the whole graph, so the contacts are read from the
 //! cluster, whose graph's checksum has been compared with the generator's. None of its results goes into the reference.
 
 use std::fmt;
@@ -21,7 +21,7 @@ use crate::{Error, Expected, joined};
 
 const COMMUNITY_ROUNDS: usize = 5;
 const RISK_ROUNDS: usize = 3;
-/// If either end has more contacts than this, only a tie with that many calls is live.
+/// If either end has more contacts than this, only a contact with that many calls is live.
 const BUSY_CONTACTS: u64 = 64;
 const BUSY_CALLS_MIN: u64 = 3;
 /// And with more than this, none is.
@@ -34,10 +34,10 @@ pub struct Checked {
     communities: usize,
     risks: usize,
     risks_above_zero: usize,
-    ties: usize,
+    contacts: usize,
 }
 
-/// What the reference says of a subscriber, as far as the surroundings decide it.
+/// What the reference says of a subscriber, as far as the subgraph decides it.
 #[derive(Clone, Copy, Debug)]
 struct Sample {
     id: VertexId,
@@ -47,10 +47,10 @@ struct Sample {
 
 /// All that can influence the chosen subscribers' communities.
 #[derive(Default)]
-struct Surroundings {
-    /// Each live tie as one edge. Without the dead ones degrees only fall, so the reference finds them all live.
-    ties: Vec<Edge>,
-    /// How many live ties each subscriber is from the nearest of the chosen.
+struct Subgraph {
+    /// Each live contact as one edge. Without the dead ones degrees only fall, so the reference finds them all live.
+    contacts: Vec<Edge>,
+    /// How many hops over live contacts each subscriber is from the nearest of the chosen.
     distances: Map<VertexId, usize>,
 }
 
@@ -66,9 +66,9 @@ impl Expected {
             });
             asking.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
         };
-        let surroundings = Surroundings::walk(self.choose(count), fetch).await?;
-        let mut checked = Checked { ties: surroundings.ties.len(), ..Checked::default() };
-        for samples in joined(spawn_blocking(move || self.results(&surroundings))).await.chunks(LOOKUP_IDS_MAX) {
+        let subgraph = Subgraph::walk(self.choose(count), fetch).await?;
+        let mut checked = Checked { contacts: subgraph.contacts.len(), ..Checked::default() };
+        for samples in joined(spawn_blocking(move || self.results(&subgraph))).await.chunks(LOOKUP_IDS_MAX) {
             let ids = Vec::from_iter(samples.iter().map(|sample| sample.id));
             let mut answers = as_of(cutoff, client.lookup(&ids, Wanted::LATEST).await?)?.subscribers.into_iter();
             for sample in samples {
@@ -97,9 +97,9 @@ impl Expected {
         chosen.collect()
     }
 
-    fn results(&self, Surroundings { ties, distances }: &Surroundings) -> Vec<Sample> {
+    fn results(&self, Subgraph { contacts, distances }: &Subgraph) -> Vec<Sample> {
         let mut graph = Graph::new(None);
-        ties.iter().for_each(|&tie| graph.change(Change::Insert(tie)));
+        contacts.iter().for_each(|&contact| graph.change(Change::Insert(contact)));
         self.flags.iter().filter(|(_, is_flagged)| **is_flagged).for_each(|(&id, _)| graph.change(Change::Flag(id)));
         let graph = graph.snapshot();
         let samples = graph.vertices().iter().zip(fraud(&graph).subscribers).filter_map(|(&id, result)| {
@@ -110,7 +110,7 @@ impl Expected {
     }
 }
 
-impl Surroundings {
+impl Subgraph {
     /// `fetch` gives some subscribers' degrees, and up to so many contacts of each.
     async fn walk(
         chosen: Vec<VertexId>,
@@ -125,10 +125,10 @@ impl Surroundings {
             let (busy, ordinary): (Vec<_>, Vec<_>) = frontier.drain(..).partition(|id| degrees[id] > BUSY_CONTACTS);
             let lists = [fetch(&busy, HUB_CONTACTS).await?, fetch(&ordinary, BUSY_CONTACTS).await?];
             let contacts = lists.iter().flatten().flat_map(|list| &list.contacts);
-            let mut strangers = Vec::from_iter(contacts.copied().filter(|id| !degrees.contains_key(id)));
-            strangers.sort_unstable();
-            strangers.dedup();
-            degrees.extend(degrees_of(&strangers).await?);
+            let mut unseen = Vec::from_iter(contacts.copied().filter(|id| !degrees.contains_key(id)));
+            unseen.sort_unstable();
+            unseen.dedup();
+            degrees.extend(degrees_of(&unseen).await?);
 
             for Neighbourhood { id, degree, contacts, calls } in lists.into_iter().flatten() {
                 for (other, calls) in contacts.into_iter().zip(calls) {
@@ -140,9 +140,9 @@ impl Surroundings {
                         frontier.push(other);
                         distance + 1
                     });
-                    // A tie is listed at both its ends, and taken from the nearer.
+                    // A contact is listed at both its ends, and taken from the nearer.
                     if (distance, id) < (other_distance, other) {
-                        found.ties.push(Edge {
+                        found.contacts.push(Edge {
                             src: id,
                             dst: other,
                             weight: calls.try_into().unwrap_or(u32::MAX),
@@ -166,11 +166,11 @@ fn as_of<T>(cutoff: Position, answer: Stamped<T>) -> Result<T, Error> {
 
 impl fmt::Display for Checked {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { communities, risks, risks_above_zero, ties } = self;
+        let Self { communities, risks, risks_above_zero, contacts } = self;
         write!(
             formatter,
             "The communities of {communities} subscribers and the risks of {risks} ({risks_above_zero} above 0) are the \
-             reference's, on the {ties} live ties around them."
+             reference's, on the {contacts} live contacts around them."
         )
     }
 }
@@ -206,15 +206,15 @@ mod tests {
         let fetch = async |ids: &[VertexId], limit| {
             Ok(ids.iter().filter_map(|&id| neighbourhood(id, limit as usize)).collect())
         };
-        let surroundings = Surroundings::walk(expected.choose(count), fetch).await.unwrap();
+        let subgraph = Subgraph::walk(expected.choose(count), fetch).await.unwrap();
 
-        let (samples, results) = (expected.results(&surroundings), fraud(&full).subscribers);
+        let (samples, results) = (expected.results(&subgraph), fraud(&full).subscribers);
         for sample in &samples {
             let result = results[full.vertices().binary_search(&sample.id).unwrap()];
             assert_eq!((sample.community.unwrap_or(result.community), sample.risk), (result.community, result.risk));
         }
         assert!(samples.iter().filter(|sample| sample.community.is_some()).count() > count as usize / 2);
         assert!(samples.iter().any(|sample| (1..1000).contains(&sample.risk)));
-        assert!(surroundings.ties.len() < full.edges().len() / 2);
+        assert!(subgraph.contacts.len() < full.edges().len() / 2);
     }
 }

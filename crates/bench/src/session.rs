@@ -71,7 +71,8 @@ impl Session {
         if let Some(fault) = plan.faults.iter().find(|fault| shared.processes.lock().find(&fault.target).is_none()) {
             return Err(Error::NoSuchNode(fault.target.clone()));
         }
-        let writers = try_join_all(Share::WHOLE.split(plan.writers).map(|lane| Writer::prepare(plan, lane))).await?;
+        let writers =
+            try_join_all(Share::WHOLE.split(plan.writers).map(|substream| Writer::prepare(plan, substream))).await?;
         let mut watchers = JoinSet::new();
         // One for each gateway, so that a frozen one hides nothing.
         for (client, reader) in shared.client.for_each_gateway().zip(1..) {

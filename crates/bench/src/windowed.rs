@@ -38,8 +38,9 @@ impl Remains {
             let end = window.end(edge.src, edge.time);
             (end > now.into()).then_some(((edge.src, edge.dst), Calls { weight: edge.weight, end: Some(end) }))
         };
-        let lanes: Vec<_> = plan.lanes()?.into_par_iter().map(|lane| replay(lane, counting)).collect();
-        let streamed = |pair| lanes.iter().find_map(|(calls, _)| calls.get(&pair).copied());
+        let substreams: Vec<_> =
+            plan.substreams()?.into_par_iter().map(|substream| replay(substream, counting)).collect();
+        let streamed = |pair| substreams.iter().find_map(|(calls, _)| calls.get(&pair).copied());
 
         let of_base = slices().map(|slice| {
             let (mut rows, mut total) = (plan.world.base(slice).filter_map(counting).peekable(), Sums::default());
@@ -56,9 +57,9 @@ impl Remains {
             }
             total
         });
-        let of_stream = lanes.par_iter().flat_map_iter(|(calls, _)| calls).map(|(&pair, calls)| calls.sums(pair));
+        let of_stream = substreams.par_iter().flat_map_iter(|(calls, _)| calls).map(|(&pair, calls)| calls.sums(pair));
         let (graph, repeated_edges) = of_base.chain(of_stream).reduce(Sums::default, add);
-        let flags = lanes.into_iter().flat_map(|(_, flags)| flags).collect();
+        let flags = substreams.into_iter().flat_map(|(_, flags)| flags).collect();
         Ok(Self { graph, repeated_edges: repeated_edges as u64, flags })
     }
 }
@@ -79,7 +80,7 @@ fn add(first: Sums, second: Sums) -> Sums {
 
 /// Every call of the stream is later than all of the base graph's.
 fn stream_time(plan: &Plan) -> Result<Time, Error> {
-    let latest = plan.lanes()?.into_par_iter().flatten_iter().filter_map(|sent| match sent.change {
+    let latest = plan.substreams()?.into_par_iter().flatten_iter().filter_map(|sent| match sent.change {
         Change::Insert(edge) => Some(edge.time),
         _ => None,
     });
@@ -87,13 +88,13 @@ fn stream_time(plan: &Plan) -> Result<Time, Error> {
     Ok(latest.max().or_else(of_base).unwrap_or(0))
 }
 
-/// One lane's calls that count, and its flags in order. No other lane touches the same edges or flags.
+/// One substream's calls that count, and its flags in order. No other substream touches the same edges or flags.
 fn replay(
-    lane: History,
+    substream: History,
     counting: impl Fn(Edge) -> Option<(Pair, Calls)>,
 ) -> (Map<Pair, Calls>, Vec<(VertexId, bool)>) {
     let (mut edges, mut flags) = (Map::<Pair, Calls>::default(), Vec::new());
-    for sent in lane.filter(|sent| !sent.is_retry) {
+    for sent in substream.filter(|sent| !sent.is_retry) {
         match sent.change {
             Change::Insert(edge) => counting(edge).into_iter().for_each(|(pair, more)| {
                 edges.entry(pair).and_modify(|calls| *calls = calls.and(more)).or_insert(more);

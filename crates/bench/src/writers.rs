@@ -1,4 +1,4 @@
-//! One lane's way to the cluster: a thread that generates ahead, and a task that sends whatever has fallen due.
+//! One substream's way to the cluster: a thread that generates ahead, and a task that sends whatever has fallen due.
 //!
 //! Like a switch, it does not wait for one batch's acknowledgement before it sends the next. Batches on their way
 //! together may be logged in any order,
@@ -17,22 +17,22 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::recorder::Dues;
+use crate::recorder::DueTimes;
 use crate::shared::Shared;
 use crate::{Error, Plan};
 
-/// A lane sends no more often than this, unless it is behind. The wait counts against the cluster.
+/// A substream sends no more often than this, unless it is behind. The wait counts against the cluster.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Due times are rounded down to this, so that there are few to keep.
 const DUE_STEP_MICROS: u64 = 100;
-const PARCEL_UPDATES: usize = 1_024;
-const PARCELS_AHEAD: usize = 128;
+const CHUNK_UPDATES: usize = 1_024;
+const CHUNKS_AHEAD: usize = 128;
 
 pub(crate) struct Writer {
     source: Source,
     in_flight: usize,
-    parcels: mpsc::Receiver<Vec<Sent>>,
+    chunks: mpsc::Receiver<Vec<Sent>>,
     ready: VecDeque<Sent>,
     generator: JoinHandle<()>,
     /// The updates taken from the generator, not counting retries.
@@ -43,27 +43,29 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// Returns once the generator is as far ahead as it goes.
-    pub async fn prepare(plan: &Plan, lane: Share) -> Result<Self, Error> {
-        let (offset, (sender, parcels)) = (plan.offset(), mpsc::channel(PARCELS_AHEAD));
-        let mut updates =
-            plan.history(lane)?.filter_map(move |sent| Some(Sent { at: sent.at.checked_sub(offset)?, ..sent })).fuse();
+    pub async fn prepare(plan: &Plan, substream: Share) -> Result<Self, Error> {
+        let (offset, (sender, chunks)) = (plan.offset(), mpsc::channel(CHUNKS_AHEAD));
+        let mut updates = plan
+            .history(substream)?
+            .filter_map(move |sent| Some(Sent { at: sent.at.checked_sub(offset)?, ..sent }))
+            .fuse();
         let generator = tokio::task::spawn_blocking(move || {
             loop {
-                let parcel: Vec<_> = updates.by_ref().take(PARCEL_UPDATES).collect();
-                if parcel.is_empty() || sender.blocking_send(parcel).is_err() {
+                let chunk: Vec<_> = updates.by_ref().take(CHUNK_UPDATES).collect();
+                if chunk.is_empty() || sender.blocking_send(chunk).is_err() {
                     return;
                 }
             }
         });
-        while parcels.capacity() > 0 && !generator.is_finished() {
+        while chunks.capacity() > 0 && !generator.is_finished() {
             sleep(RETRY_PAUSE).await;
         }
-        let name = format!("bench-{}-lane-{}-of-{}", plan.world.model().seed, lane.index(), lane.count());
+        let name = format!("bench-{}-lane-{}-of-{}", plan.world.model().seed, substream.index(), substream.count());
         let source = Source::new(name).expect("the name is short and plain");
         Ok(Self {
             source,
             in_flight: plan.in_flight.get(),
-            parcels,
+            chunks,
             ready: VecDeque::new(),
             generator,
             taken: 0,
@@ -71,14 +73,14 @@ impl Writer {
         })
     }
 
-    /// Sends the whole lane, with its first moment at `start`.
+    /// Sends the whole substream, with its first moment at `start`.
     pub async fn run(&mut self, shared: &Arc<Shared>, start: Duration) -> Result<(), Error> {
         let (mut under_way, mut earliest) = (UnderWay::default(), start);
         while let Some(first) = self.peek(shared, start).await {
             under_way.await_fewer_than(self.in_flight).await?;
             shared.sleep_until(earliest.max(start + first.at)).await;
             let now = shared.now();
-            let (mut updates, mut dues) = (Vec::new(), Dues::new());
+            let (mut updates, mut due_times) = (Vec::new(), DueTimes::new());
             while updates.len() < BATCH_UPDATES_MAX
                 && let Some(sent) = self.peek(shared, start).await.filter(|sent| start + sent.at <= now)
             {
@@ -88,24 +90,24 @@ impl Writer {
                     self.taken += 1;
                     let due =
                         start + Duration::from_micros(sent.at.as_micros() as u64 / DUE_STEP_MICROS * DUE_STEP_MICROS);
-                    match dues.last_mut() {
+                    match due_times.last_mut() {
                         Some((last, count)) if *last == due => *count += 1,
-                        _ => dues.push((due, 1)),
+                        _ => due_times.push((due, 1)),
                     }
                 }
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
-            under_way.send(shared, Batch { sources: vec![self.source.clone()], updates }, dues).await?;
+            under_way.send(shared, Batch { sources: vec![self.source.clone()], updates }, due_times).await?;
         }
         under_way.await_fewer_than(1).await
     }
 
-    /// How many updates the lane had in all, sent or not.
+    /// How many updates the substream had in all, sent or not.
     pub async fn planned(mut self) -> u64 {
         let count = |sent: &Sent| u64::from(!sent.is_retry);
         let mut planned = self.taken + self.ready.iter().map(count).sum::<u64>();
-        while let Some(parcel) = self.parcels.recv().await {
-            planned += parcel.iter().map(count).sum::<u64>();
+        while let Some(chunk) = self.chunks.recv().await {
+            planned += chunk.iter().map(count).sum::<u64>();
         }
         crate::joined(self.generator).await;
         planned
@@ -113,8 +115,8 @@ impl Writer {
 
     async fn peek(&mut self, shared: &Shared, start: Duration) -> Option<Sent> {
         if self.ready.is_empty() {
-            let waiting_since = self.parcels.is_empty().then(|| shared.now());
-            self.ready = self.parcels.recv().await?.into();
+            let waiting_since = self.chunks.is_empty().then(|| shared.now());
+            self.ready = self.chunks.recv().await?.into();
             if let Some(since) = waiting_since {
                 self.starved += shared.now().saturating_sub(since.max(start + self.ready[0].at));
             }
@@ -138,14 +140,14 @@ impl UnderWay {
         Ok(())
     }
 
-    async fn send(&mut self, shared: &Arc<Shared>, batch: Batch, dues: Dues) -> Result<(), Error> {
+    async fn send(&mut self, shared: &Arc<Shared>, batch: Batch, due_times: DueTimes) -> Result<(), Error> {
         for update in &batch.updates {
             while self.touched.contains(&update.change.ends()) {
                 self.await_oldest().await?;
             }
         }
         self.touched.extend(batch.updates.iter().map(|update| update.change.ends()));
-        let (sending, handle) = insist(shared.clone(), batch, dues).remote_handle();
+        let (sending, handle) = send_until_acknowledged(shared.clone(), batch, due_times).remote_handle();
         tokio::spawn(sending);
         self.batches.push_back(handle);
         Ok(())
@@ -159,7 +161,7 @@ impl UnderWay {
 }
 
 /// Gives the batch back once it is acknowledged. It retries here rather than in the client, to count the refusals.
-async fn insist(shared: Arc<Shared>, batch: Batch, dues: Dues) -> Result<Batch, Error> {
+async fn send_until_acknowledged(shared: Arc<Shared>, batch: Batch, due_times: DueTimes) -> Result<Batch, Error> {
     let client = shared.client.with_patience(Duration::ZERO);
     let position = loop {
         match client.write(&batch).await {
@@ -169,6 +171,6 @@ async fn insist(shared: Arc<Shared>, batch: Batch, dues: Dues) -> Result<Batch, 
         sleep(RETRY_PAUSE).await;
     };
     let at = shared.now();
-    shared.recorder.lock().acknowledged(position, dues, at);
+    shared.recorder.lock().acknowledged(position, due_times, at);
     Ok(batch)
 }

@@ -38,13 +38,13 @@ pub struct Ring {
     pub total: u64,
 }
 
-/// A live tie, seen from one end.
-struct Tie {
+/// A live contact, seen from one end.
+struct LiveContact {
     other: usize,
     calls: u64,
 }
 
-impl Tie {
+impl LiveContact {
     fn level(&self) -> u32 {
         u64::BITS - self.calls.leading_zeros()
     }
@@ -56,13 +56,13 @@ impl Tie {
 
 /// Scores every subscriber and every ring.
 pub fn fraud(graph: &Snapshot) -> Fraud {
-    let ties = graph.for_each_vertex(|v| live_ties(graph, v));
-    let total: Vec<u64> = graph.for_each_vertex(|v| ties[v].iter().map(Tie::strength).sum());
-    let community = communities(graph, &ties);
+    let contacts = graph.for_each_vertex(|v| live_contacts(graph, v));
+    let total: Vec<u64> = graph.for_each_vertex(|v| contacts[v].iter().map(LiveContact::strength).sum());
+    let community = communities(graph, &contacts);
     let inside: Vec<u64> = graph.for_each_vertex(|v| {
-        ties[v].iter().filter(|tie| community[tie.other] == community[v]).map(Tie::strength).sum()
+        contacts[v].iter().filter(|contact| community[contact.other] == community[v]).map(LiveContact::strength).sum()
     });
-    let risk = risks(graph, &ties, &total);
+    let risk = risks(graph, &contacts, &total);
 
     let mut rings = Map::<VertexId, Ring>::default();
     for (v, &label) in community.iter().enumerate() {
@@ -89,29 +89,31 @@ pub fn fraud(graph: &Snapshot) -> Fraud {
     Fraud { subscribers, rings }
 }
 
-fn live_ties(graph: &Snapshot, v: usize) -> Vec<Tie> {
+fn live_contacts(graph: &Snapshot, v: usize) -> Vec<LiveContact> {
     let degree = |v| graph.contacts(v).len();
-    let ties = graph.contacts(v).iter().map(|contact| Tie {
+    let contacts = graph.contacts(v).iter().map(|contact| LiveContact {
         other: contact.other(),
         calls: u64::from(contact.weight_out) + u64::from(contact.weight_in),
     });
-    ties.filter(|tie| {
-        let busier = degree(v).max(degree(tie.other));
-        busier <= 64 || (busier <= 1024 && tie.calls >= 3)
-    })
-    .collect()
+    contacts
+        .filter(|contact| {
+            let busier = degree(v).max(degree(contact.other));
+            busier <= 64 || (busier <= 1024 && contact.calls >= 3)
+        })
+        .collect()
 }
 
-fn communities(graph: &Snapshot, ties: &[Vec<Tie>]) -> Vec<VertexId> {
+fn communities(graph: &Snapshot, contacts: &[Vec<LiveContact>]) -> Vec<VertexId> {
     let ids = graph.vertices();
     let mut labels = graph.for_each_vertex(|v| {
-        let highest = ties[v].iter().map(Tie::level).max();
-        let closest = ties[v].iter().filter(|tie| Some(tie.level()) == highest).map(|tie| ids[tie.other]);
+        let highest = contacts[v].iter().map(LiveContact::level).max();
+        let closest =
+            contacts[v].iter().filter(|contact| Some(contact.level()) == highest).map(|contact| ids[contact.other]);
         closest.fold(ids[v], |best, id| if hash(id) < hash(best) { id } else { best })
     });
     for round in 2..=5 {
         labels = graph.for_each_vertex(|v| {
-            let cast = ties[v].iter().map(|tie| (labels[tie.other], tie.strength()));
+            let cast = contacts[v].iter().map(|contact| (labels[contact.other], contact.strength()));
             let winner = most_voted(cast.chain([(labels[v], 1)]).collect());
             if round == 4 && hash(winner) > hash(labels[v]) { labels[v] } else { winner }
         });
@@ -126,11 +128,11 @@ fn most_voted(mut votes: Vec<(VertexId, u64)>) -> VertexId {
     tallies.max_by_key(|&(label, tally)| (tally, Reverse(hash(label)))).expect("a vertex votes for its own label").0
 }
 
-fn risks(graph: &Snapshot, ties: &[Vec<Tie>], total: &[u64]) -> Vec<u64> {
+fn risks(graph: &Snapshot, contacts: &[Vec<LiveContact>], total: &[u64]) -> Vec<u64> {
     let flagged = graph.flagged();
     let mut risk = graph.for_each_vertex(|v| if flagged[v] { 250 } else { 0 });
     for _ in 1..=3 {
-        let around = |v: usize| ties[v].iter().map(|tie| tie.strength() * risk[tie.other]).sum::<u64>();
+        let around = |v: usize| contacts[v].iter().map(|contact| contact.strength() * risk[contact.other]).sum::<u64>();
         risk = graph.for_each_vertex(|v| if flagged[v] { 250 } else { around(v) / total[v].max(32) });
     }
     risk.into_iter().map(|quarter| 4 * quarter).collect()

@@ -14,9 +14,9 @@ use crate::ids::Ids;
 #[derive(Clone, Debug)]
 pub struct Graph {
     window: Window,
-    /// Weight and latest time, by caller, callee and end. Calls that have ended linger until a sweep.
+    /// Weight and latest time, by caller, callee and end. Calls that have ended linger until a purge.
     calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
-    calls_after_sweep: usize,
+    calls_after_purge: usize,
     flagged: BTreeSet<VertexId>,
     ids: Ids,
     /// Of the last record applied.
@@ -60,7 +60,7 @@ impl Graph {
         Self {
             window: Window { seconds: window_seconds, stream_time: 0 },
             calls: Map::default(),
-            calls_after_sweep: 0,
+            calls_after_purge: 0,
             flagged: BTreeSet::new(),
             ids: Ids::default(),
             position: 0,
@@ -150,9 +150,9 @@ impl Graph {
 
     fn advance(&mut self, time: Time) {
         self.window.stream_time = self.window.stream_time.max(time);
-        if self.window.seconds.is_some() && self.calls.len() > 2 * self.calls_after_sweep {
+        if self.window.seconds.is_some() && self.calls.len() > 2 * self.calls_after_purge {
             self.calls.retain(|&(.., end), _| !self.window.has_reached(end));
-            self.calls_after_sweep = self.calls.len();
+            self.calls_after_purge = self.calls.len();
         }
     }
 }

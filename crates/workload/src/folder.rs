@@ -21,8 +21,8 @@ pub struct Written {
     pub updates: u64,
 }
 
-/// Writes the base graph and the first `duration` of some lanes, which should together be the whole stream.
-pub fn write_folder(folder: &Path, world: &World, lanes: Vec<Stream>, duration: Duration) -> io::Result<Written> {
+/// Writes the base graph and the first `duration` of some substreams, which should together be the whole stream.
+pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, duration: Duration) -> io::Result<Written> {
     fs::create_dir_all(folder)?;
     let create = |name: &str, header: &str| {
         let mut file = BufWriter::with_capacity(1 << 20, File::create(folder.join(name))?);
@@ -46,9 +46,11 @@ pub fn write_folder(folder: &Path, world: &World, lanes: Vec<Stream>, duration: 
     flags.flush()?;
 
     let mut stream = create("stream.csv", "at_ms,source,seq,op,src,dst,weight,time")?;
-    for (lane, Sent { at, seq, change, time, is_retry }) in merge(lanes).take_while(|(_, sent)| sent.at < duration) {
+    for (substream, Sent { at, seq, change, time, is_retry }) in
+        merge(substreams).take_while(|(_, sent)| sent.at < duration)
+    {
         let at_ms = at.as_millis() as u64;
-        write!(stream, "{at_ms},switch-{lane},{seq},")?;
+        write!(stream, "{at_ms},switch-{substream},{seq},")?;
         match change {
             Change::Insert(Edge { src, dst, weight, .. }) => writeln!(stream, "insert,{src},{dst},{weight},{time}"),
             Change::Expire { src, dst } => writeln!(stream, "expire,{src},{dst},,{time}"),
@@ -70,13 +72,16 @@ pub fn write_folder(folder: &Path, world: &World, lanes: Vec<Stream>, duration: 
     Ok(written)
 }
 
-/// The lanes' updates in order of time, each with its lane's index.
-fn merge(lanes: Vec<Stream>) -> impl Iterator<Item = (usize, Sent)> {
-    let mut lanes: Vec<_> = lanes.into_iter().map(Iterator::peekable).collect();
+/// The substreams' updates in order of time, each with its substream's index.
+fn merge(substreams: Vec<Stream>) -> impl Iterator<Item = (usize, Sent)> {
+    let mut substreams: Vec<_> = substreams.into_iter().map(Iterator::peekable).collect();
     std::iter::from_fn(move || {
-        let (_, first) =
-            lanes.iter_mut().enumerate().filter_map(|(index, lane)| Some((lane.peek()?.at, index))).min()?;
-        Some((first, lanes[first].next()?))
+        let (_, first) = substreams
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(index, substream)| Some((substream.peek()?.at, index)))
+            .min()?;
+        Some((first, substreams[first].next()?))
     })
 }
 

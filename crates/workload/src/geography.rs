@@ -1,113 +1,114 @@
-//! Where people can live: *seats* round a circle, divided into towns, and each town twice over into circles.
+//! Where people can live: *locations* around a circle, divided into towns, and each town twice over into circles.
 //!
-//! Home circles are runs of seats. Work circles are runs of a shuffle of the town's seats, so the two are independent.
+//! Home circles are runs of locations. Work circles are runs of a shuffle of the town's locations, so the two are
+//! independent.
 
 use std::ops::{Range, RangeInclusive};
 
-use crate::dice::{Dice, Purpose};
+use crate::rng::{Purpose, Rng};
 use crate::shuffle::Shuffle;
 
-pub(crate) type Seat = u32;
+pub(crate) type Location = u32;
 
-const TOWN_SEATS_MIN: u32 = 500;
-const HOME_SEATS: RangeInclusive<u32> = 3..=40;
-const WORK_SEATS: RangeInclusive<u32> = 5..=200;
+const TOWN_LOCATIONS_MIN: u32 = 500;
+const HOME_LOCATIONS: RangeInclusive<u32> = 3..=40;
+const WORK_LOCATIONS: RangeInclusive<u32> = 5..=200;
 /// Calls out of a small town reach as far as they would from a town of this size.
-const REACH_SEATS_MIN: u32 = 2_000;
+const REACH_LOCATIONS_MIN: u32 = 2_000;
 
 pub(crate) struct Geography {
-    /// The first seat of every town, and then the number of seats.
-    borders: Vec<Seat>,
+    /// The first location of every town, and then the number of locations.
+    borders: Vec<Location>,
     homes: Circles,
     works: Circles,
-    dice: Dice,
+    rng: Rng,
 }
 
 impl Geography {
-    pub fn new(seats: u32, seed: u64) -> Self {
-        let mut dice = Dice::new(seed, Purpose::Towns);
+    pub fn new(locations: u32, seed: u64) -> Self {
+        let mut rng = Rng::new(seed, Purpose::Towns);
         let (mut borders, mut next) = (vec![0], 0);
-        while next < seats {
-            next += dice.zipf_size(TOWN_SEATS_MIN, TOWN_SEATS_MIN.max(seats / 20));
-            if next + TOWN_SEATS_MIN > seats {
-                next = seats;
+        while next < locations {
+            next += rng.zipf_size(TOWN_LOCATIONS_MIN, TOWN_LOCATIONS_MIN.max(locations / 20));
+            if next + TOWN_LOCATIONS_MIN > locations {
+                next = locations;
             }
             borders.push(next);
         }
-        let circles = Dice::new(seed, Purpose::Circles);
+        let circles = Rng::new(seed, Purpose::Circles);
         Self {
             borders,
-            homes: Circles::new(HOME_SEATS, circles.of(0)),
-            works: Circles::new(WORK_SEATS, circles.of(1)),
-            dice,
+            homes: Circles::new(HOME_LOCATIONS, circles.of(0)),
+            works: Circles::new(WORK_LOCATIONS, circles.of(1)),
+            rng,
         }
     }
 
-    pub fn address(&self, seat: Seat) -> Address {
-        let town = self.borders.partition_point(|&border| border <= seat);
+    pub fn address(&self, location: Location) -> Address {
+        let town = self.borders.partition_point(|&border| border <= location);
         let (first, size) = (self.borders[town - 1], self.borders[town] - self.borders[town - 1]);
-        let dice = self.dice.of(town as u64);
-        let desks = Shuffle::new(size.into(), dice);
+        let rng = self.rng.of(town as u64);
+        let desks = Shuffle::new(size.into(), rng);
         Address {
             town: first..first + size,
-            home: self.homes.around(seat - first, size, dice.of(0)),
-            work: self.works.around(desks.forward((seat - first).into()) as u32, size, dice.of(1)),
+            home: self.homes.around(location - first, size, rng.of(0)),
+            work: self.works.around(desks.forward((location - first).into()) as u32, size, rng.of(1)),
             desks,
-            seats: self.borders[self.borders.len() - 1],
+            locations: self.borders[self.borders.len() - 1],
         }
     }
 }
 
-/// The surroundings of one seat.
+/// The town and circles of one location.
 pub(crate) struct Address {
-    town: Range<Seat>,
-    /// Counted from the town's first seat.
+    town: Range<Location>,
+    /// Counted from the town's first location.
     home: Range<u32>,
     /// In the order of `desks`.
     work: Range<u32>,
     desks: Shuffle,
-    seats: u32,
+    locations: u32,
 }
 
 impl Address {
-    /// How many seats the home and the work circle have.
+    /// How many locations the home and the work circle have.
     pub fn circle_sizes(&self) -> [usize; 2] {
         [self.home.len(), self.work.len()]
     }
 
-    pub fn at_home(&self, dice: &mut Dice) -> Seat {
-        self.town.start + pick(&self.home, dice)
+    pub fn at_home(&self, rng: &mut Rng) -> Location {
+        self.town.start + pick(&self.home, rng)
     }
 
-    pub fn at_work(&self, dice: &mut Dice) -> Seat {
-        self.town.start + self.desks.back(pick(&self.work, dice).into()) as u32
+    pub fn at_work(&self, rng: &mut Rng) -> Location {
+        self.town.start + self.desks.back(pick(&self.work, rng).into()) as u32
     }
 
-    pub fn in_town(&self, dice: &mut Dice) -> Seat {
-        pick(&self.town, dice)
+    pub fn in_town(&self, rng: &mut Rng) -> Location {
+        pick(&self.town, rng)
     }
 
-    /// A seat beyond either border, with a density that falls as the distance to the power 1.5.
-    pub fn out_of_town(&self, dice: &mut Dice) -> Seat {
+    /// A location beyond either border, with a density that falls as the distance to the power 1.5.
+    pub fn out_of_town(&self, rng: &mut Rng) -> Location {
         let size = self.town.end - self.town.start;
-        let (reach, farthest) = (f64::from(size.max(REACH_SEATS_MIN)), f64::from((self.seats - size) / 2));
-        let root = dice.between((reach / (reach + farthest)).sqrt(), 1.0);
+        let (reach, farthest) = (f64::from(size.max(REACH_LOCATIONS_MIN)), f64::from((self.locations - size) / 2));
+        let root = rng.between((reach / (reach + farthest)).sqrt(), 1.0);
         let distance = (reach / (root * root) - reach) as u32;
-        let seat =
-            if dice.chance(0.5) { self.town.end + distance } else { self.town.start + self.seats - 1 - distance };
-        seat % self.seats
+        let location =
+            if rng.chance(0.5) { self.town.end + distance } else { self.town.start + self.locations - 1 - distance };
+        location % self.locations
     }
 
-    pub fn anywhere(&self, dice: &mut Dice) -> Seat {
-        dice.below(self.seats)
+    pub fn anywhere(&self, rng: &mut Rng) -> Location {
+        rng.below(self.locations)
     }
 }
 
-fn pick(range: &Range<u32>, dice: &mut Dice) -> u32 {
-    range.start + dice.below(range.end - range.start)
+fn pick(range: &Range<u32>, rng: &mut Rng) -> u32 {
+    range.start + rng.below(range.end - range.start)
 }
 
-/// One long row of circles. Each town reads it from a different place, which finds any seat's circle in one step.
+/// One long row of circles. Each town reads it from a different place, which finds any location's circle in one step.
 struct Circles {
     /// For each place: how far it is into its circle, and the circle's size.
     row: Vec<(u8, u8)>,
@@ -117,16 +118,16 @@ struct Circles {
 impl Circles {
     const PLACES_MIN: usize = 1 << 16;
 
-    fn new(sizes: RangeInclusive<u32>, mut dice: Dice) -> Self {
+    fn new(sizes: RangeInclusive<u32>, mut rng: Rng) -> Self {
         let mut row = Vec::new();
         while row.len() < Self::PLACES_MIN {
-            let size = dice.zipf_size(*sizes.start(), *sizes.end()) as u8;
+            let size = rng.zipf_size(*sizes.start(), *sizes.end()) as u8;
             row.extend((0..size).map(|depth| (depth, size)));
         }
         Self { row, size_min: *sizes.start() }
     }
 
-    fn around(&self, place: u32, town_size: u32, mut town: Dice) -> Range<u32> {
+    fn around(&self, place: u32, town_size: u32, mut town: Rng) -> Range<u32> {
         let length = self.row.len() as u32;
         let somewhere = town.below(length);
         let origin = somewhere - u32::from(self.row[somewhere as usize].0);
@@ -146,21 +147,21 @@ mod tests {
 
     #[test]
     fn towns_and_circles_have_the_stated_sizes() {
-        let seats = 200_000;
-        let geography = Geography::new(seats, 3);
+        let locations = 200_000;
+        let geography = Geography::new(locations, 3);
         let (mut homes, mut works) = (0.0, 0.0);
-        for seat in 0..seats {
-            let address = geography.address(seat);
-            assert!((500..=seats as usize / 20 + 500).contains(&address.town.len()));
+        for location in 0..locations {
+            let address = geography.address(location);
+            assert!((500..=locations as usize / 20 + 500).contains(&address.town.len()));
             assert!((3..=42).contains(&address.home.len()) && (5..=204).contains(&address.work.len()));
-            assert!(address.home.contains(&(seat - address.town.start)));
-            assert_eq!(geography.address(address.at_home(&mut geography.dice.of(seat.into()))).home, address.home);
-            assert_eq!(geography.address(address.at_work(&mut geography.dice.of(seat.into()))).work, address.work);
-            assert!(!address.town.contains(&address.out_of_town(&mut geography.dice.of(seat.into()))));
+            assert!(address.home.contains(&(location - address.town.start)));
+            assert_eq!(geography.address(address.at_home(&mut geography.rng.of(location.into()))).home, address.home);
+            assert_eq!(geography.address(address.at_work(&mut geography.rng.of(location.into()))).work, address.work);
+            assert!(!address.town.contains(&address.out_of_town(&mut geography.rng.of(location.into()))));
             homes += 1.0 / address.home.len() as f64;
             works += 1.0 / address.work.len() as f64;
         }
-        assert!((7.5..8.5).contains(&(f64::from(seats) / homes)), "{homes} homes");
-        assert!((16.0..21.0).contains(&(f64::from(seats) / works)), "{works} workplaces");
+        assert!((7.5..8.5).contains(&(f64::from(locations) / homes)), "{homes} homes");
+        assert!((16.0..21.0).contains(&(f64::from(locations) / works)), "{works} workplaces");
     }
 }

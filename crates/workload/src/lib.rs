@@ -3,7 +3,7 @@
 //! Nothing here holds the graph. It is divided into *cells*, one a person, and a cell's edges on any *day* are a pure
 //! function of the seed. No two cells can hold the same edge. So the base graph is every cell on the first day, in any
 //! order and on any number of machines, and the stream is the difference between one day and the next, cell by cell.
-//! A tie lasts seven days, and the first day is no different from any other, so the graph's statistics never drift.
+//! A contact lasts seven days, and the first day is no different from any other, so the graph's statistics never drift.
 //!
 //! A day is a unit of churn and not of time: it lasts as long as the stream takes to visit every cell.
 //! For a cluster with a [window](Model::window), the stream has each day's calls instead, and no expiries.
@@ -22,15 +22,15 @@
 
 mod cell;
 mod changes;
-mod dice;
+mod contacts;
 mod folder;
 mod geography;
 mod model;
 mod people;
 mod rings;
+mod rng;
 mod shuffle;
 mod stream;
-mod ties;
 mod timetable;
 mod world;
 

@@ -9,7 +9,7 @@ use tidewater_model::Time;
 /// so that no cluster takes it for a bad clock.
 pub const START_TIME: Time = 1_735_689_600;
 
-/// The graph and how it changes. A *week* is the churn that redraws every tie once.
+/// The graph and how it changes. A *week* is the churn that redraws every contact once.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Model {
     /// How many people there are. Hubs, robocallers and fraudsters add a quarter of a percent.
@@ -56,7 +56,7 @@ impl Model {
     }
 }
 
-/// One of several parts that together make the whole: a slice of the base graph, or a lane of the stream.
+/// One of several parts that together make the whole: a slice of the base graph, or a substream.
 /// Every edge and every flag belongs to exactly one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {

@@ -1,18 +1,18 @@
-//! Who sits where, and under which phone number, on any day.
+//! Who lives where, and under which phone number, on any day.
 //!
-//! A person moves by swapping seats with a stranger, and leaves by handing the seat to a new number, so towns and
-//! circles keep their sizes for ever. Both can be looked up from either end without remembering anything.
+//! A person moves by swapping locations with someone else, and leaves by handing the location to a new number, so towns
+//! and circles keep their sizes for ever. Both can be looked up from either end without remembering anything.
 
 use tidewater_model::VertexId;
 
 use crate::Model;
-use crate::dice::{Dice, Purpose};
-use crate::geography::Seat;
+use crate::geography::Location;
+use crate::rng::{Purpose, Rng};
 use crate::shuffle::Shuffle;
 
-/// A person's index. It says nothing about the seat, so neither does the order of the base graph's rows.
+/// A person's index. It says nothing about the location, so neither does the order of the base graph's rows.
 pub(crate) type Person = u32;
-/// A seventh of the churn that redraws every tie.
+/// A seventh of the churn that redraws every contact.
 pub(crate) type Day = u32;
 
 pub(crate) const WEEK: Day = 7;
@@ -23,7 +23,7 @@ pub(crate) const FIRST_DAY: Day = WEEK;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Moment {
     pub day: Day,
-    /// The share of people who have been relocated all at once, with their ties.
+    /// The share of people who have been relocated all at once, with their contacts.
     pub relocated: f64,
 }
 
@@ -37,7 +37,7 @@ pub(crate) enum Special {
     Hub = 0,
     Robocaller = 1,
     Fraudster = 2,
-    Sensation = 3,
+    Celebrity = 3,
 }
 
 /// Numbers have twelve digits. Before shuffling, the lower half are people's and each kind of special has an eighth.
@@ -47,40 +47,40 @@ const SPECIALS_OF_A_KIND: u64 = NUMBERS / 8;
 
 pub(crate) struct People {
     count: u32,
-    seats: Shuffle,
+    locations: Shuffle,
     numbers: Shuffle,
     numbers_reused_after: u64,
     moves: Recurring,
     joins: Recurring,
-    relocation: Dice,
+    relocation: Rng,
 }
 
 impl People {
     pub fn new(model: &Model) -> Self {
-        let dice = |purpose| Dice::new(model.seed, purpose);
+        let rng = |purpose| Rng::new(model.seed, purpose);
         Self {
             count: model.subscribers,
-            seats: Shuffle::new(model.subscribers.into(), dice(Purpose::Seats)),
-            numbers: Shuffle::new(NUMBERS, dice(Purpose::Numbers)),
+            locations: Shuffle::new(model.subscribers.into(), rng(Purpose::Locations)),
+            numbers: Shuffle::new(NUMBERS, rng(Purpose::Numbers)),
             numbers_reused_after: NUMBERS / 2 / u64::from(model.subscribers) * u64::from(model.subscribers),
-            moves: Recurring::new(model.movers, dice(Purpose::Moves)),
-            joins: Recurring::new(model.joiners, dice(Purpose::Joins)),
-            relocation: dice(Purpose::Relocation),
+            moves: Recurring::new(model.movers, rng(Purpose::Moves)),
+            joins: Recurring::new(model.joiners, rng(Purpose::Joins)),
+            relocation: rng(Purpose::Relocation),
         }
     }
 
-    /// Whose first seat a person is in.
+    /// Whose first location a person is in.
     pub fn host(&self, person: Person, moment: Moment) -> Person {
         self.relocate(self.swap(person, moment.day), moment.relocated)
     }
 
-    pub fn first_seat(&self, person: Person) -> Seat {
-        self.seats.forward(person.into()) as Seat
+    pub fn first_location(&self, person: Person) -> Location {
+        self.locations.forward(person.into()) as Location
     }
 
     #[inline]
-    pub fn occupant(&self, seat: Seat, moment: Moment) -> Person {
-        self.swap(self.relocate(self.seats.back(seat.into()) as Person, moment.relocated), moment.day)
+    pub fn occupant(&self, location: Location, moment: Moment) -> Person {
+        self.swap(self.relocate(self.locations.back(location.into()) as Person, moment.relocated), moment.day)
     }
 
     pub fn number(&self, person: Person, day: Day) -> VertexId {
@@ -116,11 +116,11 @@ impl People {
 /// Something that happens to each of many things at a steady rate, but to each at a different time.
 pub(crate) struct Recurring {
     daily: f64,
-    phases: Dice,
+    phases: Rng,
 }
 
 impl Recurring {
-    pub fn new(weekly: f64, phases: Dice) -> Self {
+    pub fn new(weekly: f64, phases: Rng) -> Self {
         Self { daily: weekly / f64::from(WEEK), phases }
     }
 

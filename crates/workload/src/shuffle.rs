@@ -2,7 +2,7 @@
 //!
 //! It is a Feistel network over the next power of two, applied again until the value falls in range.
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Shuffle {
@@ -14,9 +14,9 @@ pub(crate) struct Shuffle {
 
 impl Shuffle {
     /// A permutation of `0..count`.
-    pub fn new(count: u64, mut dice: Dice) -> Self {
+    pub fn new(count: u64, mut rng: Rng) -> Self {
         let bits = count.next_power_of_two().ilog2().max(2);
-        Self { count, low_bits: bits / 2, high_bits: bits - bits / 2, key: dice.word() }
+        Self { count, low_bits: bits / 2, high_bits: bits - bits / 2, key: rng.word() }
     }
 
     #[inline]
@@ -54,12 +54,12 @@ impl Shuffle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::dice::Purpose;
+    use crate::rng::Purpose;
 
     #[test]
     fn is_a_permutation_of_any_size() {
         for count in (1..70).chain([500, 4096, 4097]) {
-            let shuffle = Shuffle::new(count, Dice::new(count, Purpose::Seats));
+            let shuffle = Shuffle::new(count, Rng::new(count, Purpose::Locations));
             for value in 0..count {
                 assert!(shuffle.forward(value) < count);
                 assert_eq!(shuffle.back(shuffle.forward(value)), value);

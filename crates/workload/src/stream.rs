@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tidewater_model::{Change, Edge, Time};
 
-use crate::dice::{Dice, Purpose};
 use crate::model::within;
 use crate::people::{FIRST_DAY, Person, Special};
+use crate::rng::{Purpose, Rng};
 use crate::{Changes, InvalidWorkload, START_TIME, Share, World};
 
 /// Ordinary bursts last this long and run at twice the mean rate.
@@ -21,7 +21,7 @@ const LATE_SECONDS_MEAN: f64 = 5.0;
 /// How fast, and how unevenly, updates are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Traffic {
-    /// The mean updates a second of all lanes together, not counting retries and episodes.
+    /// The mean updates a second of all substreams together, not counting retries and episodes.
     pub rate: f64,
     /// The share of the time that is spent in short bursts at twice the mean rate.
     pub bursts: f64,
@@ -33,7 +33,7 @@ pub struct Traffic {
     pub surge: Option<Episode>,
     /// This share of everyone calls one new number, on top of the other traffic.
     pub flash_crowd: Option<Episode>,
-    /// This share of everyone relocates with all their ties. The rate rises to fit that into the episode.
+    /// This share of everyone relocates with all their contacts. The rate rises to fit that into the episode.
     pub relocation: Option<Episode>,
 }
 
@@ -89,12 +89,12 @@ impl FromStr for Episode {
     }
 }
 
-/// One row of the stream. Each lane is one source.
+/// One row of the stream. Each substream is one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sent {
     /// When it is due, from the start of the stream.
     pub at: Duration,
-    /// Its number in its lane.
+    /// Its number in its substream.
     pub seq: u64,
     /// What it does.
     pub change: Change,
@@ -104,11 +104,11 @@ pub struct Sent {
     pub is_retry: bool,
 }
 
-/// One lane of updates, in the order in which they are due.
+/// One substream of updates, in the order in which they are due.
 pub struct Stream {
     world: World,
     traffic: Traffic,
-    lanes: f64,
+    substreams: f64,
     changes: Changes,
     /// When the next change is due.
     now_s: f64,
@@ -120,29 +120,29 @@ pub struct Stream {
     retries: BTreeMap<(Duration, u64), Sent>,
     /// The times of records that have a number but are stuck on the way, by when they come free.
     stuck: BTreeMap<(Duration, u64), Time>,
-    /// The same in every lane, so that all burst together.
-    bursts: Dice,
-    dice: Dice,
+    /// The same in every substream, so that all burst together.
+    bursts: Rng,
+    rng: Rng,
 }
 
 impl Stream {
-    pub(crate) fn new(world: &World, traffic: Traffic, lane: Share) -> Result<Self, InvalidWorkload> {
+    pub(crate) fn new(world: &World, traffic: Traffic, substream: Share) -> Result<Self, InvalidWorkload> {
         traffic.check()?;
         let model = world.model();
         let crowd = traffic.flash_crowd.map_or(0.0, |crowd| crowd.size * f64::from(model.subscribers));
         Ok(Self {
             world: world.clone(),
             traffic,
-            lanes: lane.count().into(),
-            changes: world.changes(lane),
+            substreams: substream.count().into(),
+            changes: world.changes(substream),
             now_s: 0.0,
             next_seq: 0,
             has_relocated: false,
-            crowd: lane.of(crowd as u32).peekable(),
+            crowd: substream.of(crowd as u32).peekable(),
             retries: BTreeMap::new(),
             stuck: BTreeMap::new(),
-            bursts: Dice::new(model.seed, Purpose::Bursts),
-            dice: Dice::new(model.seed, Purpose::Traffic).of(lane.index().into()),
+            bursts: Rng::new(model.seed, Purpose::Bursts),
+            rng: Rng::new(model.seed, Purpose::Traffic).of(substream.index().into()),
         })
     }
 
@@ -152,13 +152,13 @@ impl Stream {
         self.traffic.rate = rate;
     }
 
-    /// A part of the base graph that has every edge which this lane can have changed so far.
+    /// A part of the base graph that has every edge which this substream can have changed so far.
     /// It grows with the stream, and not with the graph.
     pub fn base_visited(&self) -> impl Iterator<Item = Edge> + use<> {
         self.changes.base_visited()
     }
 
-    /// Updates a second in all lanes, just now.
+    /// Updates a second in all substreams, just now.
     fn rate(&self) -> f64 {
         let Traffic { rate, bursts, surge, relocation, .. } = self.traffic;
         if let Some(relocation) = relocation.filter(|_| self.changes.is_relocating()) {
@@ -179,8 +179,8 @@ impl Stream {
     }
 
     fn next_in_crowd(&mut self) -> Option<Change> {
-        let people = &self.world.ties.people;
-        let (src, dst) = (people.number(self.crowd.next()?, FIRST_DAY), people.special_number(Special::Sensation, 0));
+        let people = &self.world.contacts.people;
+        let (src, dst) = (people.number(self.crowd.next()?, FIRST_DAY), people.special_number(Special::Celebrity, 0));
         Some(Change::Insert(Edge { src, dst, weight: 1, time: START_TIME }))
     }
 
@@ -189,15 +189,15 @@ impl Stream {
             self.changes.relocate(relocation.size);
             self.has_relocated = true;
         }
-        self.now_s += self.dice.exponential(self.lanes / self.rate());
+        self.now_s += self.rng.exponential(self.substreams / self.rate());
         self.changes.next()
     }
 
     /// The number and time of the record that is sent next. Lateness changes only these, so expiries stay true.
     fn stamp(&mut self, at: Duration) -> (u64, Time) {
         let time = self.changes.stream_time().unwrap_or(START_TIME.saturating_add(at.as_secs() as Time));
-        if self.dice.chance(self.traffic.late) {
-            let free = at + Duration::from_secs_f64(self.dice.exponential(LATE_SECONDS_MEAN));
+        if self.rng.chance(self.traffic.late) {
+            let free = at + Duration::from_secs_f64(self.rng.exponential(LATE_SECONDS_MEAN));
             self.stuck.insert((free, self.next_seq), time);
             self.next_seq += 1;
         }
@@ -224,8 +224,8 @@ impl Iterator for Stream {
             edge.time = time;
         }
         let sent = Sent { at, seq, change, time, is_retry: false };
-        if self.dice.chance(self.traffic.retries) {
-            let at = at + Duration::from_secs_f64(self.dice.exponential(RETRY_SECONDS_MEAN));
+        if self.rng.chance(self.traffic.retries) {
+            let at = at + Duration::from_secs_f64(self.rng.exponential(RETRY_SECONDS_MEAN));
             self.retries.insert((at, seq), Sent { at, is_retry: true, ..sent });
         }
         Some(sent)

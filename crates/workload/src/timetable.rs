@@ -1,27 +1,27 @@
 //! When calls are made, for a cluster that forgets them by its window and is sent no expiries.
 //!
-//! An edge's weight in the model becomes its rate. On each day that its tie lasts, it has so many calls by chance, and
-//! the window then keeps them for about a week. A day is one step of the window, and stream time follows the visits to
-//! the cells and not the clock. So calls end as fast as they are made, whatever the rate of updates.
+//! An edge's weight in the model becomes its rate. On each day that its contact lasts, it has so many calls by chance,
+//! and the window then keeps them for about a week. A day is one step of the window, and stream time follows the visits
+//! to the cells and not the clock. So calls end as fast as they are made, whatever the rate of updates.
 
 use tidewater_model::{Edge, Time, Window};
 
 use crate::Model;
-use crate::dice::{Dice, Purpose};
 use crate::people::{Day, FIRST_DAY, WEEK};
+use crate::rng::{Purpose, Rng};
 
 /// The days before the stream whose calls may still count.
 pub(crate) const BASE_DAYS: std::ops::Range<Day> = FIRST_DAY..FIRST_DAY + Window::TURNS as Day;
 /// When those begin: in 2001, so that a small graph can go through decades before its times reach the present.
 const BEGINNING: Time = 1_000_000_000;
-/// An edge outlasts its tie by up to a window. With fewer calls than its weight, the graph is no larger for that.
+/// An edge outlasts its contact by up to a window. With fewer calls than its weight, the graph is no larger for that.
 const WEEKLY_CALLS_PER_WEIGHT: f64 = 0.65;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timetable {
     step: f64,
     calls_per_weight: f64,
-    dice: Dice,
+    rng: Rng,
 }
 
 impl Timetable {
@@ -29,17 +29,17 @@ impl Timetable {
         Some(Self {
             step: Window::new(model.window?).step().into(),
             calls_per_weight: WEEKLY_CALLS_PER_WEIGHT / (f64::from(WEEK) * (1.0 - model.repeats)),
-            dice: Dice::new(model.seed, Purpose::Calls),
+            rng: Rng::new(model.seed, Purpose::Calls),
         })
     }
 
-    pub fn with_other_dice(self) -> Self {
-        Self { dice: self.dice.of(u64::MAX), ..self }
+    pub fn with_other_rng(self) -> Self {
+        Self { rng: self.rng.of(u64::MAX), ..self }
     }
 
     /// How many calls an edge of the model has on one day.
     pub fn calls(&self, edge: Edge, day: Day) -> u32 {
-        self.dice.of(edge.src).of(edge.dst).of(day.into()).round(f64::from(edge.weight) * self.calls_per_weight)
+        self.rng.of(edge.src).of(edge.dst).of(day.into()).round(f64::from(edge.weight) * self.calls_per_weight)
     }
 
     /// The time when this share of the cells has been visited on some day.

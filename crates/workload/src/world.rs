@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tidewater_model::{Edge, VertexId};
 
 use crate::cell::Contents;
-use crate::dice::{Dice, Purpose};
+use crate::contacts::{Contact, Contacts};
 use crate::people::{FIRST_DAY, Moment, Person};
 use crate::rings::Rings;
-use crate::ties::{Tie, Ties};
+use crate::rng::{Purpose, Rng};
 use crate::timetable::{BASE_DAYS, Timetable};
 use crate::{Changes, InvalidWorkload, Model, Share, Stream, Traffic};
 
@@ -16,7 +16,7 @@ use crate::{Changes, InvalidWorkload, Model, Share, Stream, Traffic};
 #[derive(Clone)]
 pub struct World {
     model: Model,
-    pub(crate) ties: Arc<Ties>,
+    pub(crate) contacts: Arc<Contacts>,
     pub(crate) rings: Arc<Rings>,
     /// Only with a window.
     pub(crate) timetable: Option<Timetable>,
@@ -28,7 +28,7 @@ impl World {
         model.check()?;
         Ok(Self {
             model,
-            ties: Arc::new(Ties::new(&model)),
+            contacts: Arc::new(Contacts::new(&model)),
             rings: Arc::new(Rings::new(&model)),
             timetable: Timetable::new(&model),
         })
@@ -55,17 +55,23 @@ impl World {
         mut cells: Cells,
     ) -> impl Iterator<Item = Edge> + use<Cells> {
         let world = self.clone();
-        let (mut ties, mut contents, mut edges) = (Default::default(), Contents::default(), Vec::new());
+        let (mut contacts, mut contents, mut edges) = (Default::default(), Contents::default(), Vec::new());
         std::iter::from_fn(move || {
             while edges.is_empty() {
                 let person = cells.next()?;
                 let Some(timetable) = world.timetable else {
-                    world.fill(person, Moment::BASE, false, &mut ties, &mut contents);
+                    world.fill(person, Moment::BASE, false, &mut contacts, &mut contents);
                     edges.append(&mut contents.edges);
                     continue;
                 };
                 for day in BASE_DAYS {
-                    world.fill(person, Moment { day, ..Moment::BASE }, day > BASE_DAYS.start, &mut ties, &mut contents);
+                    world.fill(
+                        person,
+                        Moment { day, ..Moment::BASE },
+                        day > BASE_DAYS.start,
+                        &mut contacts,
+                        &mut contents,
+                    );
                     let time = timetable.time(day, f64::from(person) / f64::from(world.model.subscribers));
                     let calls =
                         contents.edges.iter().map(|&edge| Edge { weight: timetable.calls(edge, day), time, ..edge });
@@ -77,22 +83,22 @@ impl World {
         })
     }
 
-    /// Replaces `contents` with all that a cell holds. It is less work if `ties` were last used for the day before.
+    /// Replaces `contents` with all that a cell holds. It is less work if `contacts` were last used for the day before.
     pub(crate) fn fill(
         &self,
         person: Person,
         moment: Moment,
         follows: bool,
-        ties: &mut [Vec<Tie>; 2],
+        contacts: &mut [Vec<Contact>; 2],
         contents: &mut Contents,
     ) {
-        ties.reverse();
-        let [today, yesterday] = ties;
-        self.ties.draw(&mut self.ties.caller(person), moment, if follows { yesterday } else { &[] }, today);
+        contacts.reverse();
+        let [today, yesterday] = contacts;
+        self.contacts.draw(&mut self.contacts.caller(person), moment, if follows { yesterday } else { &[] }, today);
         contents.clear();
-        today.iter().for_each(|tie| contents.add_tie(&self.ties, person, tie));
+        today.iter().for_each(|contact| contents.add_contact(&self.contacts, person, contact));
         if let Some(ring) = self.rings.in_cell(person, moment.day) {
-            self.rings.fill(ring, &self.ties, contents);
+            self.rings.fill(ring, &self.contacts, contents);
         }
     }
 
@@ -106,29 +112,30 @@ impl World {
         let mut contents = Contents::default();
         for ring in slice.of(self.model.subscribers).filter_map(|person| self.rings.in_cell(person, self.start().day)) {
             contents.edges.clear();
-            self.rings.fill(ring, &self.ties, &mut contents);
+            self.rings.fill(ring, &self.contacts, &mut contents);
         }
         contents.flags
     }
 
-    /// One lane of the endless changes to the base graph, with no clock. Lanes may run at any pace against each other.
-    pub fn changes(&self, lane: Share) -> Changes {
-        Changes::new(self.clone(), lane)
+    /// One substream of the endless changes to the base graph, with no clock. Substreams may run at any pace against
+    /// each other.
+    pub fn changes(&self, substream: Share) -> Changes {
+        Changes::new(self.clone(), substream)
     }
 
-    /// One lane of the changes as switches send them: numbered, timed, and now and then late or twice.
-    pub fn stream(&self, traffic: Traffic, lane: Share) -> Result<Stream, InvalidWorkload> {
-        Stream::new(self, traffic, lane)
+    /// One substream of the changes as switches send them: numbered, timed, and now and then late or twice.
+    pub fn stream(&self, traffic: Traffic, substream: Share) -> Result<Stream, InvalidWorkload> {
+        Stream::new(self, traffic, substream)
     }
 
     /// The subscribers that one of many analysts asks about. All share one Zipf order of popularity.
     pub fn reads(&self, reader: u32) -> impl Iterator<Item = VertexId> + Send + use<> {
-        let (world, mut dice) = (self.clone(), Dice::new(self.model.seed, Purpose::Reads).of(reader.into()));
-        std::iter::repeat_with(move || world.ties.people.number(dice.zipf_rank(world.model.subscribers), FIRST_DAY))
+        let (world, mut rng) = (self.clone(), Rng::new(self.model.seed, Purpose::Reads).of(reader.into()));
+        std::iter::repeat_with(move || world.contacts.people.number(rng.zipf_rank(world.model.subscribers), FIRST_DAY))
     }
 
     /// The planted truth: the fraud ring that a number belongs to whenever it is in the graph.
     pub fn ring_of(&self, number: VertexId) -> Option<u64> {
-        Rings::of_member(&self.ties, number)
+        Rings::of_member(&self.contacts, number)
     }
 }

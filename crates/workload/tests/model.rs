@@ -45,7 +45,7 @@ impl Graph {
         contacts
     }
 
-    /// Edges, vertices, the share of ties that are reciprocal, calls an edge, and the share of edges in a triangle.
+    /// Edges, vertices, the share of contacts that are reciprocal, calls an edge, and the share of edges in a triangle.
     fn shape(&self) -> [f64; 5] {
         let (contacts, edges) = (self.contacts(), self.edges.len() as f64);
         let returned =
@@ -140,10 +140,10 @@ fn the_graph_is_steady_while_it_is_replaced_five_times() {
     let world = world(Model::new(30_000, 6));
     let mut graph = Graph::base(&world);
     let (first_edges, first_contacts, first_shape) = (graph.edges.clone(), graph.contacts(), graph.shape());
-    let mut lanes: Vec<_> = Share::WHOLE.split(3).map(|lane| world.changes(lane)).collect();
+    let mut substreams: Vec<_> = Share::WHOLE.split(3).map(|substream| world.changes(substream)).collect();
     for _ in 0..5 {
-        for lane in &mut lanes {
-            lane.take(2 * first_edges.len() / 3).for_each(|change| graph.apply(change));
+        for substream in &mut substreams {
+            substream.take(2 * first_edges.len() / 3).for_each(|change| graph.apply(change));
         }
         graph.shape().into_iter().zip(first_shape).for_each(|(now, first)| assert_near(now, first, 0.05));
     }
@@ -154,12 +154,12 @@ fn the_graph_is_steady_while_it_is_replaced_five_times() {
 }
 
 #[test]
-fn the_smallest_worlds_work_in_any_number_of_lanes() {
-    for (subscribers, lanes) in [(100, 1), (101, 7), (103, 200), (999, 2), (1_501, 3)] {
+fn the_smallest_worlds_work_in_any_number_of_substreams() {
+    for (subscribers, substreams) in [(100, 1), (101, 7), (103, 200), (999, 2), (1_501, 3)] {
         let world = world(Model { repeats: 0.5, movers: 0.5, joiners: 0.5, ..Model::new(subscribers, 7) });
         let mut graph = Graph::base(&world);
-        for lane in Share::WHOLE.split(lanes) {
-            world.changes(lane).take(20_000 / lanes as usize).for_each(|change| graph.apply(change));
+        for substream in Share::WHOLE.split(substreams) {
+            world.changes(substream).take(20_000 / substreams as usize).for_each(|change| graph.apply(change));
         }
     }
 }
@@ -207,10 +207,10 @@ fn a_relocation_takes_people_away_from_everyone_they_knew() {
 }
 
 fn sent(world: &World, traffic: Traffic, seconds: u64) -> Vec<Vec<Sent>> {
-    let stream = |lane| world.stream(traffic, lane).expect("the traffic is valid");
+    let stream = |substream| world.stream(traffic, substream).expect("the traffic is valid");
     Share::WHOLE
         .split(2)
-        .map(|lane| stream(lane).take_while(|sent| sent.at < Duration::from_secs(seconds)).collect())
+        .map(|substream| stream(substream).take_while(|sent| sent.at < Duration::from_secs(seconds)).collect())
         .collect()
 }
 
@@ -218,13 +218,13 @@ fn sent(world: &World, traffic: Traffic, seconds: u64) -> Vec<Vec<Sent>> {
 fn traffic_keeps_its_rate_with_retries_and_late_records() {
     let world = world(Model::new(20_000, 11));
     let mut graph = Graph::base(&world);
-    let lanes = sent(&world, Traffic::new(2_000.0), 200);
-    assert!(lanes == sent(&world, Traffic::new(2_000.0), 200));
+    let substreams = sent(&world, Traffic::new(2_000.0), 200);
+    assert!(substreams == sent(&world, Traffic::new(2_000.0), 200));
     let (mut retries, mut late, mut inserts) = (0.0, 0.0, 0.0);
-    for lane in &lanes {
-        assert!(lane.is_sorted_by_key(|sent| sent.at));
+    for substream in &substreams {
+        assert!(substream.is_sorted_by_key(|sent| sent.at));
         let (mut seen, mut highest) = (HashMap::new(), 0);
-        for sent in lane {
+        for sent in substream {
             assert!(sent.time <= START_TIME + sent.at.as_secs() as u32);
             assert_eq!(seen.insert(sent.seq, sent.change), sent.is_retry.then_some(sent.change));
             if sent.is_retry {

@@ -1,20 +1,21 @@
 //! Whom one person calls.
 //!
-//! A person has a fixed number of *slots*, each redrawn on its own day of the week. A tie is settled by where everyone
-//! sat on the day it was drawn, so a mover's old ties fade over a week, as they would from a sliding window.
+//! A person has a fixed number of *slots*, each redrawn on its own day of the week. A contact is settled by where
+//! everyone lived on the day it was drawn, so a mover's old contacts fade over a week, as they would from a sliding
+//! window.
 //!
 //! For each pair of people a coin says which of the two may draw the other. That is what keeps an edge from appearing
-//! twice, although nobody looks at anyone else's ties.
+//! twice, although nobody looks at anyone else's contacts.
 
 use crate::Model;
-use crate::dice::{Dice, Purpose};
 use crate::geography::{Address, Geography};
 use crate::people::{Day, Moment, People, Person, WEEK};
+use crate::rng::{Purpose, Rng};
 
 /// With the calls that others return, this spread of slots gives out-degrees a sigma of 0.9.
 const SLOTS_SIGMA: f64 = 0.95;
 const SLOTS_QUANTILES: usize = 1 << 14;
-/// After so many draws that fail, a circle counts as full, and the tie goes to the next wider kind.
+/// After so many draws that fail, a circle counts as full, and the contact goes to the next wider kind.
 const DRAWS_MAX: usize = 4;
 const HUB_SHARE: f64 = 0.05;
 const SUBSCRIBERS_PER_HUB: u32 = 10_000;
@@ -38,7 +39,7 @@ const KINDS: [Kind; 5] = [Kind::Home, Kind::Work, Kind::Town, Kind::OutOfTown, K
 struct Density {
     slots_mean: f64,
     /// Running totals of the slots that first try each of [`KINDS`]. Full circles spill outwards, which leaves 40%
-    /// of ties at home, 22% at work, 18% in town, 10% out of town and 5% with anyone.
+    /// of contacts at home, 22% at work, 18% in town, 10% out of town and 5% with anyone.
     attempts: [f64; 5],
 }
 
@@ -53,31 +54,31 @@ pub(crate) enum Party {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Tie {
+pub(crate) struct Contact {
     pub with: Party,
-    /// Set for ties with people.
+    /// Set for contacts with people.
     pub kind: Option<Kind>,
     slot: u32,
     pub drawn: Day,
     /// Whether a draw for it was turned down because an earlier slot had that party.
     is_contested: bool,
     /// Decides the calls on it.
-    pub dice: Dice,
+    pub rng: Rng,
 }
 
-pub(crate) struct Ties {
+pub(crate) struct Contacts {
     pub geography: Geography,
     pub people: People,
     density: Density,
     /// Numbers of slots, in order.
     slots: Vec<f32>,
-    activity: Dice,
+    activity: Rng,
     /// The running total of the hubs' popularity, up to 1.
     hubs: Vec<f64>,
     robocallers: u32,
     robocall_chance: f64,
-    dice: Dice,
-    ownership: Dice,
+    rng: Rng,
+    ownership: Rng,
 }
 
 /// What stays the same about a person from day to day.
@@ -86,7 +87,7 @@ pub(crate) struct Caller {
     /// How many it draws. There is one more, in which a robocaller may call.
     slots: u32,
     first_weekday: Day,
-    dice: Dice,
+    rng: Rng,
     /// The last host and address looked up, which are nearly always the next wanted.
     address: Option<(Person, Address)>,
 }
@@ -102,7 +103,7 @@ impl Caller {
     }
 }
 
-impl Ties {
+impl Contacts {
     pub fn new(model: &Model) -> Self {
         let density = if model.sparse { SPARSE } else { USUAL };
         let largest_hub_share = LARGEST_HUB_REACH / (HUB_SHARE * USUAL.slots_mean);
@@ -112,13 +113,13 @@ impl Ties {
             geography: Geography::new(model.subscribers, model.seed),
             people: People::new(model),
             slots: lognormal_quantiles(density.slots_mean),
-            activity: Dice::new(model.seed, Purpose::Activity),
+            activity: Rng::new(model.seed, Purpose::Activity),
             density,
             hubs: zipf_totals(model.subscribers.div_ceil(SUBSCRIBERS_PER_HUB), largest_hub_share),
             robocallers,
             robocall_chance: robocall_chance.min(ROBOCALL_CHANCE_MAX),
-            dice: Dice::new(model.seed, Purpose::Ties),
-            ownership: Dice::new(model.seed, Purpose::Ownership),
+            rng: Rng::new(model.seed, Purpose::Contacts),
+            ownership: Rng::new(model.seed, Purpose::Ownership),
         }
     }
 
@@ -128,45 +129,47 @@ impl Ties {
     }
 
     pub fn caller(&self, person: Person) -> Caller {
-        let mut dice = self.dice.of(person.into());
-        let slots = dice.round(self.slots[(self.activity(person) * self.slots.len() as f64) as usize].into());
-        Caller { person, slots, first_weekday: dice.below(WEEK), dice, address: None }
+        let mut rng = self.rng.of(person.into());
+        let slots = rng.round(self.slots[(self.activity(person) * self.slots.len() as f64) as usize].into());
+        Caller { person, slots, first_weekday: rng.below(WEEK), rng, address: None }
     }
 
-    /// Replaces `ties` with the caller's, each with a different party. Yesterday's, if they are at hand, save work.
-    pub fn draw(&self, caller: &mut Caller, moment: Moment, yesterday: &[Tie], ties: &mut Vec<Tie>) {
-        ties.clear();
+    /// Replaces `contacts` with the caller's, each with a different party. Yesterday's, if they are at hand, save work.
+    pub fn draw(&self, caller: &mut Caller, moment: Moment, yesterday: &[Contact], contacts: &mut Vec<Contact>) {
+        contacts.clear();
         let mut yesterday = yesterday.iter().peekable();
         for slot in 0..=caller.slots {
             let then = Moment { day: moment.day - caller.age(slot, moment.day), ..moment };
-            let standing = yesterday.next_if(|tie| tie.slot == slot).filter(|tie| tie.drawn == then.day);
+            let standing =
+                yesterday.next_if(|contact| contact.slot == slot).filter(|contact| contact.drawn == then.day);
             // Only a draw that was turned down as a duplicate could go another way today.
-            match standing.filter(|tie| !tie.is_contested && is_new(tie.with, ties)) {
-                Some(&tie) => ties.push(tie),
-                None => ties.extend(self.fill(caller, slot, then, ties)),
+            match standing.filter(|contact| !contact.is_contested && is_new(contact.with, contacts)) {
+                Some(&contact) => contacts.push(contact),
+                None => contacts.extend(self.fill(caller, slot, then, contacts)),
             }
         }
     }
 
-    fn fill(&self, caller: &mut Caller, slot: u32, then: Moment, earlier: &[Tie]) -> Option<Tie> {
-        let mut dice = caller.dice.of(u64::from(slot) << 32 | u64::from(then.day));
-        let calls = dice.of(0);
-        let tie = |with, kind, is_contested| Tie { with, kind, slot, drawn: then.day, is_contested, dice: calls };
+    fn fill(&self, caller: &mut Caller, slot: u32, then: Moment, earlier: &[Contact]) -> Option<Contact> {
+        let mut rng = caller.rng.of(u64::from(slot) << 32 | u64::from(then.day));
+        let calls = rng.of(0);
+        let contact =
+            |with, kind, is_contested| Contact { with, kind, slot, drawn: then.day, is_contested, rng: calls };
         if slot == caller.slots {
-            let is_called = dice.chance(self.robocall_chance);
-            return is_called.then(|| tie(Party::Robocaller(dice.below(self.robocallers)), None, false));
+            let is_called = rng.chance(self.robocall_chance);
+            return is_called.then(|| contact(Party::Robocaller(rng.below(self.robocallers)), None, false));
         }
-        let choice = dice.unit();
+        let choice = rng.unit();
         let Some(first) = self.density.attempts.iter().position(|&total| choice < total) else {
-            let popularity = dice.unit();
+            let popularity = rng.unit();
             let hub = Party::Hub(self.hubs.partition_point(|&total| total < popularity) as u32);
-            return is_new(hub, earlier).then(|| tie(hub, None, false));
+            return is_new(hub, earlier).then(|| contact(hub, None, false));
         };
 
         let (person, host) = (caller.person, self.people.host(caller.person, then));
         caller.address.take_if(|(last_host, _)| *last_host != host);
         let (_, address) =
-            caller.address.get_or_insert_with(|| (host, self.geography.address(self.people.first_seat(host))));
+            caller.address.get_or_insert_with(|| (host, self.geography.address(self.people.first_location(host))));
         let mut is_contested = false;
         for &kind in &KINDS[first..] {
             // By then, earlier slots have nearly always taken the half of the circle that may be drawn.
@@ -174,10 +177,10 @@ impl Ties {
                 continue;
             }
             for _ in 0..DRAWS_MAX {
-                let other = self.acquaintance(address, kind, then, &mut dice);
+                let other = self.acquaintance(address, kind, then, &mut rng);
                 if self.may_draw(person, other) {
                     if is_new(Party::Person(other), earlier) {
-                        return Some(tie(Party::Person(other), Some(kind), is_contested));
+                        return Some(contact(Party::Person(other), Some(kind), is_contested));
                     }
                     is_contested = true;
                 }
@@ -187,15 +190,15 @@ impl Ties {
     }
 
     #[inline]
-    pub fn acquaintance(&self, address: &Address, kind: Kind, then: Moment, dice: &mut Dice) -> Person {
-        let seat = match kind {
-            Kind::Home => address.at_home(dice),
-            Kind::Work => address.at_work(dice),
-            Kind::Town => address.in_town(dice),
-            Kind::OutOfTown => address.out_of_town(dice),
-            Kind::Anyone => address.anywhere(dice),
+    pub fn acquaintance(&self, address: &Address, kind: Kind, then: Moment, rng: &mut Rng) -> Person {
+        let location = match kind {
+            Kind::Home => address.at_home(rng),
+            Kind::Work => address.at_work(rng),
+            Kind::Town => address.in_town(rng),
+            Kind::OutOfTown => address.out_of_town(rng),
+            Kind::Anyone => address.anywhere(rng),
         };
-        self.people.occupant(seat, then)
+        self.people.occupant(location, then)
     }
 
     fn may_draw(&self, person: Person, other: Person) -> bool {
@@ -204,13 +207,13 @@ impl Ties {
     }
 }
 
-fn is_new(party: Party, ties: &[Tie]) -> bool {
-    ties.iter().all(|tie| tie.with != party)
+fn is_new(party: Party, contacts: &[Contact]) -> bool {
+    contacts.iter().all(|contact| contact.with != party)
 }
 
 fn lognormal_quantiles(mean: f64) -> Vec<f32> {
-    let mut dice = Dice::new(0, Purpose::Activity);
-    let mut values: Vec<_> = (0..SLOTS_QUANTILES).map(|_| dice.lognormal(mean, SLOTS_SIGMA) as f32).collect();
+    let mut rng = Rng::new(0, Purpose::Activity);
+    let mut values: Vec<_> = (0..SLOTS_QUANTILES).map(|_| rng.lognormal(mean, SLOTS_SIGMA) as f32).collect();
     values.sort_unstable_by(f32::total_cmp);
     values
 }
@@ -236,14 +239,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ties_go_where_the_model_says() {
+    fn contacts_go_where_the_model_says() {
         for sparse in [false, true] {
-            let world = Ties::new(&Model { sparse, ..Model::new(200_000, 5) });
-            let (mut counts, mut ties) = ([0.0; 6], Vec::new());
+            let world = Contacts::new(&Model { sparse, ..Model::new(200_000, 5) });
+            let (mut counts, mut contacts) = ([0.0; 6], Vec::new());
             for person in 0..200_000 {
-                world.draw(&mut world.caller(person), Moment::BASE, &[], &mut ties);
-                for tie in ties.iter().filter(|tie| !matches!(tie.with, Party::Robocaller(_))) {
-                    counts[tie.kind.map_or(5, |kind| kind as usize)] += 1.0;
+                world.draw(&mut world.caller(person), Moment::BASE, &[], &mut contacts);
+                for contact in contacts.iter().filter(|contact| !matches!(contact.with, Party::Robocaller(_))) {
+                    counts[contact.kind.map_or(5, |kind| kind as usize)] += 1.0;
                 }
             }
             let shares = counts.map(|count| count / counts.iter().sum::<f64>());

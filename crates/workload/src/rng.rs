@@ -1,22 +1,22 @@
-//! Random numbers that are named rather than stored: the same key gives the same throws on every machine.
+//! Random numbers that are named rather than stored: the same key gives the same draws on every machine.
 
 use tidewater_model::hash::{below, mix};
 
 /// How many values 32 bits can have.
 const HALF_WORDS: f64 = (1_u64 << 32) as f64;
 
-/// What some dice are for, so that no two uses of one seed see the same throws.
+/// What a generator is for, so that no two uses of one seed see the same draws.
 /// Their order is part of what a seed means, so a new one goes last.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     Towns,
     Circles,
-    Seats,
+    Locations,
     Numbers,
     Moves,
     Joins,
     Relocation,
-    Ties,
+    Contacts,
     Activity,
     Ownership,
     Rings,
@@ -30,20 +30,20 @@ pub(crate) enum Purpose {
 
 /// A SplitMix64 sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Dice(u64);
+pub(crate) struct Rng(u64);
 
-impl Dice {
+impl Rng {
     pub fn new(seed: u64, purpose: Purpose) -> Self {
         Self(mix(seed)).of(purpose as u64)
     }
 
-    /// Independent dice for one of many things.
+    /// An independent generator for one of many things.
     #[inline]
     pub fn of(self, thing: u64) -> Self {
         Self(mix(self.0 ^ thing))
     }
 
-    /// One number for each of many things, from 0 up to 1. Quicker than throwing their dice.
+    /// One number for each of many things, from 0 up to 1. Quicker than drawing from their generators.
     #[inline]
     pub fn unit_of(self, thing: u64) -> f64 {
         f64::from((self.of(thing).0 >> 32) as u32) / HALF_WORDS
