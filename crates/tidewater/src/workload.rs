@@ -49,7 +49,7 @@ pub struct Options {
     /// A share of everyone calls one number, as in 0.05@20+10
     #[arg(long, value_name = "SHARE@START+LENGTH")]
     flash_crowd: Option<Episode>,
-    /// A share of everyone relocates with all their ties, as in 0.1@20+10
+    /// A share of everyone relocates with all their contacts, as in 0.1@20+10
     #[arg(long, value_name = "SHARE@START+LENGTH")]
     relocation: Option<Episode>,
 }

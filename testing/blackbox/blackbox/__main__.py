@@ -35,7 +35,7 @@ def judge(options):
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="blackbox", description="Audit a Tidewater cluster from outside")
+    parser = argparse.ArgumentParser(prog="blackbox", description="Test a Tidewater cluster from outside")
     commands = parser.add_subparsers(required=True)
 
     recorder = commands.add_parser("record", help="load an empty cluster, and write down what happens")

@@ -28,19 +28,19 @@ FAULTS_OF = {"worker": FAULTS, "gateway": ("kill", "freeze", "full disk")}
 
 def schedule(seed, services, machines, begin, end):
     """Yields (time, machine, moment, role, fault, seconds). About half come in pairs."""
-    dice, due = random.Random(seed), begin
+    rng, due = random.Random(seed), begin
     workers = range(services, machines) or range(services)  # with no machines of their own, they share the services'
     homes = HOMES | {"broker": range(services), "store": range(machines), "worker": workers}
-    while (due := due + dice.uniform(12, 28)) < end - 20:
-        moment = dice.choice(MOMENTS)
+    while (due := due + rng.uniform(12, 28)) < end - 20:
+        moment = rng.choice(MOMENTS)
         first = "worker" if moment in ("checkpoint", "recovery") else None
-        for number in range(2 if moment == "recovery" else dice.choice((1, 2))):
-            role = first if first and number == 0 else dice.choices(list(ROLES), list(ROLES.values()))[0]
-            fault = dice.choice(FAULTS_OF.get(role, ("kill", "freeze")))
-            seconds = 12 if fault == "full disk" else dice.choice((1, 2.2, 4, 9))
+        for number in range(2 if moment == "recovery" else rng.choice((1, 2))):
+            role = first if first and number == 0 else rng.choices(list(ROLES), list(ROLES.values()))[0]
+            fault = rng.choice(FAULTS_OF.get(role, ("kill", "freeze")))
+            seconds = 12 if fault == "full disk" else rng.choice((1, 2.2, 4, 9))
             # The first of a pair causes the recovery that the second waits for.
             aim = "any" if moment == "recovery" and number == 0 else moment
-            yield due, dice.choice(homes[role]), aim, role, fault, seconds
+            yield due, rng.choice(homes[role]), aim, role, fault, seconds
 
 
 class Harm:

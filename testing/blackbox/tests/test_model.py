@@ -51,13 +51,13 @@ class Model(unittest.TestCase):
         self.assertEqual(scored(rows).graph.edges, {(0, 4): (2, 916), (0, 6): (3, 1006)})
 
     def test_catching_up_and_taking_back_equal_starting_again(self):
-        dice, rows, scores = random.Random(1), [], scored([])
+        rng, rows, scores = random.Random(1), [], scored([])
 
         def batch(now):
             for _ in range(25):
-                src, dst = dice.choice((0, dice.randrange(150))), dice.randrange(150)
-                choices = insert(src, dst, dice.randint(1, 4), now), other("expire", src, dst)
-                yield dice.choices((*choices, other("flag", dst), other("unflag", dst)), (80, 12, 3, 5))[0]
+                src, dst = rng.choice((0, rng.randrange(150))), rng.randrange(150)
+                choices = insert(src, dst, rng.randint(1, 4), now), other("expire", src, dst)
+                yield rng.choices((*choices, other("flag", dst), other("unflag", dst)), (80, 12, 3, 5))[0]
 
         for now in range(1000, 1600, 10):
             with scores.graph.trying(list(batch(now + 50))):

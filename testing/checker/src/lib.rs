@@ -30,11 +30,11 @@ pub enum Error {
     #[error("no gateway gave the graph to start from: {0}")]
     NoStart(String),
     /// The load needs a few seconds of window, to tell from the graph which batches were applied.
-    #[error("a window of {0} s is too short to audit; use 8 s or more")]
+    #[error("a window of {0} s is too short to check; use 8 s or more")]
     ShortWindow(u32),
     /// An export tells when an edge's latest call will leave the window, but not when its others will.
     #[error(
-        "this cluster has a window and already has edges of several calls, whose ends cannot be known; audit a new cluster"
+        "this cluster has a window and already has edges of several calls, whose ends cannot be known; check a new cluster"
     )]
     Occupied,
     /// A file of history is unreadable or unwritable.

@@ -1,4 +1,4 @@
-//! The audit as a command. It exits with 0 if every promise held, 1 if one was broken, and 2 if it could not tell.
+//! The checker as a command. It exits with 0 if every promise held, 1 if one was broken, and 2 if it could not tell.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -70,7 +70,7 @@ pub struct Service {
     pub moves: u64,
 }
 
-/// The outcome of an audit.
+/// The outcome of judging a history.
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
     /// The first few violations of each check, in the order found.

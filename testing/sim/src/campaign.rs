@@ -78,9 +78,9 @@ fn report(world: &World, main: impl Future<Output = Verdict>) -> Report {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
     });
-    world.witness.count("seeds", 1_u64);
-    world.witness.count("virtual seconds", world.now().as_secs());
-    Report { violation: verdict.err(), digest: world.end(), coverage: world.witness.coverage.lock().clone() }
+    world.observer.count("seeds", 1_u64);
+    world.observer.count("virtual seconds", world.now().as_secs());
+    Report { violation: verdict.err(), digest: world.end(), coverage: world.observer.coverage.lock().clone() }
 }
 
 impl Campaign {

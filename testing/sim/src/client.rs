@@ -33,7 +33,7 @@ impl Cluster {
         self.history.objects.lock().extend(write.object.clone());
         let payload = write.record.encode();
         loop {
-            let gateway = self.node(gateways[self.world.dice().usize(..gateways.len())]);
+            let gateway = self.node(gateways[self.world.rng().usize(..gateways.len())]);
             if let Some(process) = gateway.process
                 && let Some(position) = Self::log(&process.host(&gateway.disk), gateway.reader, write).await
             {

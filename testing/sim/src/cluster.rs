@@ -15,7 +15,7 @@ use crate::narrow::Narrow;
 use crate::poll::Poll;
 use crate::setup::Setup;
 use crate::shuffler::Shuffler;
-use crate::world::{Process, Shelves, World};
+use crate::world::{Bucket, Process, World};
 
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MEMORY_LIMIT: u64 = 1 << 30;
@@ -37,7 +37,7 @@ pub(crate) enum Role {
 pub(crate) struct Node {
     pub role: Role,
     pub machine: usize,
-    pub disk: Arc<Shelves>,
+    pub disk: Arc<Bucket>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
     pub process: Option<Arc<Process>>,
@@ -153,7 +153,7 @@ impl Cluster {
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
         let Setup { workers: expected_workers, settings, .. } = self.setup.lock().clone();
-        let (address, seed) = (address(number, 0), self.world.dice().u64(..));
+        let (address, seed) = (address(number, 0), self.world.rng().u64(..));
         let config = CoordinatorConfig { address, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
         let coordinator = Coordinator::new(host, config.clone());
         process.listen(&config.address, coordinator.service());
@@ -174,18 +174,18 @@ impl Cluster {
     }
 
     fn boot_worker(&self, number: usize, process: &Process, host: Host) {
-        let (node, mut dice) = (self.node(number), self.world.dice());
+        let (node, mut rng) = (self.node(number), self.world.rng());
         // With two ports to choose from, a worker sometimes gets the frames that were meant for its former self.
-        let address = address(number, dice.u16(..2));
+        let address = address(number, rng.u16(..2));
         let member =
-            Member { name: name(number), machine: node.machine.to_string(), address, incarnation: dice.u64(..) };
+            Member { name: name(number), machine: node.machine.to_string(), address, incarnation: rng.u64(..) };
         let config = WorkerConfig {
             member: member.clone(),
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
             memory_limit: Some(MEMORY_LIMIT),
             catalog: tidewater_builtin::catalog().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
-            policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.witness)),
+            policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.observer)),
         };
         let worker = Worker::new(host, config);
         let address = if node.is_misaddressed { self::address(number, 2) } else { member.address };

@@ -14,13 +14,13 @@ impl Echo {
 
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
-        let ties = ties(graph);
+        let pairs = edge_pairs(graph);
         let number = |id| graph.vertices().partition_point(|&other| other < id);
         let starts = graph.vertices().iter().zip(graph.flagged());
         let mut values: Vec<u64> = starts.map(|(&id, &is_flagged)| mix_all([id, is_flagged.into()])).collect();
         for _ in 0..ROUNDS {
             let before = values.clone();
-            for (&(id, other), &calls) in &ties {
+            for (&(id, other), &calls) in &pairs {
                 values[number(id)] = values[number(id)].wrapping_add(heard(calls, before[number(other)]));
             }
         }
@@ -28,14 +28,14 @@ impl Echo {
     }
 }
 
-/// Every tie, from both of its ends.
-pub(crate) fn ties(graph: &Snapshot) -> Map<(VertexId, VertexId), Weights> {
-    let mut ties = Map::<_, Weights>::default();
+/// Every edge pair, from both of its ends.
+pub(crate) fn edge_pairs(graph: &Snapshot) -> Map<(VertexId, VertexId), Weights> {
+    let mut pairs = Map::<_, Weights>::default();
     for edge in graph.edges() {
-        ties.entry((edge.src, edge.dst)).or_default().made = edge.weight;
-        ties.entry((edge.dst, edge.src)).or_default().received = edge.weight;
+        pairs.entry((edge.src, edge.dst)).or_default().made = edge.weight;
+        pairs.entry((edge.dst, edge.src)).or_default().received = edge.weight;
     }
-    ties
+    pairs
 }
 
 pub(crate) fn heard(calls: Weights, value: u64) -> u64 {

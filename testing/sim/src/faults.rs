@@ -13,7 +13,7 @@ use tidewater_engine::{Epoch, Route};
 
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::pick;
-use crate::world::{CHECKPOINTS, Condition, Effect, Parties, Process, Shelves};
+use crate::world::{Bucket, CHECKPOINTS, Condition, Effect, Parties, Process};
 
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
 pub(crate) const PRIVATE_STORE: &str = "fault: private store";
@@ -63,35 +63,35 @@ pub(crate) enum Disk {
 }
 
 impl Fault {
-    pub(crate) fn draw(cluster: &Cluster, dice: &mut Rng) -> Self {
-        let (victims, worker) = (victims(cluster, dice), any(&cluster.workers(), dice));
-        let (side, cut) = (Parties::nodes(victims.iter().copied()), pick(dice, [Effect::Hold, Effect::Lose(100)]));
+    pub(crate) fn draw(cluster: &Cluster, rng: &mut Rng) -> Self {
+        let (victims, worker) = (victims(cluster, rng), any(&cluster.workers(), rng));
+        let (side, cut) = (Parties::nodes(victims.iter().copied()), pick(rng, [Effect::Hold, Effect::Lose(100)]));
         let service =
-            pick(dice, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL, Parties::STORE]);
+            pick(rng, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL, Parties::STORE]);
         let others =
-            pick(dice, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
-        let (slow, lossy) = (Effect::Delay(1 << dice.u32(2..12)), Effect::Lose(pick(dice, [2, 20, 60])));
-        match dice.u8(..32) {
-            0..7 => Self::Crash(victims, pick(dice, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
+            pick(rng, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
+        let (slow, lossy) = (Effect::Delay(1 << rng.u32(2..12)), Effect::Lose(pick(rng, [2, 20, 60])));
+        match rng.u8(..32) {
+            0..7 => Self::Crash(victims, pick(rng, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
             7..10 => Self::Freeze(victims),
             10 => Self::Stall(victims),
             11..13 => Self::between(side, others, cut),
             13 => Self::Network(vec![Condition { from: side, to: others, effect: cut }]),
             14 => Self::Network(vec![Condition { from: others, to: side, effect: cut }]),
-            15 | 16 => Self::between(side, others, pick(dice, [slow, lossy])),
-            17 | 18 => Self::between(!service, service, pick(dice, [slow, lossy, cut])),
-            19 => pick(dice, [|_| Self::DeadStore, |_| Self::BlinkingStore, Self::FullDisk])(worker),
+            15 | 16 => Self::between(side, others, pick(rng, [slow, lossy])),
+            17 | 18 => Self::between(!service, service, pick(rng, [slow, lossy, cut])),
+            19 => pick(rng, [|_| Self::DeadStore, |_| Self::BlinkingStore, Self::FullDisk])(worker),
             20 | 21 => Self::DamagedCheckpoints,
             22 => Self::Retirement(worker),
-            23 if dice.bool() => Self::FullMemory(worker),
-            23 => Self::MigrationCap(pick(dice, [0, 1000])),
+            23 if rng.bool() => Self::FullMemory(worker),
+            23 => Self::MigrationCap(pick(rng, [0, 1000])),
             24 => Self::NewWorker,
-            25 | 26 => Self::PrivateStore { nodes: victims.into_iter().take(1).collect(), is_copy: dice.bool() },
-            27 => Self::Stutter(victims, pick(dice, [200, 1500])),
+            25 | 26 => Self::PrivateStore { nodes: victims.into_iter().take(1).collect(), is_copy: rng.bool() },
+            27 => Self::Stutter(victims, pick(rng, [200, 1500])),
             28 => Self::Starve(victims),
             29 => Self::between(side, !side, Effect::Delay(200)),
             30 => Self::between(Parties::node(worker), Parties::STORE, cut),
-            _ => Self::Resize(dice.usize(1..=6)),
+            _ => Self::Resize(rng.usize(1..=6)),
         }
     }
 
@@ -103,7 +103,7 @@ impl Fault {
     /// Holds the fault in force while `meanwhile` runs.
     pub(crate) async fn during<T>(self, cluster: &Arc<Cluster>, meanwhile: impl Future<Output = T>) -> T {
         tracing::info!("FAULT  {self:?}");
-        cluster.world.witness.count(self.kind(), 1_u64);
+        cluster.world.observer.count(self.kind(), 1_u64);
         let processes =
             |nodes: &[usize]| nodes.iter().filter_map(|&node| cluster.node(node).process).collect::<Vec<_>>();
         let output = match self.clone() {
@@ -115,7 +115,7 @@ impl Fault {
             }
             Self::Freeze(nodes) | Self::Stall(nodes) => {
                 let is_total = matches!(self, Self::Freeze(_));
-                let _frosts: Vec<_> = processes(&nodes).iter().map(|process| process.freeze(is_total)).collect();
+                let _frozen: Vec<_> = processes(&nodes).iter().map(|process| process.freeze(is_total)).collect();
                 meanwhile.await
             }
             Self::Stutter(nodes, stop) => hamper(cluster, &processes(&nodes), true, stop, meanwhile).await,
@@ -127,10 +127,11 @@ impl Fault {
                 output
             }
             Self::Network(conditions) => {
-                let weather = &cluster.world.weather;
-                let numbers: Vec<usize> = conditions.into_iter().map(|condition| weather.impose(condition)).collect();
+                let link_faults = &cluster.world.link_faults;
+                let numbers: Vec<usize> =
+                    conditions.into_iter().map(|condition| link_faults.impose(condition)).collect();
                 let output = meanwhile.await;
-                numbers.into_iter().for_each(|number| weather.lift(number));
+                numbers.into_iter().for_each(|number| link_faults.lift(number));
                 output
             }
             Self::DeadStore => outage(&cluster.world.store, meanwhile).await,
@@ -138,11 +139,11 @@ impl Fault {
                 Either::Left((output, _)) => output,
                 Either::Right((never, _)) => match never {},
             },
-            // With several at once, most witnesses could be wrong.
+            // With several at once, most of the nodes that are asked could be wrong.
             Self::PrivateStore { .. } if cluster.world.private_store.lock().is_some() => meanwhile.await,
             Self::PrivateStore { nodes, is_copy } => {
-                let shelves = if is_copy { cluster.world.store.copy() } else { Shelves::default() };
-                *cluster.world.private_store.lock() = Some((Parties::nodes(nodes), Arc::new(shelves)));
+                let bucket = if is_copy { cluster.world.store.copy() } else { Bucket::default() };
+                *cluster.world.private_store.lock() = Some((Parties::nodes(nodes), Arc::new(bucket)));
                 let output = meanwhile.await;
                 *cluster.world.private_store.lock() = None;
                 output
@@ -222,56 +223,56 @@ impl Fault {
 }
 
 /// One node, favouring those with a special job; or a machine, or everything.
-fn victims(cluster: &Cluster, dice: &mut Rng) -> Vec<usize> {
+fn victims(cluster: &Cluster, rng: &mut Rng) -> Vec<usize> {
     let (all, control) = (cluster.nodes_where(|_| true), cluster.control());
-    let lead = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
-    let machine = cluster.node(any(&all, dice)).machine;
-    match dice.u8(..12) {
-        0..3 => vec![any(&cluster.workers(), dice)],
-        3..5 => all.into_iter().filter(|&node| lead.is_none_or(|lead| *lead == name(node))).take(1).collect(),
+    let leader = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
+    let machine = cluster.node(any(&all, rng)).machine;
+    match rng.u8(..12) {
+        0..3 => vec![any(&cluster.workers(), rng)],
+        3..5 => all.into_iter().filter(|&node| leader.is_none_or(|leader| *leader == name(node))).take(1).collect(),
         5 => vec![cluster.active_coordinator()],
-        6 | 7 => vec![any(&all, dice)],
+        6 | 7 => vec![any(&all, rng)],
         8 | 9 => cluster.nodes_where(|node| node.machine == machine),
-        10 => all.into_iter().filter(|_| dice.bool()).collect(),
+        10 => all.into_iter().filter(|_| rng.bool()).collect(),
         _ => all,
     }
 }
 
-pub(crate) fn any(nodes: &[usize], dice: &mut Rng) -> usize {
-    nodes[dice.usize(..nodes.len())]
+pub(crate) fn any(nodes: &[usize], rng: &mut Rng) -> usize {
+    nodes[rng.usize(..nodes.len())]
 }
 
 fn crash(cluster: &Cluster, node: usize, fate: Disk) {
     cluster.crash(node);
-    let (disk, mut dice) = (cluster.node(node).disk, cluster.world.dice());
+    let (disk, mut rng) = (cluster.node(node).disk, cluster.world.rng());
     match fate {
         Disk::Intact => {}
         Disk::Lost => disk.objects.lock().clear(),
-        Disk::Stale => disk.roll_back(&mut dice),
-        Disk::Corrupt => (0..dice.usize(1..10)).for_each(|_| damage_one(&disk, &mut dice)),
+        Disk::Stale => disk.roll_back(&mut rng),
+        Disk::Corrupt => (0..rng.usize(1..10)).for_each(|_| damage_one(&disk, &mut rng)),
     }
 }
 
 /// Once the log is trimmed, checkpoints are the only copy. All that is promised then is to outlive one bad object.
 fn damage_checkpoints(cluster: &Cluster) {
-    let (world, mut dice) = (&cluster.world, cluster.world.dice());
-    let is_first = world.witness.coverage.lock()[DAMAGED_CHECKPOINTS] == 1;
-    let count = if cluster.setup.lock().settings.trim_after.is_some() { is_first.into() } else { dice.usize(1..20) };
-    (0..count).for_each(|_| damage_one(&world.store, &mut dice));
+    let (world, mut rng) = (&cluster.world, cluster.world.rng());
+    let is_first = world.observer.coverage.lock()[DAMAGED_CHECKPOINTS] == 1;
+    let count = if cluster.setup.lock().settings.trim_after.is_some() { is_first.into() } else { rng.usize(1..20) };
+    (0..count).for_each(|_| damage_one(&world.store, &mut rng));
     // Otherwise the workers' own copies would nearly always hide the damage.
     cluster.workers().into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
 }
 
 /// Removes a checkpoint object, flips one of its bits, cuts it short, or puts another in its place.
-fn damage_one(shelves: &Shelves, dice: &mut Rng) {
-    let mut objects = shelves.objects.lock();
+fn damage_one(bucket: &Bucket, rng: &mut Rng) {
+    let mut objects = bucket.objects.lock();
     let keys: Vec<String> = objects.keys().filter(|key| key.starts_with(CHECKPOINTS)).cloned().collect();
-    let (Some(key), Some(other)) = (dice.choice(&keys), dice.choice(&keys)) else { return };
+    let (Some(key), Some(other)) = (rng.choice(&keys), rng.choice(&keys)) else { return };
     let mut bytes = objects[key].to_vec();
-    let place = dice.usize(..=bytes.len());
-    match dice.u8(..4) {
+    let place = rng.usize(..=bytes.len());
+    match rng.u8(..4) {
         0 => return drop(objects.remove(key)),
-        1 => bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1 << dice.u8(..8)),
+        1 => bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1 << rng.u8(..8)),
         2 => bytes.truncate(place),
         _ => bytes = objects[other].to_vec(),
     }
@@ -288,23 +289,23 @@ async fn hamper<T>(
 ) -> T {
     let hampering = async {
         loop {
-            let frosts: Vec<_> = processes.iter().map(|process| process.freeze(is_total)).collect();
+            let frozen: Vec<_> = processes.iter().map(|process| process.freeze(is_total)).collect();
             cluster.world.sleep(Duration::from_millis(stop_ms)).await;
-            drop(frosts);
+            drop(frozen);
             cluster.world.sleep(Duration::from_millis(MOMENT_MS)).await;
         }
     };
     select(pin!(meanwhile), pin!(hampering)).await.factor_first().0
 }
 
-async fn outage<T>(shelves: &Shelves, meanwhile: impl Future<Output = T>) -> T {
-    shelves.outages.fetch_add(1, Ordering::Relaxed);
-    let _outage = Outage(shelves);
+async fn outage<T>(bucket: &Bucket, meanwhile: impl Future<Output = T>) -> T {
+    bucket.outages.fetch_add(1, Ordering::Relaxed);
+    let _outage = Outage(bucket);
     meanwhile.await
 }
 
 /// Ends an outage, even one that is cut short.
-struct Outage<'a>(&'a Shelves);
+struct Outage<'a>(&'a Bucket);
 
 impl Drop for Outage<'_> {
     fn drop(&mut self) {
@@ -322,14 +323,14 @@ async fn blink(cluster: &Cluster) -> Infallible {
 
 /// Stops everything, and starts again with another number of workers and other settings.
 fn resize(cluster: &Arc<Cluster>, count: usize) {
-    let (mut dice, mut workers) = (cluster.world.dice(), cluster.workers());
+    let (mut rng, mut workers) = (cluster.world.rng(), cluster.workers());
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
-    dice.shuffle(&mut workers);
+    rng.shuffle(&mut workers);
     workers.iter().skip(count).for_each(|&node| cluster.remove(node));
     (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
     let mut setup = cluster.setup.lock();
-    (setup.workers, setup.settings.route) = (count, pick(&mut dice, [Route::Direct, Route::Grid, Route::Relays]));
-    dice.shuffle(&mut setup.settings.programs);
+    (setup.workers, setup.settings.route) = (count, pick(&mut rng, [Route::Direct, Route::Grid, Route::Relays]));
+    rng.shuffle(&mut setup.settings.programs);
     drop(setup);
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));
 }

@@ -31,4 +31,4 @@ pub use campaign::{Campaign, Report};
 pub use checks::Violation;
 pub use scenario::Scenario;
 pub use scenario::ageing::Ageing;
-pub use world::{Channel, Coverage, Fuzz, Garble, is_in_node};
+pub use world::{Channel, Coverage, Fuzz, Mutation, is_in_node};

@@ -28,7 +28,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(cluster: &Arc<Cluster>) -> Self {
         let setup = cluster.setup.lock();
-        let stream = Mutex::new(Stream::new(cluster.world.dice(), setup.shape, setup.settings.window));
+        let stream = Mutex::new(Stream::new(cluster.world.rng(), setup.shape, setup.settings.window));
         Self { cluster: Arc::clone(cluster), stream }
     }
 
@@ -52,23 +52,23 @@ impl Load {
 
     /// Asks one gateway: mostly for whatever it has, and at times for what was last seen or written through any.
     async fn keep_reading(&self, gateway: usize) -> Infallible {
-        let (cluster, mut dice) = (&self.cluster, self.cluster.world.dice());
+        let (cluster, mut rng) = (&self.cluster, self.cluster.world.rng());
         loop {
             cluster.world.sleep_between(READ_PAUSES.0, READ_PAUSES.1).await;
             let seen = cluster.history.reads.lock().last().map_or(0, |read| read.answer.stamp.superstep);
             let written = cluster.history.acknowledgements.lock().last().map_or(0, |last| last.position);
-            let (min_superstep, min_cutoff) = pick(&mut dice, [(0, 0), (0, 0), (seen, 0), (0, written)]);
-            let wanted = Wanted { min_superstep, min_cutoff, wait: Duration::from_millis(pick(&mut dice, [0, 500])) };
-            let question = match dice.u8(..60) {
+            let (min_superstep, min_cutoff) = pick(&mut rng, [(0, 0), (0, 0), (seen, 0), (0, written)]);
+            let wanted = Wanted { min_superstep, min_cutoff, wait: Duration::from_millis(pick(&mut rng, [0, 500])) };
+            let question = match rng.u8(..60) {
                 0 => Question::ExportFullRun,
                 1..5 => Question::Export,
                 5..15 => Question::Summary,
-                15..25 => Question::Ranking(pick(&mut dice, [2, usize::MAX])),
-                _ => Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut dice)),
+                15..25 => Question::Ranking(pick(&mut rng, [2, usize::MAX])),
+                _ => Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut rng)),
             };
             let is_answered =
                 matches!(cluster.world.within(READ_LIMIT, cluster.read(gateway, question, wanted)).await, Some(Ok(_)));
-            cluster.world.witness.count("reads refused", !is_answered);
+            cluster.world.observer.count("reads refused", !is_answered);
         }
     }
 }

@@ -11,7 +11,7 @@ use tidewater_programs::{
 };
 use tidewater_reference::Snapshot;
 
-use crate::echo::{heard, ties};
+use crate::echo::{edge_pairs, heard};
 
 /// Not 0, which is what a mirror holds until it is sent a value.
 const ABSTENTION: u64 = 1;
@@ -25,7 +25,7 @@ impl Poll {
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
         let mut neighbours = Map::<VertexId, Vec<(VertexId, Weights)>>::default();
-        for ((id, other), calls) in ties(graph) {
+        for ((id, other), calls) in edge_pairs(graph) {
             neighbours.entry(id).or_default().push((other, calls));
         }
         let of = |id| neighbours.get(&id).map_or(&[][..], Vec::as_slice);
@@ -34,7 +34,7 @@ impl Poll {
     }
 }
 
-/// A voter changes its mind with every tie that it gains or loses.
+/// A voter changes its mind with every neighbour that it gains or loses.
 fn opinion(id: VertexId, degree: usize) -> u64 {
     if mix(id).is_multiple_of(VERTICES_PER_VOTER) { mix_all([id, degree as u64]) } else { ABSTENTION }
 }

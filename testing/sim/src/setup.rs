@@ -23,46 +23,46 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
-    pub(crate) fn draw(dice: &mut Rng, workers: usize, shape: Shape) -> Self {
+    pub(crate) fn draw(rng: &mut Rng, workers: usize, shape: Shape) -> Self {
         let mut programs = vec![
             "fraud".into(),
-            format!("cdlp:{}", dice.usize(1..=4)),
-            format!("pagerank:{}", dice.usize(1..=4)),
+            format!("cdlp:{}", rng.usize(1..=4)),
+            format!("pagerank:{}", rng.usize(1..=4)),
             Echo::NAME.into(),
         ];
-        dice.shuffle(&mut programs);
-        programs.truncate(pick(dice, [1, 2, 4, 4]));
-        let is_shuffled = dice.u8(..5) > 0;
+        rng.shuffle(&mut programs);
+        programs.truncate(pick(rng, [1, 2, 4, 4]));
+        let is_shuffled = rng.u8(..5) > 0;
         let settings = Settings {
-            window: pick(dice, [None, None, Some(1), Some(30), Some(200)]),
+            window: pick(rng, [None, None, Some(1), Some(30), Some(200)]),
             programs,
-            placement: if is_shuffled { Strategy::default() } else { pick(dice, Strategy::ALL) },
-            route: pick(dice, [Route::Auto, Route::Direct, Route::Grid, Route::Relays]),
-            checkpoint_interval: Duration::from_millis(pick(dice, [10, 300, 3000])),
-            trim_after: pick(dice, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
+            placement: if is_shuffled { Strategy::default() } else { pick(rng, Strategy::ALL) },
+            route: pick(rng, [Route::Auto, Route::Direct, Route::Grid, Route::Relays]),
+            checkpoint_interval: Duration::from_millis(pick(rng, [10, 300, 3000])),
+            trim_after: pick(rng, [None, None, Some(Duration::ZERO), Some(Duration::from_secs(4))]),
             source_budgets: SourceBudgets::default(),
-            limits: limits(dice, shape),
+            limits: limits(rng, shape),
         };
-        let spares = pick(dice, [0, 0, 1, 2]);
-        Self { workers, spares, machines: dice.usize(2..=workers + 2), settings, is_shuffled, shape }
+        let spares = pick(rng, [0, 0, 1, 2]);
+        Self { workers, spares, machines: rng.usize(2..=workers + 2), settings, is_shuffled, shape }
     }
 }
 
 /// Each limit is sometimes as it ships, and sometimes small enough for a small graph to reach.
-fn limits(dice: &mut Rng, shape: Shape) -> Limits {
+fn limits(rng: &mut Rng, shape: Shape) -> Limits {
     let mut limits = Limits::default();
-    limits.wave_updates_max = pick(dice, [1, 50, limits.wave_updates_max]);
-    limits.helpings_max = pick(dice, [1, 3, limits.helpings_max]);
-    limits.full_run_updates_min = pick(dice, [10, limits.full_run_updates_min, limits.full_run_updates_min]);
-    limits.journal_bytes_min = pick(dice, [0, 1000, limits.journal_bytes_min]);
-    limits.deltas_max = pick(dice, [1, 4, limits.deltas_max]);
-    limits.snapshot_records = pick(dice, [5, limits.snapshot_records]);
-    limits.page_items_max = pick(dice, [if shape == Shape::Hubs { 500 } else { 40 }, limits.page_items_max]);
-    limits.instalment_bytes_max = pick(dice, [500, limits.instalment_bytes_max, limits.instalment_bytes_max]);
-    limits.base_part_bytes = pick(dice, [if shape == Shape::Hubs { 20_000 } else { 500 }, limits.base_part_bytes]);
+    limits.wave_updates_max = pick(rng, [1, 50, limits.wave_updates_max]);
+    limits.helpings_max = pick(rng, [1, 3, limits.helpings_max]);
+    limits.full_run_updates_min = pick(rng, [10, limits.full_run_updates_min, limits.full_run_updates_min]);
+    limits.journal_bytes_min = pick(rng, [0, 1000, limits.journal_bytes_min]);
+    limits.deltas_max = pick(rng, [1, 4, limits.deltas_max]);
+    limits.snapshot_records = pick(rng, [5, limits.snapshot_records]);
+    limits.page_items_max = pick(rng, [if shape == Shape::Hubs { 500 } else { 40 }, limits.page_items_max]);
+    limits.instalment_bytes_max = pick(rng, [500, limits.instalment_bytes_max, limits.instalment_bytes_max]);
+    limits.base_part_bytes = pick(rng, [if shape == Shape::Hubs { 20_000 } else { 500 }, limits.base_part_bytes]);
     limits
 }
 
-pub(crate) fn pick<T: Copy, const N: usize>(dice: &mut Rng, choices: [T; N]) -> T {
-    choices[dice.usize(..N)]
+pub(crate) fn pick<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
+    choices[rng.usize(..N)]
 }

@@ -9,26 +9,26 @@ use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
 
-use crate::world::Witness;
+use crate::world::Observer;
 
 pub(crate) struct Shuffler {
-    witness: Arc<Witness>,
+    observer: Arc<Observer>,
     /// The same on every worker, as long as all of them draw alike.
-    shared_dice: Rng,
-    dice: Rng,
-    /// The vertices that were just created, or just gained or lost a tie.
+    shared_rng: Rng,
+    rng: Rng,
+    /// The vertices that were just created, or just gained or lost a neighbour.
     changed: SlotSet,
     /// For the vertices that were seen here, whether they were hubs.
     hubs: Map<VertexId, bool>,
 }
 
 impl Shuffler {
-    pub(crate) fn maker(witness: &Arc<Witness>) -> PolicyMaker {
-        let witness = Arc::clone(witness);
+    pub(crate) fn maker(observer: &Arc<Observer>) -> PolicyMaker {
+        let observer = Arc::clone(observer);
         Arc::new(move |rank, seed| {
-            let (shared_dice, dice) = (Rng::with_seed(seed), Rng::with_seed(mix_all([seed, rank as u64])));
+            let (shared_rng, rng) = (Rng::with_seed(seed), Rng::with_seed(mix_all([seed, rank as u64])));
             let (changed, hubs) = Default::default();
-            Box::new(Self { witness: Arc::clone(&witness), shared_dice, dice, changed, hubs })
+            Box::new(Self { observer: Arc::clone(&observer), shared_rng, rng, changed, hubs })
         })
     }
 }
@@ -41,34 +41,34 @@ impl Policy<Partition> for Shuffler {
             self.changed.insert(slot);
             let is_hub = graph.place(slot).is_hub();
             if self.hubs.insert(graph.id(slot), is_hub) == Some(!is_hub) {
-                self.witness.count(if is_hub { "hubs promoted" } else { "hubs demoted" }, 1_u64);
+                self.observer.count(if is_hub { "hubs promoted" } else { "hubs demoted" }, 1_u64);
             }
         }
     }
 
     fn forget_slots(&mut self) {
         self.changed.take_sorted();
-        self.witness.count("compactions", 1_u64);
+        self.observer.count("compactions", 1_u64);
     }
 
     fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
-        loads.len() > 1 && self.shared_dice.u8(..5) < 3
+        loads.len() > 1 && self.shared_rng.u8(..5) < 3
     }
 
     fn offer(&mut self, graph: &Partition, round: MigrationStep<'_>) -> Vec<Offer> {
         let worker_count = round.loads.len();
-        let percent = [0, 3, 3, 30, 100][self.shared_dice.usize(..5)];
+        let percent = [0, 3, 3, 30, 100][self.shared_rng.usize(..5)];
         // Everything piling onto one worker empties the others, which makes them compact their slots.
-        let herd = Some(self.shared_dice.usize(..worker_count * 4)).filter(|&to| to < worker_count);
+        let target = Some(self.shared_rng.usize(..worker_count * 4)).filter(|&to| to < worker_count);
         let mut offers: Vec<Offer> = Vec::new();
         for slot in graph.owned() {
             let is_delicate = self.changed.contains(slot) || graph.degree(slot) > 64;
-            let to: Rank = herd.unwrap_or_else(|| self.dice.usize(..worker_count));
-            if self.dice.u8(..100) >= percent.max(30 * u8::from(is_delicate)) || to == round.rank {
+            let to: Rank = target.unwrap_or_else(|| self.rng.usize(..worker_count));
+            if self.rng.u8(..100) >= percent.max(30 * u8::from(is_delicate)) || to == round.rank {
                 continue;
             }
-            self.witness.count("hubs offered", graph.place(slot).is_hub());
-            match offers.last_mut().filter(|last| last.to == to && self.dice.bool()) {
+            self.observer.count("hubs offered", graph.place(slot).is_hub());
+            match offers.last_mut().filter(|last| last.to == to && self.rng.bool()) {
                 Some(last) => last.vertices.push(slot),
                 None => offers.push(Offer { to, vertices: vec![slot], request: Request { load: 1, score: 0.0 } }),
             }
@@ -77,6 +77,6 @@ impl Policy<Partition> for Shuffler {
     }
 
     fn grant(&mut self, requests: &[Request], _: MigrationStep<'_>) -> Vec<bool> {
-        requests.iter().map(|_| self.dice.u8(..10) > 0).collect()
+        requests.iter().map(|_| self.rng.u8(..10) > 0).collect()
     }
 }

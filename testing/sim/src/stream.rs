@@ -38,7 +38,7 @@ pub(crate) struct Write {
 
 pub(crate) struct Stream {
     pub has_imports: bool,
-    dice: Rng,
+    rng: Rng,
     shape: Shape,
     window: Option<Time>,
     time: Time,
@@ -50,26 +50,26 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(mut dice: Rng, shape: Shape, window: Option<Time>) -> Self {
-        let time = [0, 1_700_000_000, Time::MAX - 500][dice.usize(..3)];
+    pub(crate) fn new(mut rng: Rng, shape: Shape, window: Option<Time>) -> Self {
+        let time = [0, 1_700_000_000, Time::MAX - 500][rng.usize(..3)];
         let (called, spokes, sent) = Default::default();
-        Self { has_imports: true, dice, shape, window, time, next_seq: 0, called, spokes, sent }
+        Self { has_imports: true, rng, shape, window, time, next_seq: 0, called, spokes, sent }
     }
 
     pub(crate) fn next(&mut self) -> Write {
-        self.time = self.time.saturating_add(self.dice.u32(..8));
-        let write = match self.dice.u8(..21) {
+        self.time = self.time.saturating_add(self.rng.u32(..8));
+        let write = match self.rng.u8(..21) {
             20 => Write { record: Record::Source(self.source_change()), object: None },
-            0 if !self.sent.is_empty() && self.has_imports => self.sent[self.dice.usize(..self.sent.len())].clone(),
-            1 => Write { record: Record::Advance(self.time.saturating_add(self.dice.u32(..40))), object: None },
+            0 if !self.sent.is_empty() && self.has_imports => self.sent[self.rng.usize(..self.sent.len())].clone(),
+            1 => Write { record: Record::Advance(self.time.saturating_add(self.rng.u32(..40))), object: None },
             2 | 3 if self.has_imports => self.chunk(),
             4..10 if !matches!(self.shape, Shape::Circles(_)) => {
                 let changes = self.swing_a_star();
                 self.batch(changes)
             }
             _ => {
-                let most = [1, 4, 40][self.dice.usize(..3)];
-                let changes = (0..self.dice.usize(..=most)).map(|_| self.change()).collect();
+                let most = [1, 4, 40][self.rng.usize(..3)];
+                let changes = (0..self.rng.usize(..=most)).map(|_| self.change()).collect();
                 self.batch(changes)
             }
         };
@@ -85,19 +85,19 @@ impl Stream {
     }
 
     /// Records in which a star just becomes a hub, gains a few spokes one by one, and stops being a hub at the very
-    /// moment that some of its spokes lose their other ties. Chance would seldom bring that about.
+    /// moment that some of its spokes lose their other neighbours. Chance would seldom bring that about.
     pub(crate) fn life_of_a_hub() -> Vec<Write> {
         const STAR: VertexId = 1 << 40;
         let spokes = |numbers: Range<u64>| numbers.map(|number| (STAR, STAR + 1 + number));
-        let side_ties = || spokes(0..200).map(|(_, spoke)| (spoke, spoke + STAR));
+        let side_edges = || spokes(0..200).map(|(_, spoke)| (spoke, spoke + STAR));
         let insert = |(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
         let expire = |(src, dst)| Change::Expire { src, dst };
-        // A flag keeps a vertex in the graph once its only tie is gone.
-        let flags = side_ties().map(|(_, bystander)| Change::Flag(bystander));
+        // A flag keeps a vertex in the graph once its only neighbour is gone.
+        let flags = side_edges().map(|(_, bystander)| Change::Flag(bystander));
 
-        let mut batches = vec![Vec::from_iter(spokes(0..1280).chain(side_ties()).map(insert).chain(flags))];
+        let mut batches = vec![Vec::from_iter(spokes(0..1280).chain(side_edges()).map(insert).chain(flags))];
         batches.extend(spokes(1280..1285).map(|spoke| vec![insert(spoke)]));
-        batches.push(spokes(1024..1285).chain(side_ties()).map(expire).collect());
+        batches.push(spokes(1024..1285).chain(side_edges()).map(expire).collect());
         let write = |(changes, number)| Write {
             record: Record::Batch(Batch::numbered(source(&format!("hub-{number}")), 0, changes)),
             object: None,
@@ -106,24 +106,24 @@ impl Stream {
     }
 
     /// Some subscriber, who may or may not be in the graph.
-    pub(crate) fn subscriber(shape: Shape, dice: &mut Rng) -> VertexId {
+    pub(crate) fn subscriber(shape: Shape, rng: &mut Rng) -> VertexId {
         match shape {
             // Subtracting brings in the ids at both ends of the range.
-            Shape::Circles(count) => dice.u64(..count).wrapping_sub(1),
-            _ if dice.bool() => dice.u64(..40),
-            Shape::Busy => FIRST_SPOKE + dice.u64(..150),
-            Shape::Hubs => FIRST_SPOKE + dice.u64(..1500),
+            Shape::Circles(count) => rng.u64(..count).wrapping_sub(1),
+            _ if rng.bool() => rng.u64(..40),
+            Shape::Busy => FIRST_SPOKE + rng.u64(..150),
+            Shape::Hubs => FIRST_SPOKE + rng.u64(..1500),
         }
     }
 
     fn change(&mut self) -> Change {
-        let someone = Self::subscriber(self.shape, &mut self.dice);
-        match self.dice.u8(..20) {
+        let someone = Self::subscriber(self.shape, &mut self.rng);
+        match self.rng.u8(..20) {
             0 | 1 => Change::Flag(someone),
             2 => Change::Unflag(someone),
-            3 => Change::Expire { src: someone, dst: someone ^ self.dice.u64(..4) },
+            3 => Change::Expire { src: someone, dst: someone ^ self.rng.u64(..4) },
             4..9 if !self.called.is_empty() => {
-                let (src, dst) = self.called.swap_remove(self.dice.usize(..self.called.len()));
+                let (src, dst) = self.called.swap_remove(self.rng.usize(..self.called.len()));
                 Change::Expire { src, dst }
             }
             _ => Change::Insert(self.call()),
@@ -131,34 +131,34 @@ impl Stream {
     }
 
     fn call(&mut self) -> Edge {
-        let src = Self::subscriber(self.shape, &mut self.dice);
-        let (src, dst) = match self.dice.u8(..8) {
-            0 => (src, Self::subscriber(self.shape, &mut self.dice)),
-            1 | 2 if !self.called.is_empty() => self.called[self.dice.usize(..self.called.len())],
-            // The stars are the lowest ids, so this ties them to each other.
-            3 => (self.dice.u64(..STARS), self.dice.u64(..STARS)),
-            _ => (src, src ^ self.dice.u64(..8)),
+        let src = Self::subscriber(self.shape, &mut self.rng);
+        let (src, dst) = match self.rng.u8(..8) {
+            0 => (src, Self::subscriber(self.shape, &mut self.rng)),
+            1 | 2 if !self.called.is_empty() => self.called[self.rng.usize(..self.called.len())],
+            // The stars are the lowest ids, so this joins them to each other.
+            3 => (self.rng.u64(..STARS), self.rng.u64(..STARS)),
+            _ => (src, src ^ self.rng.u64(..8)),
         };
         self.called.push((src, dst));
         self.edge(src, dst)
     }
 
     fn edge(&mut self, src: VertexId, dst: VertexId) -> Edge {
-        let weight = [1, 1, 1, 1, 2, 3, 7, u32::MAX - 1][self.dice.usize(..8)];
-        let lateness = if self.dice.u8(..8) == 0 { self.dice.u32(..=2 * self.window.unwrap_or(10)) } else { 0 };
+        let weight = [1, 1, 1, 1, 2, 3, 7, u32::MAX - 1][self.rng.usize(..8)];
+        let lateness = if self.rng.u8(..8) == 0 { self.rng.u32(..=2 * self.window.unwrap_or(10)) } else { 0 };
         Edge { src, dst, weight, time: self.time.saturating_sub(lateness) }
     }
 
     /// Takes one star to a new degree, counting only its spokes.
     fn swing_a_star(&mut self) -> Vec<Change> {
         let degrees: &[usize] = if self.shape == Shape::Hubs { &HUB_DEGREES } else { &BUSY_DEGREES };
-        let (star, degree) = (self.dice.u64(..STARS), degrees[self.dice.usize(..degrees.len())]);
-        let degree = degree.saturating_sub(self.dice.usize(..3));
+        let (star, degree) = (self.rng.u64(..STARS), degrees[self.rng.usize(..degrees.len())]);
+        let degree = degree.saturating_sub(self.rng.usize(..3));
         let (mut spokes, mut changes) = (std::mem::take(&mut self.spokes[star as usize]), Vec::new());
         while spokes.len() != degree {
-            let spoke = FIRST_SPOKE + self.dice.u64(..degrees[degrees.len() - 1] as u64 + 20);
+            let spoke = FIRST_SPOKE + self.rng.u64(..degrees[degrees.len() - 1] as u64 + 20);
             if spokes.len() < degree && spokes.insert(spoke) {
-                let (src, dst) = if self.dice.bool() { (star, spoke) } else { (spoke, star) };
+                let (src, dst) = if self.rng.bool() { (star, spoke) } else { (spoke, star) };
                 changes.push(Change::Insert(self.edge(src, dst)));
             } else if spokes.len() > degree && spokes.remove(&spoke) {
                 changes.extend([(star, spoke), (spoke, star)].map(|(src, dst)| Change::Expire { src, dst }));
@@ -171,12 +171,12 @@ impl Stream {
     fn batch(&mut self, changes: Vec<Change>) -> Write {
         // A star must reach the degree that was meant, so its ids are all new.
         let may_repeat = changes.len() <= 40;
-        let update = |change| Update { source: self.dice.u16(..3), seq: self.seq(may_repeat), change };
+        let update = |change| Update { source: self.rng.u16(..3), seq: self.seq(may_repeat), change };
         let mut batch =
             Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
-        if may_repeat && self.dice.u8(..4) == 0 {
+        if may_repeat && self.rng.u8(..4) == 0 {
             // Positions are not known here, so these ids are in and around what a recent record may have reserved.
-            let position = (self.sent.len() as u64 + 2).saturating_sub(self.dice.u64(..8));
+            let position = (self.sent.len() as u64 + 2).saturating_sub(self.rng.u64(..8));
             batch.sources.push(source(RESERVING));
             let reserved = |seq| Update { source: 3, seq, change: Change::Flag(seq % 4) };
             batch.updates.extend(reserved_ids(position, 4).map(reserved));
@@ -185,18 +185,18 @@ impl Stream {
     }
 
     fn source_change(&mut self) -> SourceChange {
-        let (source, token) = (source(SOURCES[self.dice.usize(..3)]), SOURCES[self.dice.usize(..2)].to_owned());
-        match self.dice.u8(..6) {
+        let (source, token) = (source(SOURCES[self.rng.usize(..3)]), SOURCES[self.rng.usize(..2)].to_owned());
+        match self.rng.u8(..6) {
             0 => SourceChange::Claim { token: Some(token), sources: vec![source], sources_max: 2 },
             1 => SourceChange::HandOver { source, token },
             // The others must keep taking new ids, and a reservation passes over all the low ones.
-            2 | 3 => SourceChange::Reserve { source: self::source(RESERVING), count: self.dice.u32(..3) },
-            _ => SourceChange::Close { source, below: self.dice.u64(..=self.next_seq) },
+            2 | 3 => SourceChange::Reserve { source: self::source(RESERVING), count: self.rng.u32(..3) },
+            _ => SourceChange::Close { source, below: self.rng.u64(..=self.next_seq) },
         }
     }
 
     fn chunk(&mut self) -> Write {
-        let edges: Vec<Edge> = (0..self.dice.usize(..60)).map(|_| self.call()).collect();
+        let edges: Vec<Edge> = (0..self.rng.usize(..60)).map(|_| self.call()).collect();
         let rows = edges.len() as u64;
         let first_seq = self.seq(true).min(u64::MAX - rows);
         self.next_seq += rows;
@@ -207,9 +207,9 @@ impl Stream {
     /// Mostly the next number, but also ones that may have been used for something else, and ones far away.
     fn seq(&mut self, may_repeat: bool) -> u64 {
         self.next_seq += 1;
-        match self.dice.u8(..16) {
-            0 | 1 if may_repeat => self.dice.u64(..self.next_seq),
-            2 if may_repeat => u64::MAX - self.dice.u64(..8),
+        match self.rng.u8(..16) {
+            0 | 1 if may_repeat => self.rng.u64(..self.next_seq),
+            2 if may_repeat => u64::MAX - self.rng.u64(..8),
             _ => self.next_seq,
         }
     }

@@ -5,7 +5,7 @@ use std::alloc::System;
 use cap::Cap;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tidewater_sim::{Channel, Fuzz, Garble};
+use tidewater_sim::{Channel, Fuzz, Mutation};
 
 /// An allocation beyond this fails, and takes the tests down with it.
 #[global_allocator]
@@ -20,14 +20,14 @@ fn fuzz(channel: Channel, spared_max: usize) -> impl Strategy<Value = Fuzz> {
         1 => (0..16_usize, prop::collection::vec(any::<u8>(), 0..16)),
         1 => (Just(usize::MAX), Just(Vec::new())),
     ];
-    let garble = (0..spared_max, any::<usize>(), edit).prop_map(|(spared, offset, (removed, inserted))| Garble {
+    let garble = (0..spared_max, any::<usize>(), edit).prop_map(|(spared, offset, (removed, inserted))| Mutation {
         spared,
         offset,
         removed,
         inserted,
     });
     (prop::collection::vec_deque(garble, 0..40), prop::bool::weighted(0.9))
-        .prop_map(move |(garbles, is_resealed)| Fuzz { channel, garbles, is_resealed })
+        .prop_map(move |(mutations, is_resealed)| Fuzz { channel, mutations, is_resealed })
 }
 
 proptest! {

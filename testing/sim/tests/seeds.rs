@@ -49,18 +49,18 @@ fn reads_are_answered_through_the_loss_of_any_one_machine() {
 
 #[test]
 fn a_worker_that_its_peers_cannot_reach_is_left_out_and_nobody_else() {
-    passes(Scenario::EstrangedWorker, 60, &[]);
+    passes(Scenario::UnreachableWorker, 60, &[]);
 }
 
 #[test]
-fn a_lead_that_alone_cannot_reach_the_logs_makes_way() {
-    passes(Scenario::StrandedLeader, 40, &["leads that made way"]);
+fn a_leader_that_alone_cannot_reach_the_logs_makes_way() {
+    passes(Scenario::StrandedLeader, 40, &["leaders that made way"]);
 }
 
 #[test]
 fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
     let reached = [
-        "sick leads",
+        "sick leaders",
         "sick machines",
         "sick workers replaced by spares",
         "import reads retried",

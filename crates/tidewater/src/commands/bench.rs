@@ -38,10 +38,10 @@ pub struct Arguments {
     /// Reads a second, of subscribers chosen by Zipf's law
     #[arg(long, default_value_t = 1_000)]
     reads: u32,
-    /// How many lanes the stream has. Each has a thread
+    /// How many substreams the stream has. Each has a thread
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=256))]
     writers: u32,
-    /// How many batches each lane may have on their way. With 1, an update also waits for the batch before its own
+    /// How many batches each substream may have on their way. With 1, an update also waits for the batch before its own
     #[arg(long, value_name = "BATCHES", default_value = "8", env = "BENCH_IN_FLIGHT")]
     in_flight: NonZero<usize>,
     /// Load the graph as chunks in the object store, not through the log

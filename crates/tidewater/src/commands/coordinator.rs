@@ -17,7 +17,7 @@ pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::Shared,
+    shared: settings::CommonFlags,
     #[command(flatten)]
     coordinator: settings::Coordinator,
     #[command(flatten)]

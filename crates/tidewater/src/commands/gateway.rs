@@ -18,7 +18,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::Shared,
+    shared: settings::CommonFlags,
     #[command(flatten)]
     gateway: settings::Gateway,
 }

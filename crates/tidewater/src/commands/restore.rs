@@ -21,7 +21,7 @@ pub struct Arguments {
     /// What `tidewater backup` wrote
     file: PathBuf,
     #[command(flatten)]
-    shared: settings::Shared,
+    shared: settings::CommonFlags,
 }
 
 pub async fn run(Arguments { file, shared }: Arguments) -> Result<()> {

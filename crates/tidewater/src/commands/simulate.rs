@@ -25,9 +25,11 @@ pub struct Arguments {
 
 pub fn run(Arguments { out, duration, workload }: Arguments) -> Result<()> {
     let (world, traffic) = (workload.world(None)?, workload.traffic()?);
-    let lanes = Share::WHOLE.split(SWITCHES).map(|lane| world.stream(traffic, lane)).collect::<Result<_, _>>()?;
-    let Written { edges, flags, updates } = write_folder(&out, &world, lanes, Duration::from_secs(duration.into()))
-        .with_context(|| format!("cannot write to {}", out.display()))?;
+    let substreams =
+        Share::WHOLE.split(SWITCHES).map(|substream| world.stream(traffic, substream)).collect::<Result<_, _>>()?;
+    let Written { edges, flags, updates } =
+        write_folder(&out, &world, substreams, Duration::from_secs(duration.into()))
+            .with_context(|| format!("cannot write to {}", out.display()))?;
     eprintln!("Wrote {edges} edges, {flags} flags and {updates} updates to {}", out.display());
     Ok(())
 }

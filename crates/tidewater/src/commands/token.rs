@@ -7,7 +7,7 @@ use tidewater_gateway::{Role, issue_token};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// Who it is for, as the audit trail will name them
+    /// Who it is for, as the audit log will name them
     name: String,
     /// monitor (metrics), reader (also reads and exports), analyst (also flags),
     /// writer (also calls and imports) or admin (everything)

@@ -10,12 +10,12 @@ use tokio::sync::oneshot;
 
 use crate::node;
 use crate::settings::{self, Settings, required};
-use crate::supervisor::{Node, Ourselves, Supervisor, stop_requested};
+use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::Shared,
+    shared: settings::CommonFlags,
     #[command(flatten)]
     worker: settings::Worker,
     /// Which of its machine's `--processes` this one is
@@ -33,12 +33,12 @@ pub async fn run(Arguments { shared, worker, ordinal }: Arguments, catalog: Cata
 
 /// Keeps `count` copies of this very command line running.
 async fn supervise(count: u16, dir: &Path) -> Result<()> {
-    let (stop, ourselves) = (stop_requested()?, Ourselves::find()?);
+    let (stop, binary) = (stop_requested()?, OwnBinary::find()?);
     let mut supervisor = Supervisor::new(None);
     for ordinal in 0..count {
-        let ourselves = ourselves.clone();
+        let binary = binary.clone();
         let launch = move || {
-            let mut command = ourselves.command();
+            let mut command = binary.command();
             command.args(std::env::args_os().skip(1)).arg(format!("--ordinal={ordinal}"));
             command
         };

@@ -32,7 +32,7 @@ pub struct Settings {
 
 /// The flags that every role takes.
 #[derive(Debug, clap::Args)]
-pub struct Shared {
+pub struct CommonFlags {
     /// A TOML file of settings. Environment variables override it, and flags override those
     #[arg(long, env = "TIDEWATER_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
@@ -42,7 +42,7 @@ pub struct Shared {
     security: Security,
 }
 
-impl Shared {
+impl CommonFlags {
     /// The file, overridden by these flags and by a role's `own`.
     pub fn resolve(self, own: Settings) -> Result<Settings> {
         let Self { config, cluster, security } = self;

@@ -1,7 +1,7 @@
 //! Keeps a set of processes running: restarts those that die, and takes them all along when it goes itself.
 
 mod fence;
-mod keeper;
+mod monitor;
 mod process;
 mod rotation;
 
@@ -13,12 +13,12 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 pub use fence::watch_for_frozen_lock_holders;
-pub use process::{Ourselves, spawn, stop, stop_requested};
+pub use process::{OwnBinary, spawn, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use keeper::Keeper;
+use monitor::Monitor;
 
 /// A process to keep running.
 pub struct Node {
@@ -42,7 +42,7 @@ pub struct Running {
 }
 
 /// By the order in which nodes were given to the supervisor. A node appears once it has started.
-pub type Roster = BTreeMap<usize, Running>;
+pub type RunningNodes = BTreeMap<usize, Running>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -55,9 +55,9 @@ enum Phase {
 
 /// Use it on the main thread: on Linux a child dies with the *thread* that started it.
 pub struct Supervisor {
-    keepers: JoinSet<Result<()>>,
+    monitors: JoinSet<Result<()>>,
     started: usize,
-    roster: watch::Sender<Roster>,
+    running_nodes: watch::Sender<RunningNodes>,
     phase: watch::Sender<Phase>,
     lock: Option<Arc<File>>,
 }
@@ -66,9 +66,9 @@ impl Supervisor {
     /// Every child inherits `lock`, so that it is held until the last of them has gone.
     pub fn new(lock: Option<File>) -> Self {
         Self {
-            keepers: JoinSet::new(),
+            monitors: JoinSet::new(),
             started: 0,
-            roster: watch::Sender::default(),
+            running_nodes: watch::Sender::default(),
             phase: watch::Sender::new(Phase::Starting),
             lock: lock.map(Into::into),
         }
@@ -76,15 +76,17 @@ impl Supervisor {
 
     /// Starts a node in the background.
     pub fn keep(&mut self, node: Node) {
-        let (roster, phase) = (self.roster.clone(), self.phase.subscribe());
-        self.keepers.spawn(Keeper { node, number: self.started, roster, phase, lock: self.lock.clone() }.run());
+        let (running_nodes, phase) = (self.running_nodes.clone(), self.phase.subscribe());
+        self.monitors
+            .spawn(Monitor { node, number: self.started, running_nodes, phase, lock: self.lock.clone() }.run());
         self.started += 1;
     }
 
     /// Waits until every node given so far has a process and `ready` has come to pass, unless a node fails first.
     pub async fn await_start(&mut self, ready: impl Future<Output = Result<()>>) -> Result<()> {
-        let (mut roster, started) = (self.roster(), self.started);
-        let all_started = async { Ok(roster.wait_for(|roster| roster.len() == started).await.map(drop)?) };
+        let (mut running_nodes, started) = (self.running_nodes(), self.started);
+        let all_started =
+            async { Ok(running_nodes.wait_for(|running_nodes| running_nodes.len() == started).await.map(drop)?) };
         tokio::select! {
             error = self.failure() => Err(error),
             outcome = async { tokio::try_join!(all_started, ready) } => outcome.map(drop),
@@ -92,8 +94,8 @@ impl Supervisor {
     }
 
     /// Who is running, now and later.
-    pub fn roster(&self) -> watch::Receiver<Roster> {
-        self.roster.subscribe()
+    pub fn running_nodes(&self) -> watch::Receiver<RunningNodes> {
+        self.running_nodes.subscribe()
     }
 
     /// From now on restarts nodes whatever they die of, until one fails in a way that no restart will mend.
@@ -105,11 +107,11 @@ impl Supervisor {
     /// Returns once every process has gone.
     pub async fn stop(mut self) {
         self.phase.send_replace(Phase::Stopping);
-        while self.keepers.join_next().await.is_some() {}
+        while self.monitors.join_next().await.is_some() {}
     }
 
     async fn failure(&mut self) -> Error {
-        match self.keepers.join_next().await {
+        match self.monitors.join_next().await {
             Some(Ok(Err(error))) => error,
             Some(Err(panic)) => panic.into(),
             Some(Ok(Ok(()))) | None => std::future::pending().await,

@@ -16,9 +16,9 @@ const GRACE: Duration = Duration::from_secs(5);
 
 /// This very binary, with whatever vertex programs it was built with.
 #[derive(Clone)]
-pub struct Ourselves(PathBuf);
+pub struct OwnBinary(PathBuf);
 
-impl Ourselves {
+impl OwnBinary {
     /// Asks now, because the answer is useless once the file has been replaced.
     pub fn find() -> Result<Self> {
         Ok(Self(std::env::current_exe().context("cannot find this program's own file")?))

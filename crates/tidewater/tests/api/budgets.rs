@@ -15,14 +15,14 @@ use super::*;
 const FAR_FUTURE: &str = "min_cutoff=999999&wait_ms=600000";
 
 /// A cluster with a star of long numbers, a greedy reader, and an admin who must not notice.
-struct Shared {
+struct Tenants {
     cluster: Cluster,
     greedy: String,
     admin: String,
     _secrets: TempDir,
 }
 
-impl Shared {
+impl Tenants {
     async fn start() -> Self {
         let secrets = TempDir::new().unwrap();
         let [tokens, settings] = ["tokens", "settings"].map(|name| secrets.path().join(name));
@@ -68,23 +68,23 @@ impl Shared {
 
 #[tokio::test]
 async fn pins_feeds_and_unread_answers_count_against_their_own_token() {
-    let shared = Shared::start().await;
+    let tenants = Tenants::start().await;
     let (nothing, twenty_megabytes) = (json!({}), json!({ "ids": vec![1; 1000] }));
     for (path, body, budget) in [
         ("/v1/pins", Some(&nothing), "pins"),
         ("/v1/alerts?threshold=500", None, "feeds"),
         ("/v1/neighbourhoods?limit=1000", Some(&twenty_megabytes), "unread answers"),
     ] {
-        let _unread = shared.exhaust(path, body, budget).await;
-        shared.assert_served(path, body).await;
+        let _unread = tenants.exhaust(path, body, budget).await;
+        tenants.assert_served(path, body).await;
     }
 }
 
 #[tokio::test]
 async fn requests_that_wait_take_nothing_from_other_tokens() {
-    let (shared, ids) = (Shared::start().await, json!({ "ids": [1] }));
+    let (tenants, ids) = (Tenants::start().await, json!({ "ids": [1] }));
     let send = |head: &str, body_bytes: usize| {
-        let (mut stream, token, body) = (shared.connect(), &shared.greedy, ids.to_string() + &" ".repeat(body_bytes));
+        let (mut stream, token, body) = (tenants.connect(), &tenants.greedy, ids.to_string() + &" ".repeat(body_bytes));
         let headers = format!("Authorization: Bearer {token}\r\nContent-Type: application/json");
         let request =
             format!("{head}{FAR_FUTURE} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
@@ -92,20 +92,21 @@ async fn requests_that_wait_take_nothing_from_other_tokens() {
         stream
     };
     let _lookups = Vec::from_iter((0..150).map(|_| send("POST /v1/lookup?", 500 << 10)));
-    // A lookup that is refused for its body gives its place back, so no fixed number of these is sure to fill the share.
+    // A lookup that is refused for its body gives its place back, so no fixed number of these is sure to fill the
+    // share.
     let mut rings = Vec::new();
     loop {
         rings.extend((0..50).map(|_| send("GET /v1/rings?limit=1001&", 0)));
-        let answer = shared.ask(&shared.greedy, "/v1/status?min_cutoff=999999&wait_ms=500", None).await;
+        let answer = tenants.ask(&tenants.greedy, "/v1/status?min_cutoff=999999&wait_ms=500", None).await;
         if answer.status() == 429 && answer.text().await.unwrap().contains("reads that wait") {
             break;
         }
         assert!(rings.len() < 1_000, "there is no end to its reads that wait");
     }
 
-    shared.assert_served("/v1/lookup", Some(&json!({ "ids": vec![u64::MAX; 10_000] }))).await;
+    tenants.assert_served("/v1/lookup", Some(&json!({ "ids": vec![u64::MAX; 10_000] }))).await;
     for path in ["/v1/export/edges", "/v1/log?cutoff=1", "/v1/rings?limit=1001"] {
-        shared.assert_served(path, None).await;
+        tenants.assert_served(path, None).await;
     }
-    assert_eq!(shared.ask(&shared.admin, "/v1/status?min_cutoff=999999&wait_ms=1", None).await.status(), 503);
+    assert_eq!(tenants.ask(&tenants.admin, "/v1/status?min_cutoff=999999&wait_ms=1", None).await.status(), 503);
 }

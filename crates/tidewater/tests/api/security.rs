@@ -115,7 +115,7 @@ async fn every_documented_operation_needs_its_role() {
 }
 
 #[tokio::test]
-async fn strangers_get_no_connection_and_a_deleted_token_stops_working() {
+async fn unknown_clients_get_no_connection_and_a_deleted_token_stops_working() {
     let guarded = Guarded::start().await;
     let (url, token) = (&guarded.cluster.gateways()[0], &guarded.tokens[0]);
     make(guarded.secrets.path(), &["certificates", "--out", "other"]);
@@ -163,8 +163,8 @@ async fn only_the_audit_trail_names_a_subscriber() {
 
     let audit = cluster.dir().join("data/gateway-0.audit");
     let lines = Vec::from_iter(guarded.trail().into_iter().filter(|line| line["action"] != "request"));
-    let deeds: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
-    assert_eq!(deeds, [["Wil", "flag"], ["Wil", "unflag"], ["Rae", "export"]]);
+    let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
+    assert_eq!(actions, [["Wil", "flag"], ["Wil", "unflag"], ["Rae", "export"]]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
 
     let metrics = Reply::to(guarded.http().get(format!("{}/metrics", cluster.gateways()[0]))).await;

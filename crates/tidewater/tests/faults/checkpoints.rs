@@ -7,15 +7,15 @@ use rustix::process::{Signal, kill_process};
 use tidewater_checker::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get};
 use crate::site::{hold_still, with_credentials};
-use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent, get};
 
 /// What becomes of a file's bytes, given those of another. Nothing means that it is deleted.
 type Rot = fn(Vec<u8>, &[u8]) -> Option<Vec<u8>>;
 
 #[test]
 fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
-    let trial = Trial::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING]);
     let flip: Rot = |mut bytes, _| {
         let middle = bytes.len() / 2;
         bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
@@ -29,11 +29,11 @@ fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
     ];
     for (what, rot) in rots {
         for one_in in [5, 1] {
-            trial.await_workers(3);
-            let store = trial.cluster.dir().join("data/store");
-            trial.endure(100);
+            fixture.await_workers(3);
+            let store = fixture.cluster.dir().join("data/store");
+            fixture.endure(100);
             wait_for("checkpoints", || (files(&store).len() > 5).then_some(()));
-            let workers: Vec<_> = trial.named("worker").iter().map(|name| trial.node(name)).collect();
+            let workers: Vec<_> = fixture.named("worker").iter().map(|name| fixture.node(name)).collect();
             workers.iter().for_each(hold_still);
             // The same objects rot in the store and in every worker's cache.
             for folder in workers.iter().map(|worker| &worker.dir).chain([&store]) {
@@ -48,35 +48,35 @@ fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
                 }
             }
             workers.iter().for_each(Node::kill);
-            workers.iter().for_each(|worker| _ = trial.cluster.successor(worker));
-            trial.carry_on(&format!("one object in {one_in} had {what}"));
+            workers.iter().for_each(|worker| _ = fixture.cluster.successor(worker));
+            fixture.carry_on(&format!("one object in {one_in} had {what}"));
         }
     }
-    trial.acquit();
+    fixture.assert_promises_held();
 }
 
 #[test]
 fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
     let options = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, "--trim-after=1s"];
-    let mut trial = Trial::start(&options);
+    let mut fixture = Fixture::start(&options);
     // Reading the log from its start is refused once the start has gone.
-    let log = format!("{}/v1/log?cutoff=1", trial.cluster.gateways()[0]);
+    let log = format!("{}/v1/log?cutoff=1", fixture.cluster.gateways()[0]);
     let is_refused = |response: ureq::http::Response<_>| !response.status().is_success();
     wait_for("a trim", || agent().get(&log).call().is_ok_and(is_refused).then_some(()));
-    trial.named("worker").iter().for_each(|name| trial.end(name, Node::wipe));
-    trial.carry_on("wiping every worker");
-    trial.endure(300);
-    trial.await_workers(3);
-    trial.carry_on("all workers are back");
+    fixture.named("worker").iter().for_each(|name| fixture.end(name, Node::wipe));
+    fixture.carry_on("wiping every worker");
+    fixture.endure(300);
+    fixture.await_workers(3);
+    fixture.carry_on("all workers are back");
 
-    let workers: Vec<_> = trial.named("worker").iter().map(|name| trial.node(name)).collect();
+    let workers: Vec<_> = fixture.named("worker").iter().map(|name| fixture.node(name)).collect();
     workers.iter().for_each(hold_still);
-    files(&trial.cluster.dir().join("data/store")).into_iter().for_each(|file| drop(fs::remove_file(file)));
+    files(&fixture.cluster.dir().join("data/store")).into_iter().for_each(|file| drop(fs::remove_file(file)));
     workers.iter().for_each(Node::wipe);
-    let unreached = format!("{}/v1/status?min_cutoff={}&wait_ms=0", trial.cluster.gateways()[0], u64::MAX);
+    let unreached = format!("{}/v1/status?min_cutoff={}&wait_ms=0", fixture.cluster.gateways()[0], u64::MAX);
     wait_for("a halt", || get(&unreached).err().filter(|refusal| refusal.contains("the cluster has halted")));
-    assert!(trial.cluster.supervisor().stop().success());
-    assert_eq!(trial.abandon(), [Check::Progress]);
+    assert!(fixture.cluster.supervisor().stop().success());
+    assert_eq!(fixture.abandon(), [Check::Progress]);
 }
 
 #[test]
@@ -84,30 +84,30 @@ fn the_store_freezes_and_dies() {
     with_credentials("tidewater", "only-for-tests", || {
         let (ports, disk) = (Ports::reserve(), tempfile::tempdir().unwrap());
         let server = start_seaweed(&ports, disk.path());
-        let store = format!("--store=s3://tide/audit?endpoints=http://127.0.0.1:{}", ports.at(6));
-        let trial = Trial::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, &store]);
+        let store = format!("--store=s3://tide/checkpoints?endpoints=http://127.0.0.1:{}", ports.at(6));
+        let fixture = Fixture::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, &store]);
         let lose_a_disk = |when: &str| {
-            trial.end(&trial.await_workers(3)[0], Node::wipe);
-            trial.carry_on(&format!("wiping the leader {when}"));
+            fixture.end(&fixture.await_workers(3)[0], Node::wipe);
+            fixture.carry_on(&format!("wiping the leader {when}"));
         };
         let stored = || files(disk.path()).into_iter().any(|file| is_volume_with_checkpoints(&file));
         wait_for("a checkpoint in the store", || stored().then_some(()));
         lose_a_disk("with the store well");
 
         kill_process(server.pid(), Signal::STOP).unwrap();
-        trial.endure(600);
-        trial.carry_on("freezing the store");
+        fixture.endure(600);
+        fixture.carry_on("freezing the store");
         lose_a_disk("with the store frozen");
         kill_process(server.pid(), Signal::CONT).unwrap();
         lose_a_disk("as the store thaws");
 
         drop(server);
-        trial.endure(100);
-        trial.carry_on("killing the store");
+        fixture.endure(100);
+        fixture.carry_on("killing the store");
         lose_a_disk("with the store dead");
         let _server = start_seaweed(&ports, disk.path());
         lose_a_disk("with the store back");
-        trial.acquit();
+        fixture.assert_promises_held();
     });
 }
 

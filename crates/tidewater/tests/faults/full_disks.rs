@@ -12,8 +12,8 @@ use tidewater_storage::{StoreSpec, open_cache, open_store};
 use tokio::runtime::Runtime;
 
 use crate::BINARY;
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get, on_kafka};
 use crate::site::{copy_folder, in_namespaces, shell};
-use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW, agent, get, on_kafka};
 
 const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
 
@@ -21,7 +21,7 @@ const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
 fn workers_the_store_and_a_broker_run_out_of_disk() {
     in_namespaces(|| {
         let mut disks = Vec::new();
-        let trial = Trial::start_with(&OPTIONS, |cluster| {
+        let fixture = Fixture::start_with(&OPTIONS, |cluster| {
             let mut nodes = cluster.nodes();
             nodes.retain(|node| ["worker", "broker"].contains(&&*node.role));
             cluster.supervisor().stop();
@@ -30,28 +30,28 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
             cluster.resume(&on_kafka(&OPTIONS));
             Plan::new(cluster.gateways())
         });
-        trial.carry_on("the start");
+        fixture.carry_on("the start");
         let of = |wanted: &'static str| disks.iter().filter(move |(role, _)| role == wanted).map(|(_, disk)| disk);
 
         for role in ["worker", "store"] {
             of(role).for_each(SmallDisk::fill);
-            trial.endure(200);
-            trial.carry_on(&format!("filling every {role} disk"));
-            trial.end(&trial.workers()[0], Node::kill);
-            trial.carry_on("killing the leader as well");
+            fixture.endure(200);
+            fixture.carry_on(&format!("filling every {role} disk"));
+            fixture.end(&fixture.workers()[0], Node::kill);
+            fixture.carry_on("killing the leader as well");
         }
         of("worker").chain(of("store")).for_each(SmallDisk::free);
-        trial.end(&trial.workers()[0], Node::kill);
-        trial.carry_on("freeing them");
+        fixture.end(&fixture.workers()[0], Node::kill);
+        fixture.carry_on("freeing them");
 
         // One of any two brokers has a replica of the updates.
         for broker in of("broker").take(2) {
             broker.fill();
-            trial.endure(400);
-            trial.carry_on("filling a broker's disk");
+            fixture.endure(400);
+            fixture.carry_on("filling a broker's disk");
             broker.free();
         }
-        trial.acquit();
+        fixture.assert_promises_held();
     });
 }
 
@@ -59,35 +59,35 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
 fn nodes_go_on_when_they_cannot_print() {
     in_namespaces(|| {
         let mut disks = Vec::new();
-        let trial = Trial::start_with(&OPTIONS, |cluster| {
+        let fixture = Fixture::start_with(&OPTIONS, |cluster| {
             cluster.supervisor().stop();
             disks.extend(["logs", "data/store"].map(|folder| SmallDisk::under(&cluster.dir().join(folder))));
             cluster.resume(&on_kafka(&OPTIONS));
             Plan::new(cluster.gateways())
         });
-        trial.carry_on("the start");
+        fixture.carry_on("the start");
         // Emptied, or the last page of each would have room for a while.
         for file in fs::read_dir(&disks[0].0).unwrap() {
             File::create(file.unwrap().path()).unwrap();
         }
-        let spared = || ["worker-1", "worker-2", "coordinator-1", "gateway-1"].map(|name| trial.node(name).pid);
+        let spared = || ["worker-1", "worker-2", "coordinator-1", "gateway-1"].map(|name| fixture.node(name).pid);
         let pids = spared();
         disks.iter().for_each(SmallDisk::fill);
-        await_checkpoints_failing(&trial, true);
+        await_checkpoints_failing(&fixture, true);
         for name in ["worker-0", "coordinator-0", "gateway-0"] {
-            trial.end(name, Node::kill);
-            trial.carry_on(&format!("killing {name}"));
+            fixture.end(name, Node::kill);
+            fixture.carry_on(&format!("killing {name}"));
         }
-        trial.await_workers(3);
+        fixture.await_workers(3);
         assert_eq!(spared(), pids, "a node died of a full disk");
         disks.iter().for_each(SmallDisk::free);
-        await_checkpoints_failing(&trial, false);
-        trial.acquit();
+        await_checkpoints_failing(&fixture, false);
+        fixture.assert_promises_held();
     });
 }
 
-fn await_checkpoints_failing(trial: &Trial, are_failing: bool) {
-    let url = format!("{}/v1/status", trial.cluster.gateways()[1]);
+fn await_checkpoints_failing(fixture: &Fixture, are_failing: bool) {
+    let url = format!("{}/v1/status", fixture.cluster.gateways()[1]);
     wait_for("the status to tell", || get(&url).ok().filter(|status| status["checkpoints_failing"] == are_failing));
 }
 
@@ -107,7 +107,7 @@ fn the_cache_and_then_the_store_leave_the_last_of_a_shared_disk_to_others() {
 }
 
 #[test]
-fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_trail_whole() {
+fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_log_whole() {
     in_namespaces(|| {
         let folder = tempfile::tempdir().unwrap();
         let (disk, cluster) = (SmallDisk::under(folder.path()), Cluster::start(BINARY, &["--workers=1"]));

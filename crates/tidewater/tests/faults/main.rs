@@ -1,12 +1,13 @@
-//! Real processes on real Kafka are harmed under load, and the audit judges what their clients sent and got.
+//! Real processes on real Kafka are harmed under load, and the checker judges what their clients sent and got.
 //!
 //! Each test is a list of harms. After most, it waits until the cluster has carried on, and at the end it asks for the
-//! verdict. docs/audit.md says which promise each one is for.
+//! verdict. docs/checker.md says which promise each one is for.
 #![cfg(test)]
 #![cfg(target_os = "linux")]
 
 mod checkpoints;
-mod doctored;
+mod falsified;
+mod fixture;
 mod full_disks;
 mod kafka;
 mod nodes;
@@ -15,6 +16,5 @@ mod partitions;
 mod resizing;
 mod site;
 mod storm;
-mod trial;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");

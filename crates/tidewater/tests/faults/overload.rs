@@ -9,43 +9,43 @@ use tidewater_harness::{Cluster, Node, PATIENCE, wait_for};
 use tidewater_model::{Batch, Change, Edge, Source};
 
 use crate::BINARY;
-use crate::site::Turn;
-use crate::trial::{Trial, agent, get, on_kafka};
+use crate::fixture::{Fixture, agent, get, on_kafka};
+use crate::site::CoreShare;
 
 const BATCH: u64 = 10_000;
 
 #[test]
 fn writes_get_429_while_supersteps_lag() {
-    let trial = Trial::start(&["--workers=2"]);
-    let workers = ["worker-0", "worker-1"].map(|name| trial.node(name));
+    let fixture = Fixture::start(&["--workers=2"]);
+    let workers = ["worker-0", "worker-1"].map(|name| fixture.node(name));
     workers.iter().for_each(Node::freeze);
     // The check of refusals holds each one to its Retry-After.
-    wait_for("a 429", || (trial.progress().throttled > 0).then_some(()));
+    wait_for("a 429", || (fixture.progress().throttled > 0).then_some(()));
     workers.iter().for_each(Node::thaw);
-    trial.carry_on("thawing every worker");
-    trial.acquit();
+    fixture.carry_on("thawing every worker");
+    fixture.assert_promises_held();
 }
 
 #[test]
 fn full_memory_refuses_inserts_until_expiry_frees_it() {
-    let mut trial = Trial::start_with(&["--workers=2", "--window=1h", "--memory-limit=128MiB"], |cluster| {
+    let mut fixture = Fixture::start_with(&["--workers=2", "--window=1h", "--memory-limit=128MiB"], |cluster| {
         fill_and_empty(cluster);
         let export_every = std::time::Duration::from_secs(3);
         Plan { subscribers: 2_000_000, rate: 50_000, export_every, ..Plan::new(cluster.gateways()) }
     });
-    let url = &trial.cluster.gateways()[0];
+    let url = &fixture.cluster.gateways()[0];
     wait_for("full memory", || get(&format!("{url}/v1/status")).ok().filter(|status| status["memory_full"] == true));
-    let before = trial.progress().throttled;
-    wait_for("refusals", || (trial.progress().throttled > before + 50).then_some(()));
-    trial.crash(&["--workers=3", "--window=1h"]);
-    assert!(trial.acquit().service.throttled_writes > 0);
+    let before = fixture.progress().throttled;
+    wait_for("refusals", || (fixture.progress().throttled > before + 50).then_some(()));
+    fixture.crash(&["--workers=3", "--window=1h"]);
+    assert!(fixture.assert_promises_held().service.throttled_writes > 0);
 }
 
 #[tokio::test]
 async fn downloads_of_the_log_cost_a_gateway_little_memory() {
     const RECORDS: u64 = 400;
     const DOWNLOADS: u64 = 8;
-    let (_turn, cluster) = (Turn::take(), Cluster::start(BINARY, &on_kafka(&["--workers=1"])));
+    let (_turn, cluster) = (CoreShare::take(), Cluster::start(BINARY, &on_kafka(&["--workers=1"])));
     let [writer, reader] = [0, 1].map(|at| Client::new([&cluster.gateways()[at]]).unwrap().with_patience(PATIENCE));
     let self_calls = [Change::Insert(Edge { src: u64::MAX, dst: u64::MAX, weight: 1, time: 0 }); 4000];
     for number in 0..RECORDS {
@@ -68,7 +68,7 @@ async fn downloads_of_the_log_cost_a_gateway_little_memory() {
     assert!(each < 20);
 }
 
-/// The audit's writers never give up on an insert, so they cannot show that expiries get past one.
+/// The checker's writers never give up on an insert, so they cannot show that expiries get past one.
 fn fill_and_empty(cluster: &Cluster) {
     let url = &cluster.gateways()[0];
     let send = |op: &str, batch: u64| {

@@ -11,8 +11,8 @@ use tidewater_checker::Plan;
 use tidewater_harness::{Process, wait_for};
 
 use crate::BINARY;
+use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, WINDOW};
 use crate::site::{in_namespaces, shell};
-use crate::trial::{ALWAYS_CHECKPOINTING, Clients, WINDOW};
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 const BROKERS: [&str; 4] = ["broker-0", "broker-1", "broker-2", "broker-3"];
@@ -31,26 +31,26 @@ fn workers_coordinators_and_gateways_are_cut_off() {
             clients.carry_on("healing");
             clients.await_workers(4)
         };
-        let lead = &*whole().remove(0);
-        cut(&[lead], &everyone());
+        let leader = &*whole().remove(0);
+        cut(&[leader], &everyone());
         clients.carry_on("isolating the leader");
 
-        let lead = &*whole().remove(0);
-        deafen(&[lead], &everyone());
+        let leader = &*whole().remove(0);
+        deafen(&[leader], &everyone());
         clients.carry_on("the leader hears nobody");
 
         let worker = &*whole().remove(2);
         deafen(&everyone(), &[worker]);
         clients.carry_on("nobody hears a worker");
 
-        let lead = &*whole().remove(0);
-        cut(&[lead], &COORDINATORS);
+        let leader = &*whole().remove(0);
+        cut(&[leader], &COORDINATORS);
         clients.carry_on("the leader has all but the coordinators");
         clients.endure(LONG_ENOUGH);
 
         // From here on, supersteps are allowed to pause until the cut heals.
-        let lead = &*whole().remove(0);
-        cut(&[lead], &BROKERS);
+        let leader = &*whole().remove(0);
+        cut(&[leader], &BROKERS);
         clients.endure(LONG_ENOUGH);
 
         let workers = whole();
@@ -64,12 +64,12 @@ fn workers_coordinators_and_gateways_are_cut_off() {
         clients.endure(2 * LONG_ENOUGH);
 
         // A gateway and the leader that it knows cannot learn that the others have gone on.
-        let lead = &*whole().remove(0);
-        let past = [GATEWAYS[0], lead];
+        let leader = &*whole().remove(0);
+        let past = [GATEWAYS[0], leader];
         cut(&past, &Vec::from_iter(everyone().into_iter().filter(|name| !past.contains(name))));
         clients.carry_on_somewhere("isolating a gateway with the leader");
         whole();
-        clients.acquit();
+        clients.assert_promises_held();
     });
 }
 
@@ -85,7 +85,7 @@ fn brokers_and_controllers_are_cut_off() {
             heal();
             clients.carry_on("healing");
         }
-        clients.acquit();
+        clients.assert_promises_held();
     });
 }
 
@@ -104,7 +104,7 @@ fn brokers_are_cut_off_one_way() {
         clients.carry_on_somewhere("a gateway hears no broker");
         heal();
         clients.carry_on("healing");
-        clients.acquit();
+        clients.assert_promises_held();
     });
 }
 

@@ -17,9 +17,9 @@ static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
 /// The right to run a cluster, until it is dropped.
-pub struct Turn;
+pub struct CoreShare;
 
-impl Turn {
+impl CoreShare {
     pub fn take() -> Self {
         let room = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST);
         *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= room).unwrap() += 1;
@@ -27,7 +27,7 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for CoreShare {
     fn drop(&mut self) {
         *RUNNING.lock().unwrap() -= 1;
         ENDED.notify_one();
@@ -64,7 +64,7 @@ pub fn with_credentials(key: &str, secret: &str, test: fn()) {
 }
 
 fn run_copy(copy: &mut Command) {
-    let (_turn, test) = (Turn::take(), thread::current());
+    let (_turn, test) = (CoreShare::take(), thread::current());
     let output = copy.args(["--exact", test.name().unwrap(), "--nocapture"]).env(IS_COPY, "yes").output().unwrap();
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     println!("{said}");

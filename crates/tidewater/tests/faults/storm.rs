@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use tidewater_harness::Node;
 
-use crate::trial::{ALWAYS_CHECKPOINTING, Trial, WINDOW};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW};
 
 const SEED: u64 = 1;
 const ROUNDS: u64 = 20;
@@ -17,12 +17,12 @@ const ROLES: [&str; 8] = ["worker", "worker", "worker", "worker", "coordinator",
 fn two_nodes_fail_at_a_time() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let mut rng = Rng::with_seed(number("STORM_SEED", SEED));
-    let trial = Trial::start(&["--workers=5", "--spares=1", WINDOW, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=5", "--spares=1", WINDOW, ALWAYS_CHECKPOINTING]);
     for _ in 0..number("STORM_ROUNDS", ROUNDS) {
         let (mut frozen, mut story) = (Vec::new(), Vec::new());
         for _ in 0..2 {
             let role = ROLES[rng.usize(..ROLES.len())];
-            let node = trial.node(&rng.choice(trial.named(role)).unwrap());
+            let node = fixture.node(&rng.choice(fixture.named(role)).unwrap());
             // Kafka's lost disks have a test of their own: too many at once would be more than is promised.
             let what =
                 rng.choice(["freezing", "killing", if role == "worker" { "wiping" } else { "killing" }]).unwrap();
@@ -40,9 +40,9 @@ fn two_nodes_fail_at_a_time() {
             thread::sleep(Duration::from_millis(rng.choice([5, 50, 200, 1000, 2100, 3500]).unwrap() + rng.u64(..100)));
         }
         frozen.iter().for_each(|node| signal(node, Signal::CONT));
-        trial.carry_on(&story.join(" and "));
+        fixture.carry_on(&story.join(" and "));
     }
-    assert!(trial.acquit().service.moves > 0, "nothing migrated");
+    assert!(fixture.assert_promises_held().service.moves > 0, "nothing migrated");
 }
 
 /// The node may still be dead from the last blow, which is no reason to fail.

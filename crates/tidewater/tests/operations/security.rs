@@ -26,7 +26,7 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[tokio::test]
-async fn nodes_talk_over_mutual_tls_and_admit_no_stranger() {
+async fn nodes_talk_over_mutual_tls_and_admit_no_outsider() {
     let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let site = Site::new(&certificates(ours.path()));
     let _nodes = [site.start(&["coordinator"]), site.start(&["gateway"]), site.start(&["worker", "--processes", "3"])];

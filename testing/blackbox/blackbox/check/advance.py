@@ -19,15 +19,15 @@ class Advance:
             for writes in attempts.values()
             if any(map(_found_memory_full, writes))
         ]
-        self.leads = [(entry.earliest, _latest_call(entry.rows) - entry.sent) for entry in entries]
+        self.offsets = [(entry.earliest, _latest_call(entry.rows) - entry.sent) for entry in entries]
 
     def time_max(self, cutoff, seen):
         """The latest stream time that a cutoff can have without a call, if it was read by `seen`, or else 0."""
         last = max((min(end, seen) for start, end in self.refused if start <= seen), default=None)
         if last is None:
             return 0
-        lead = max((lead for earliest, lead in self.leads if earliest <= cutoff), default=-inf)
-        return floor(max(0, min(lead + last, self.history.unix(last))))
+        offset = max((offset for earliest, offset in self.offsets if earliest <= cutoff), default=-inf)
+        return floor(max(0, min(offset + last, self.history.unix(last))))
 
 
 def _found_memory_full(write):

@@ -70,19 +70,19 @@ class Replay:
             if not all(entry.whole for entry in in_doubt):
                 verdict.notes["Answers from the middle of an import, whose contents are not judged"] += len(events)
                 continue
-            by_time = self._trials(cutoff, in_doubt, events)
-            trials = [trial for of_time in by_time.values() for trial in of_time]
-            passed = [trial for trial in trials if not trial[1].violations]
+            by_time = self._outcomes(cutoff, in_doubt, events)
+            outcomes = [outcome for of_time in by_time.values() for outcome in of_time]
+            passed = [outcome for outcome in outcomes if not outcome[1].violations]
             if passed:
                 self.graph.advance(min(t for t, of_time in by_time.items() if any(it in passed for it in of_time)))
-            verdict.merge(min((found for _, found, _ in trials), key=lambda it: sum(map(len, it.violations.values()))))
+            verdict.merge(min((found for _, found, _ in outcomes), key=lambda it: sum(map(len, it.violations.values()))))
             verdict.notes["Cutoffs judged"] += 1
             verdict.notes["Those with a lost answer in doubt"] += bool(in_doubt)
-            self.possible = {frozenset(held) for held, _, _ in passed or trials}
-            alarming[cutoff] = {digest for _, _, digest in passed or trials}
+            self.possible = {frozenset(held) for held, _, _ in passed or outcomes}
+            alarming[cutoff] = {digest for _, _, digest in passed or outcomes}
         return verdict, alarming
 
-    def _trials(self, cutoff, in_doubt, events):
+    def _outcomes(self, cutoff, in_doubt, events):
         """For each stream time that the cutoff may have, how each choice of entries fares."""
         seen, earliest = min(event.get("end", inf) for event in events), self.graph.stream_time
         times = range(earliest, max(earliest, self.advance.time_max(cutoff, seen)) + 1)

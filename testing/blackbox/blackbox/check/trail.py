@@ -17,10 +17,10 @@ def judge(history, verdict):
         if (lines := history.addition(f"gateway-{number}.audit")) is None:
             continue
         noted = Counter(_noted(lines))
-        for event, deed in _deeds(history):
+        for event, action in _actions(history):
             if event.get("gateway") == gateway:
-                verdict.expect("trail", noted[deed] > 0, event, f"{gateway} has no line for {deed}")
-                noted[deed] -= 1
+                verdict.expect("trail", noted[action] > 0, event, f"{gateway} has no line for {action}")
+                noted[action] -= 1
 
 
 def _noted(lines):
@@ -30,7 +30,7 @@ def _noted(lines):
             yield fields["action"], *(fields[name] for name in PARTICULARS.get(fields["action"], ()))
 
 
-def _deeds(history):
+def _actions(history):
     rows = {batch["name"]: batch["rows"] for batch in history.events["batch"]}
     for write in history.acknowledged:
         for source, seq, op, src, *_ in rows[write["batch"]]:

@@ -77,11 +77,11 @@ class Answers:
         if id not in scores.calls:
             return None
         label, inside, total = scores.parts[id]
-        ring, ties = scores.rings.get(label), scores.live[id]
-        exposure = {u: 0 if id in self.graph.flagged else ties[u] * scores.risks[2][u] for u in ties}
+        ring, contacts = scores.rings.get(label), scores.live[id]
+        exposure = {u: 0 if id in self.graph.flagged else contacts[u] * scores.risks[2][u] for u in contacts}
 
         def points(u):
-            share = ring["score"] * ties[u] if ring and scores.community[u] == label else 0
+            share = ring["score"] * contacts[u] if ring and scores.community[u] == label else 0
             return Fraction(4 * exposure[u], max(total, 32)) + Fraction(share, total)
 
         return self.profile(id) | {
@@ -91,10 +91,10 @@ class Answers:
             "inside": inside,
             "total": total,
             "degree": len(scores.calls[id]),
-            "live_ties": len(ties),
+            "live_ties": len(contacts),
             "contributors": [
-                self._contact(id, u) | {"strength": ties[u], "exposure": exposure[u], "points": float(points(u))}
-                for u in sorted(ties, key=lambda u: (-points(u), u))[:limit]
+                self._contact(id, u) | {"strength": contacts[u], "exposure": exposure[u], "points": float(points(u))}
+                for u in sorted(contacts, key=lambda u: (-points(u), u))[:limit]
             ],
         }
 

@@ -27,7 +27,7 @@ def shared(number):
 
 
 def calls_needed(degree):
-    """How many calls make a tie live, as far as one of its ends is concerned."""
+    """How many calls make a contact live, as far as one of its ends is concerned."""
     return 1 if degree <= ORDINARY else 3 if degree <= BUSY else float("inf")
 
 
@@ -48,7 +48,7 @@ class Scores:
 
     def refresh(self):
         """Catches up with the graph."""
-        changed = self._refresh_ties()
+        changed = self._refresh_contacts()
         relabelled = self._round(self.labels[0], changed, self._first_label)
         for number in range(2, 6):
             asked = changed | self._around(relabelled)
@@ -67,7 +67,7 @@ class Scores:
         label, inside, total = self.parts[vertex]
         return self.rings[label]["score"] * inside // max(total, 1) if label in self.rings else 0
 
-    def _refresh_ties(self):
+    def _refresh_contacts(self):
         graph, calls = self.graph, self.calls
         changed = set(map(shared, graph.touched_flags))
         for u, v in graph.touched_edges:
@@ -135,8 +135,8 @@ class Scores:
             return 250
         if number == 0:
             return 0
-        before, ties = self.risks[number - 1], self.live[v]
-        return sum([strength * before[u] for u, strength in ties.items()]) // max(sum(ties.values()), 32)
+        before, contacts = self.risks[number - 1], self.live[v]
+        return sum([strength * before[u] for u, strength in contacts.items()]) // max(sum(contacts.values()), 32)
 
     def _refresh_rings(self, vertices):
         """Returns the members of the communities whose ring score has changed."""
@@ -146,9 +146,9 @@ class Scores:
                 self.members[old[0]].remove(v)
                 labels.add(old[0])
             if v in self.live:
-                label, ties = community[v], self.live[v]
-                inside = sum([strength for u, strength in ties.items() if community[u] == label])
-                self.parts[v] = label, inside, sum(ties.values())
+                label, contacts = community[v], self.live[v]
+                inside = sum([strength for u, strength in contacts.items() if community[u] == label])
+                self.parts[v] = label, inside, sum(contacts.values())
                 self.members[label].add(v)
                 labels.add(label)
         affected = set()

@@ -15,17 +15,17 @@ class Operators:
         self._last_seen = {}
 
     def keep_copying(self):
-        dice = random.Random(f"{self.run.seed}:log")
-        while not self.run.stopping.wait(dice.uniform(0.2, 3)):
-            self._copy_more(dice.choice(self.run.urls))
+        rng = random.Random(f"{self.run.seed}:log")
+        while not self.run.stopping.wait(rng.uniform(0.2, 3)):
+            self._copy_more(rng.choice(self.run.urls))
 
     def keep_rereading(self, name):
         """Reads several stretches at once, slowly enough for faults to catch it in the middle."""
-        dice = random.Random(f"{self.run.seed}:{name}")
+        rng = random.Random(f"{self.run.seed}:{name}")
         while not self.run.stopping.wait(0.5):
-            after, upto = sorted(dice.choices(self._marks, k=2))
-            after, upto = dice.choice((0, after)), dice.choice((upto, self._marks[-1]))
-            self._download(dice.choice(self.run.urls), after, upto, again=True, pace=self.run.slowly(dice))
+            after, upto = sorted(rng.choices(self._marks, k=2))
+            after, upto = rng.choice((0, after)), rng.choice((upto, self._marks[-1]))
+            self._download(rng.choice(self.run.urls), after, upto, again=True, pace=self.run.slowly(rng))
 
     def copy_all(self, url):
         """Whether the last stretch arrived, and then the whole log at once."""

@@ -54,26 +54,26 @@ class Readers:
 
     def ask(self, name, urls, mixture, pause):
         """Most reads set no floor, so that a gateway gets no help in going forwards."""
-        dice = random.Random(f"{self.run.seed}:{name}")
+        rng = random.Random(f"{self.run.seed}:{name}")
         while not self.run.stopping.wait(pause):
-            (what,) = dice.choices(list(mixture), list(mixture.values()))
+            (what,) = rng.choices(list(mixture), list(mixture.values()))
             floors = {}, {"min_superstep": self._superstep}, {"min_cutoff": self.writers.highest}
-            (floor,) = dice.choices(floors, (70, 15, 15))
-            self.read(dice.choice(urls), what, self._about(dice, what), wait_ms=500, **floor)
+            (floor,) = rng.choices(floors, (70, 15, 15))
+            self.read(rng.choice(urls), what, self._about(rng, what), wait_ms=500, **floor)
 
     def export(self, pause):
-        dice = random.Random(f"{self.run.seed}:exports")
-        while not self.run.stopping.wait(dice.uniform(0.5, 1.5) * pause):
-            url = dice.choice(self.run.urls)
-            self.read(url, "export", {"table": dice.choice(TABLES)})
+        rng = random.Random(f"{self.run.seed}:exports")
+        while not self.run.stopping.wait(rng.uniform(0.5, 1.5) * pause):
+            url = rng.choice(self.run.urls)
+            self.read(url, "export", {"table": rng.choice(TABLES)})
             while not self.export_all(url) and not self.run.stopping.wait(0.2):
-                url = dice.choice(self.run.urls)
+                url = rng.choice(self.run.urls)
 
     def export_slowly(self, name):
-        dice = random.Random(f"{self.run.seed}:{name}")
-        while not self.run.stopping.wait(dice.uniform(0.5, 3)):
-            (table,) = dice.choices(TABLES, (2, 1, 4, 0))
-            self.read(dice.choice(self.run.urls), "export", {"table": table}, pace=self.run.slowly(dice))
+        rng = random.Random(f"{self.run.seed}:{name}")
+        while not self.run.stopping.wait(rng.uniform(0.5, 3)):
+            (table,) = rng.choices(TABLES, (2, 1, 4, 0))
+            self.read(rng.choice(self.run.urls), "export", {"table": table}, pace=self.run.slowly(rng))
 
     def export_all(self, url, **floor):
         """Whether every table of one superstep arrived."""
@@ -87,9 +87,9 @@ class Readers:
 
     def follow_alerts(self):
         """Follows one feed from start to end, changing gateways every few seconds."""
-        dice = random.Random(f"{self.run.seed}:alerts")
+        rng = random.Random(f"{self.run.seed}:alerts")
         while not self.run.stopping.wait(0.1):
-            self._follow(dice.choice(self.run.urls), dice.uniform(1, 20))
+            self._follow(rng.choice(self.run.urls), rng.uniform(1, 20))
 
     def finish_alerts(self, url):
         """Whether the feed has reached the last superstep that was read."""
@@ -117,13 +117,13 @@ class Readers:
                 if line.startswith(b"data:") and line.endswith(b"\n"):
                     yield json.loads(line[5:])
 
-    def _about(self, dice, what):
+    def _about(self, rng, what):
         population = self.run.population
 
         def subscriber():
-            star, _ = dice.choice(population.stars(dice.randrange(population.lanes)))
-            choices = population.number(population.someone(dice)), dice.choice(self._suspicious), star
-            return dice.choices(choices, (55, 40, 5))[0]
+            star, _ = rng.choice(population.stars(rng.randrange(population.substreams)))
+            choices = population.number(population.someone(rng)), rng.choice(self._suspicious), star
+            return rng.choices(choices, (55, 40, 5))[0]
 
         if what == "lookup":
             return {"ids": [subscriber() for _ in range(50)]}
@@ -131,8 +131,8 @@ class Readers:
             return {"ids": [subscriber() for _ in range(10)], "limit": 20}
         about = {
             "id": subscriber(),
-            "label": dice.choice(self._labels),
-            "limit": dice.choice((3, 20, 100)),
-            "start": dice.choice((0, subscriber())),
+            "label": rng.choice(self._labels),
+            "limit": rng.choice((3, 20, 100)),
+            "start": rng.choice((0, subscriber())),
         }
         return {name: value for name, value in about.items() if f"{{{name}}}" in PATHS[what]}

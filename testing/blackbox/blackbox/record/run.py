@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from ..history import Recording
 from .operators import Operators
 from .readers import INVESTIGATIONS, SCORES, Readers
-from .workload import Lane, Population
+from .workload import Substream, Population
 from .writers import Writers
 
 WRITERS = 4
@@ -28,17 +28,17 @@ class Run:
 
     def record(self, rate, duration):
         """Loads the cluster for `duration` seconds, or until `stopping` is set."""
-        dice, size = random.Random(self.seed), self.population.size
+        rng, size = random.Random(self.seed), self.population.size
         writers = Writers(self)
         readers, operators = Readers(self, writers), Operators(self, writers)
-        lanes = [Lane(self.population, lane, self.seed) for lane in range(WRITERS)]
-        writers.tick(dice, self.population.stream_time)
-        writers.import_file(dice, self.population.base(dice, size * EDGES_EACH))
-        for lane in lanes:
-            writers.send(dice, lane.flags(size // 400))
+        substreams = [Substream(self.population, substream, self.seed) for substream in range(WRITERS)]
+        writers.tick(rng, self.population.stream_time)
+        writers.import_file(rng, self.population.base(rng, size * EDGES_EACH))
+        for substream in substreams:
+            writers.send(rng, substream.flags(size // 400))
         print("The graph is in. Faults may begin.", flush=True)
 
-        jobs = [(writers.stream, lane, rate / WRITERS) for lane in lanes]
+        jobs = [(writers.stream, substream, rate / WRITERS) for substream in substreams]
         jobs += [(writers.keep_time_and_import, size // 3), (readers.export, 15), (readers.follow_alerts,)]
         jobs += [(operators.keep_copying,)]
         for number, url in enumerate(self.urls):
@@ -65,9 +65,9 @@ class Run:
         self.recording.add("end")
         self.recording.close()
 
-    def slowly(self, dice):
+    def slowly(self, rng):
         """A pace for one download, which lasts until the run stops."""
-        bytes_a_second = dice.choice((0.3, 0.6, 1.2, 4)) * 10**6
+        bytes_a_second = rng.choice((0.3, 0.6, 1.2, 4)) * 10**6
         return lambda size: self.stopping.wait(size / bytes_a_second)
 
     def _insist(self, step, *arguments, **options):

@@ -27,68 +27,68 @@ class Writers:
     def __init__(self, run):
         self.run = run
         self.highest = 0
-        self._turns = [threading.Lock() for _ in range(run.population.lanes)]
+        self._turns = [threading.Lock() for _ in range(run.population.substreams)]
         self._names = count()
         self._noting = threading.Lock()
 
-    def stream(self, lane, rate):
-        dice = lane.dice
+    def stream(self, substream, rate):
+        rng = substream.rng
         while not self.run.stopping.is_set():
-            size = dice.choices((1, 20, 100, 2000), (10, 50, 39.8, 0.2))[0]
+            size = rng.choices((1, 20, 100, 2000), (10, 50, 39.8, 0.2))[0]
             due = time.monotonic() + size / rate
-            with self._turns[lane.lane]:
-                if dice.random() < 0.02:
-                    rows, bad_row = lane.bad_batch()
-                    self._attempt(dice, self._declare(rows, bad_row=bad_row), rows)
-                self.send(dice, lane.batch(size))
-                if not self.run.abandoned.is_set() and (closing := lane.closing()):
-                    self._close(self.run.urls[lane.lane % len(self.run.urls)], *closing)
+            with self._turns[substream.substream]:
+                if rng.random() < 0.02:
+                    rows, bad_row = substream.bad_batch()
+                    self._attempt(rng, self._declare(rows, bad_row=bad_row), rows)
+                self.send(rng, substream.batch(size))
+                if not self.run.abandoned.is_set() and (closing := substream.closing()):
+                    self._close(self.run.urls[substream.substream % len(self.run.urls)], *closing)
             self.run.stopping.wait(max(0.001, due - time.monotonic()))
 
     def keep_time_and_import(self, rows_each):
-        """The last lane moves stream time, and now and then imports a file. It never does both at once."""
+        """The last substream moves stream time, and now and then imports a file. It never does both at once."""
         run, population = self.run, self.run.population
-        dice = random.Random(f"{run.seed}:imports")
+        rng = random.Random(f"{run.seed}:imports")
         began = time.monotonic()
         while not run.stopping.wait(2):
-            self.tick(dice, population.began + int(time.monotonic() - began))
-            if dice.random() < 0.07:
-                calls = [population.call(dice, population.lanes - 1) for _ in range(rows_each)]
-                self.import_file(dice, population.dated(dice, calls, population.window // 4))
+            self.tick(rng, population.began + int(time.monotonic() - began))
+            if rng.random() < 0.07:
+                calls = [population.call(rng, population.substreams - 1) for _ in range(rows_each)]
+                self.import_file(rng, population.dated(rng, calls, population.window // 4))
 
-    def tick(self, dice, now):
+    def tick(self, rng, now):
         """Moves stream time while no other batch is unanswered."""
         with ExitStack() as turns:
             for turn in self._turns:
                 turns.enter_context(turn)
-            self.send(dice, [["clock", now, "insert", 1000, 1001, 1, now]])
+            self.send(rng, [["clock", now, "insert", 1000, 1001, 1, now]])
             self.run.population.stream_time = now
 
-    def send(self, dice, rows):
+    def send(self, rng, rows):
         name = self._declare(rows)
-        while not self._attempt(dice, name, rows, hang_up=dice.random() < 0.02):
+        while not self._attempt(rng, name, rows, hang_up=rng.random() < 0.02):
             if self.run.abandoned.wait(0.05):
                 return
-        if dice.random() < 0.02:
-            self._attempt(dice, name, rows)
+        if rng.random() < 0.02:
+            self._attempt(rng, name, rows)
 
-    def import_file(self, dice, calls):
+    def import_file(self, rng, calls):
         """Imports with `tidewater import`, which is cut short or repeated at random, with and without --bulk."""
         name = next(self._names)
         rows = [["import", f"{name}:{number}", "insert", *call] for number, call in enumerate(calls)]
         self.run.recording.add("batch", name=name, rows=rows, bad_row=None, whole=False)
         file = self.run.recording.folder / "import.csv"
         file.write_text(as_csv(COLUMNS[3:], calls))
-        patience = dice.choice((dice.uniform(0.02, 0.2), 60))
-        while not self._import(dice, name, file, patience) or dice.random() < 0.25:
+        patience = rng.choice((rng.uniform(0.02, 0.2), 60))
+        while not self._import(rng, name, file, patience) or rng.random() < 0.25:
             patience = 60
             if self.run.abandoned.wait(0.05):
                 break
         file.unlink()
 
-    def _import(self, dice, name, file, patience):
+    def _import(self, rng, name, file, patience):
         command = [self.run.binary, "import", file, "--url", ",".join(self.run.urls)]
-        command += ["--bulk"] * (dice.random() < 0.7)
+        command += ["--bulk"] * (rng.random() < 0.7)
         seen = {"start": time.monotonic(), "status": None, "body": None}
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=patience, check=False)
@@ -110,9 +110,9 @@ class Writers:
         self.run.recording.add("batch", name=name, rows=rows, bad_row=bad_row, whole=True)
         return name
 
-    def _attempt(self, dice, name, rows, hang_up=False):
-        body = (as_csv(COLUMNS, rows), "text/csv") if dice.random() < 0.5 else (as_json(rows), "application/json")
-        seen, _ = exchange(dice.choice(self.run.urls), "POST", "/v1/updates", *body, timeout=3, hang_up=hang_up)
+    def _attempt(self, rng, name, rows, hang_up=False):
+        body = (as_csv(COLUMNS, rows), "text/csv") if rng.random() < 0.5 else (as_json(rows), "application/json")
+        seen, _ = exchange(rng.choice(self.run.urls), "POST", "/v1/updates", *body, timeout=3, hang_up=hang_up)
         return self._note(name, seen)
 
     def _note(self, name, seen):

@@ -14,7 +14,7 @@ pub struct Advance {
     /// The Unix time when the history began, rounded down.
     origin: Time,
     /// The most, in microseconds, by which a call's time was ahead of the history's clock when it was sent.
-    lead: i64,
+    offset: i64,
     /// When each writer's latest batch was first sent.
     sent: BTreeMap<usize, Micros>,
     /// From when until when each batch that was refused for want of memory was under way.
@@ -23,12 +23,12 @@ pub struct Advance {
 
 impl Advance {
     pub fn new(origin: Time, stream_time: Time) -> Self {
-        Self { origin, lead: i64::from(stream_time) * SECOND, sent: BTreeMap::new(), refused: BTreeMap::new() }
+        Self { origin, offset: i64::from(stream_time) * SECOND, sent: BTreeMap::new(), refused: BTreeMap::new() }
     }
 
     pub fn sending(&mut self, name: BatchName, at: Micros, latest_call: Time) {
         self.sent.insert(name.writer, at);
-        self.lead = self.lead.max(i64::from(latest_call) * SECOND - at as i64);
+        self.offset = self.offset.max(i64::from(latest_call) * SECOND - at as i64);
     }
 
     pub fn memory_full(&mut self, name: BatchName) {
@@ -43,7 +43,7 @@ impl Advance {
     pub fn time_max(&self, at: Micros) -> Time {
         let begun = self.refused.values().filter(|&&(from, _)| from <= at);
         let Some(last) = begun.map(|&(_, until)| until.min(at) as i64).max() else { return 0 };
-        let (at_real_speed, present) = (self.lead + last, (i64::from(self.origin) + 1) * SECOND + last);
+        let (at_real_speed, present) = (self.offset + last, (i64::from(self.origin) + 1) * SECOND + last);
         (at_real_speed.min(present) / SECOND).try_into().unwrap_or(Time::MAX)
     }
 }

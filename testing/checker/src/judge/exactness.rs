@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use tidewater_model::VertexId;
 use tidewater_reference::{Snapshot, fraud};
 
-use super::ledger::Ledger;
+use super::positions::Positions;
 use super::replay::Replay;
 use crate::history::{Answer, Held, Question, Read, Ring, Scores, Tables};
 use crate::{Check, Verdict};
@@ -13,10 +13,10 @@ use crate::{Check, Verdict};
 type Judgements = Vec<(Check, Result<(), String>)>;
 
 /// Holds all these reads of one cutoff against a single graph. Of the graphs that it may have, the closest is taken.
-pub fn check(replay: &mut Replay, ledger: &mut Ledger, cutoff: u64, reads: &[Read], verdict: &mut Verdict) {
+pub fn check(replay: &mut Replay, positions: &mut Positions, cutoff: u64, reads: &[Read], verdict: &mut Verdict) {
     let mut closest: Option<(usize, Judgements, Vec<_>, _)> = None;
     let seen = reads.iter().map(|read| read.answered).min().unwrap_or(0);
-    for possibility in replay.possibilities(ledger, cutoff, seen) {
+    for possibility in replay.possibilities(positions, cutoff, seen) {
         let truth = Truth::of(&possibility.graph);
         let mut distance = 0;
         let judgements: Judgements = reads.iter().flat_map(|read| truth.judge(read, &mut distance)).collect();
@@ -33,7 +33,7 @@ pub fn check(replay: &mut Replay, ledger: &mut Ledger, cutoff: u64, reads: &[Rea
     }
     // Every batch adds to its writer's tally, so the edges match one choice of batches at most.
     if distance == 0 && reads.iter().any(|read| read.question == Question::Tables) {
-        taken.into_iter().for_each(|(name, is_in)| ledger.learn(name, cutoff, is_in));
+        taken.into_iter().for_each(|(name, is_in)| positions.learn(name, cutoff, is_in));
     }
     judgements.into_iter().for_each(|(check, judgement)| verdict.note(check, judgement));
 }

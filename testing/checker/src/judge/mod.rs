@@ -8,8 +8,8 @@
 mod advance;
 mod alerts;
 mod exactness;
-mod ledger;
 mod monotonic;
+mod positions;
 mod progress;
 mod receipts;
 mod refusals;
@@ -20,8 +20,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::alerts::Alerts;
-use self::ledger::Ledger;
 use self::monotonic::Monotonic;
+use self::positions::Positions;
 use self::progress::Progress;
 use self::replay::Replay;
 use self::tags::Tags;
@@ -35,7 +35,7 @@ const EXPORTS_WAITING_MAX: usize = 4;
 
 /// Give it every event of a history, in order, and then ask for the verdict.
 pub struct Judge {
-    ledger: Ledger,
+    positions: Positions,
     replay: Replay,
     tags: Tags,
     monotonic: Monotonic,
@@ -51,7 +51,7 @@ pub struct Judge {
 impl Default for Judge {
     fn default() -> Self {
         Self {
-            ledger: Ledger::default(),
+            positions: Positions::default(),
             replay: Replay::new(None, 0, 0, &[], &[]),
             tags: Tags::default(),
             monotonic: Monotonic::default(),
@@ -69,18 +69,18 @@ impl Judge {
     pub fn observe(&mut self, event: Event) {
         match event {
             Event::Start { gateways, window, unix_time, cutoff, edges, flagged } => {
-                self.ledger = Ledger::starting_at(cutoff);
+                self.positions = Positions::starting_at(cutoff);
                 self.replay = Replay::new(window, unix_time, cutoff, &edges, &flagged);
                 self.progress = Progress::new(gateways.len());
             }
             Event::Sending { name, at, batch } => {
-                self.ledger.sending(name);
+                self.positions.sending(name);
                 self.progress.sending(name, at, batch.updates.len());
                 self.replay.sending(name, at, batch);
             }
             Event::MemoryFull { name } => self.replay.memory_full(name),
             Event::Sent { name, at, attempts } => {
-                self.verdict.note(Check::Order, self.ledger.sent(name, &attempts));
+                self.verdict.note(Check::Order, self.positions.sent(name, &attempts));
                 attempts.iter().for_each(|attempt| self.verdict.note(Check::Refusals, refusals::check_write(attempt)));
                 self.progress.sent(name, at, &attempts);
                 self.replay.sent(name, at);
@@ -95,7 +95,7 @@ impl Judge {
             Event::End { at } => self.progress.end(at),
         }
         while let Some(&cutoff) = self.exports.front()
-            && (self.ledger.is_settled(cutoff) || self.exports.len() > EXPORTS_WAITING_MAX)
+            && (self.positions.is_settled(cutoff) || self.exports.len() > EXPORTS_WAITING_MAX)
         {
             self.exports.pop_front();
             self.judge_reads_until(cutoff);
@@ -110,7 +110,7 @@ impl Judge {
     /// Judges whatever is left.
     pub fn verdict(mut self) -> Verdict {
         self.judge_reads_until(u64::MAX);
-        self.verdict.note(Check::Progress, self.progress.check(self.ledger.acknowledged()));
+        self.verdict.note(Check::Progress, self.progress.check(self.positions.acknowledged()));
         Verdict { service: self.progress.service(), ..self.verdict }
     }
 
@@ -137,12 +137,12 @@ impl Judge {
         let due: Vec<_> = self.reads.extract_if(..=last, |_, _| true).collect();
         for read in due.iter().flat_map(|(_, reads)| reads) {
             if let (Question::Receipt(name, id), &Ok((tag, Answer::Subscriber(seen)))) = (read.question, &read.answer) {
-                self.verdict.note(Check::Durability, receipts::check(&mut self.ledger, name, id, tag, seen));
+                self.verdict.note(Check::Durability, receipts::check(&mut self.positions, name, id, tag, seen));
             }
         }
         let due = &due[due.partition_point(|(cutoff, _)| *cutoff < self.replay.cutoff())..];
         for (cutoff, reads) in worth_recomputing(due).into_iter().map(|index| &due[index]) {
-            exactness::check(&mut self.replay, &mut self.ledger, *cutoff, reads, &mut self.verdict);
+            exactness::check(&mut self.replay, &mut self.positions, *cutoff, reads, &mut self.verdict);
         }
     }
 }

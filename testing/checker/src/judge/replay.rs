@@ -6,7 +6,7 @@ use tidewater_model::{Batch, Change, Edge, Record, Time, VertexId};
 use tidewater_reference::{Graph, Snapshot};
 
 use super::advance::Advance;
-use super::ledger::{Ledger, Standing};
+use super::positions::{Inclusion, Positions};
 use crate::history::{BatchName, Micros};
 
 /// It only moves forwards, and forgets each batch once it has applied it.
@@ -68,19 +68,23 @@ impl Replay {
     /// just one unless answers were lost or memory was full.
     pub fn possibilities(
         &mut self,
-        ledger: &Ledger,
+        positions: &Positions,
         cutoff: u64,
         seen: Micros,
     ) -> impl Iterator<Item = Possibility> + use<'_> {
         assert!(cutoff >= self.cutoff, "a replay only moves forwards");
         self.cutoff = cutoff;
         let mut due: Vec<_> =
-            self.waiting.extract_if(.., |&name, _| ledger.standing(name, cutoff) == Standing::In).collect();
-        due.sort_by_key(|&(name, _)| ledger.in_from(name));
+            self.waiting.extract_if(.., |&name, _| positions.inclusion(name, cutoff) == Inclusion::In).collect();
+        due.sort_by_key(|&(name, _)| positions.in_from(name));
         due.iter().for_each(|(_, (_, record))| self.graph.apply(record, &[]));
 
-        let doubtful: Vec<_> =
-            self.waiting.keys().copied().filter(|&name| ledger.standing(name, cutoff) == Standing::Doubtful).collect();
+        let doubtful: Vec<_> = self
+            .waiting
+            .keys()
+            .copied()
+            .filter(|&name| positions.inclusion(name, cutoff) == Inclusion::Doubtful)
+            .collect();
         let earliest = self.graph.stream_time();
         let times = earliest..=self.window.map_or(0, |_| self.advance.time_max(seen)).max(earliest);
 

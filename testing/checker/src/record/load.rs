@@ -5,10 +5,11 @@
 //!
 //! - *owned*: one writer does anything to it;
 //! - *shared*: all writers insert it at once, and only the window removes it;
-//! - *relayed*: any writer does anything to it, but only while that writer holds the baton.
+//! - *relayed*: any writer does anything to it, but only while that writer holds the lock on them.
 //!
-//! The window cannot tell two orders apart, since whether a call counts depends only on its own time and on stream time.
-//! A batch opens with a tally at its [`Clock`] time, which is therefore in the window when the batch is first applied.
+//! The window cannot tell two orders apart, since whether a call counts depends only on its own time and on stream
+//! time. A batch opens with a tally at its [`Clock`] time, which is therefore in the window when the batch is first
+//! applied.
 //!
 //! [`Clock`]: super::clock::Clock
 
@@ -36,10 +37,10 @@ pub struct Load {
 
 /// What a batch is allowed to do.
 #[derive(Clone, Copy)]
-pub struct Turn {
+pub struct BatchScope {
     pub name: BatchName,
     pub time: Time,
-    pub has_baton: bool,
+    pub has_relay_lock: bool,
 }
 
 enum Right {
@@ -50,17 +51,17 @@ enum Right {
 
 impl Load {
     /// A batch's changes: its writer's tally, its receipt, and `count` more.
-    pub fn changes(&self, turn: Turn, count: usize, rng: &mut Rng) -> Vec<Change> {
-        let BatchName { writer, index } = turn.name;
+    pub fn changes(&self, scope: BatchScope, count: usize, rng: &mut Rng) -> Vec<Change> {
+        let BatchName { writer, index } = scope.name;
         // The tally's ends change with time, so vertices keep coming and going.
-        let tally = |end: u64| self.id(1 << 62 | (writer as u64) << 40 | u64::from(turn.time) << 1 | end);
+        let tally = |end: u64| self.id(1 << 62 | (writer as u64) << 40 | u64::from(scope.time) << 1 | end);
         let mut changes = vec![
-            Change::Insert(Edge { src: tally(0), dst: tally(1), weight: 1, time: turn.time }),
-            Change::Flag(self.receipt(turn.name)),
+            Change::Insert(Edge { src: tally(0), dst: tally(1), weight: 1, time: scope.time }),
+            Change::Flag(self.receipt(scope.name)),
         ];
         let lapsed = index.checked_sub(RECEIPT_BATCHES);
         changes.extend(lapsed.map(|index| Change::Unflag(self.receipt(BatchName { writer, index }))));
-        changes.extend(std::iter::repeat_with(|| self.draw(turn, rng)).flatten().take(count));
+        changes.extend(std::iter::repeat_with(|| self.draw(scope, rng)).flatten().take(count));
         changes
     }
 
@@ -74,21 +75,21 @@ impl Load {
     }
 
     /// A change, unless the one drawn is not this batch's to make.
-    fn draw(&self, turn: Turn, rng: &mut Rng) -> Option<Change> {
+    fn draw(&self, scope: BatchScope, rng: &mut Rng) -> Option<Change> {
         let caller = rng.u64(..self.subscribers);
         let src = self.id(caller);
         if rng.u8(..100) == 0 {
             let change = if rng.u8(..12) == 0 { Change::Flag(src) } else { Change::Unflag(src) };
-            return matches!(self.right(turn, scramble(src)), Right::Anything).then_some(change);
+            return matches!(self.right(scope, scramble(src)), Right::Anything).then_some(change);
         }
         let is_expiry = rng.u8(..100) < 35;
-        let era = (u64::from(turn.time) + scramble(caller) % ERA_SECONDS) / ERA_SECONDS;
+        let era = (u64::from(scope.time) + scramble(caller) % ERA_SECONDS) / ERA_SECONDS;
         let side = if is_expiry { rng.u64(..2) } else { era % 2 };
         let dst = self.id(self.contact(caller, side, rng.u64(..CONTACTS)));
         let key = scramble(scramble(src) ^ dst);
-        let time = turn.time;
+        let time = scope.time;
         let weight = if rng.u16(..5000) == 0 { u32::MAX - 1 } else { rng.u32(1..=3) };
-        match self.right(turn, key) {
+        match self.right(scope, key) {
             Right::Anything if is_expiry => Some(Change::Expire { src, dst }),
             Right::Anything if rng.u8(..20) == 0 => {
                 let late = rng.u32(..=2 * self.window.unwrap_or(0).min(1 << 20));
@@ -99,16 +100,16 @@ impl Load {
         }
     }
 
-    fn right(&self, turn: Turn, key: u64) -> Right {
+    fn right(&self, scope: BatchScope, key: u64) -> Right {
         match key % 16 {
             0 => Right::Insert,
-            1 | 2 if turn.has_baton => Right::Anything,
-            3.. if (key >> 8) as usize % self.writers == turn.name.writer => Right::Anything,
+            1 | 2 if scope.has_relay_lock => Right::Anything,
+            3.. if (key >> 8) as usize % self.writers == scope.name.writer => Right::Anything,
             _ => Right::Nothing,
         }
     }
 
-    /// The first contact is a hub or a busy number, the second a stranger, and the rest are in the caller's circle,
+    /// The first contact is a hub or a busy number, the second anyone at all, and the rest are in the caller's circle,
     /// where they may be the caller. A fifth of the subscribers have two circles, one for each `side`.
     fn contact(&self, caller: u64, side: u64, which: u64) -> u64 {
         let dice = scramble(caller * CONTACTS + which);

@@ -101,10 +101,10 @@ impl Recorder {
         let writers = (0..shared.plan.writers)
             .map(|number| spawn(&shared, move |shared, rng| writer::write(shared, number, rng)))
             .collect();
-        let roaming = [readers::hop, readers::read_own_writes, readers::investigate, readers::follow, readers::export];
+        let hopping = [readers::hop, readers::read_own_writes, readers::investigate, readers::follow, readers::export];
         let readers = (0..shared.gateways.len())
             .map(|gateway| spawn(&shared, move |shared, rng| readers::stay(shared, gateway, rng)))
-            .chain(roaming.map(|reader| spawn(&shared, reader)))
+            .chain(hopping.map(|reader| spawn(&shared, reader)))
             .collect();
         let judging = shared.clone();
         let judge = thread::spawn(move || judge(&judging, &history, transcript));
@@ -165,7 +165,7 @@ fn spawn(shared: &Arc<Shared>, client: impl FnOnce(&Shared, Rng) + Send + 'stati
 fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
     let ask = |gateway: &Gateway| -> Result<Event, Failure> {
         // A call to oneself changes nothing, but its position comes after all that was acknowledged before.
-        let cutoff = gateway.write("source,seq,op,src,dst,weight,time\naudit,0,insert,0,0,1,1\n")?;
+        let cutoff = gateway.write("source,seq,op,src,dst,weight,time\nchecker,0,insert,0,0,1,1\n")?;
         let (Tag { cutoff, .. }, edges, flagged) = gateway.graph(Tag { superstep: 0, cutoff })?;
         let window = gateway.window()?;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;

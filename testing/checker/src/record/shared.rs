@@ -12,7 +12,7 @@ use super::Plan;
 use super::clock::Clock;
 use super::http::Gateway;
 use super::load::Load;
-use super::writer::Echoes;
+use super::writer::SentUpdates;
 use crate::Judge;
 use crate::history::{Answer, Attempt, BatchName, Event, Failure, Micros, Question, Read, Tag};
 
@@ -52,8 +52,8 @@ pub struct Shared {
     /// One for each writer.
     pub sources: Vec<Source>,
     pub clock: Mutex<Clock>,
-    pub baton: Mutex<()>,
-    pub echoes: Mutex<Echoes>,
+    pub relay_lock: Mutex<()>,
+    pub sent_updates: Mutex<SentUpdates>,
     /// The batch that was acknowledged last, and its position.
     pub latest: Mutex<(BatchName, u64)>,
     pub progress: Mutex<Progress>,
@@ -68,13 +68,13 @@ pub struct Shared {
 impl Shared {
     pub fn new(plan: Plan, gateways: Vec<Gateway>, window: Option<u32>, now: Time, events: Sender<Event>) -> Self {
         let run = fastrand::u64(..);
-        let source = |writer| Source::new(format!("audit:{run:x}:{writer}")).expect("a valid name");
+        let source = |writer| Source::new(format!("checker:{run:x}:{writer}")).expect("a valid name");
         Self {
             load: Load { run, subscribers: plan.subscribers, writers: plan.writers, window },
             sources: (0..plan.writers).map(source).collect(),
             clock: Mutex::new(Clock::new(now, plan.writers)),
-            baton: Mutex::default(),
-            echoes: Mutex::default(),
+            relay_lock: Mutex::default(),
+            sent_updates: Mutex::default(),
             latest: Mutex::default(),
             progress: Mutex::new(Progress {
                 written: vec![0; plan.writers],

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use tidewater_model::{Batch, Change, Update};
 
-use super::load::Turn;
+use super::load::BatchScope;
 use super::{Shared, http};
 use crate::history::{Attempt, BatchName, Event};
 
@@ -27,14 +27,14 @@ const DESCENDING_GAPS_MAX: u64 = 50_000;
 
 /// Acknowledged updates, for any writer to send again.
 #[derive(Default)]
-pub struct Echoes {
+pub struct SentUpdates {
     /// An even sample of the whole run.
     old: Vec<Update>,
     offered: usize,
     latest: Vec<Update>,
 }
 
-impl Echoes {
+impl SentUpdates {
     fn remember(&mut self, updates: &[Update], rng: &mut Rng) {
         self.latest = updates.iter().copied().take(100).collect();
         self.offered += 1;
@@ -69,17 +69,17 @@ pub fn write(shared: &Shared, writer: usize, rng: Rng) {
         let count = ((started.elapsed().as_secs_f64() * rate) as usize - made).min(BATCH_CHANGES_MAX);
         made += count;
 
-        let (name, baton) = (BatchName { writer, index }, shared.baton.try_lock());
-        let turn = Turn { name, time: shared.clock.lock().next(writer), has_baton: baton.is_some() };
-        let batch = this.compose(turn, count);
+        let (name, relay_lock) = (BatchName { writer, index }, shared.relay_lock.try_lock());
+        let scope = BatchScope { name, time: shared.clock.lock().next(writer), has_relay_lock: relay_lock.is_some() };
+        let batch = this.compose(scope, count);
         shared.record(Event::Sending { name, at: shared.now(), batch: batch.clone() });
         let attempts = this.deliver(name, &batch);
         let position = attempts.iter().filter_map(|attempt| attempt.position.as_ref().ok().copied()).min();
         shared.record(Event::Sent { name, at: shared.now(), attempts });
-        drop(baton);
+        drop(relay_lock);
 
         if let Some(position) = position {
-            shared.echoes.lock().remember(&batch.updates, &mut this.rng);
+            shared.sent_updates.lock().remember(&batch.updates, &mut this.rng);
             shared.acknowledged(name, position);
             this.close_gaps(writer as u16);
         }
@@ -88,10 +88,10 @@ pub fn write(shared: &Shared, writer: usize, rng: Rng) {
 }
 
 impl Writer<'_> {
-    fn compose(&mut self, turn: Turn, count: usize) -> Batch {
-        let source = turn.name.writer as u16;
+    fn compose(&mut self, scope: BatchScope, count: usize) -> Batch {
+        let source = scope.name.writer as u16;
         let mut updates = Vec::new();
-        for change in self.shared.load.changes(turn, count, &mut self.rng) {
+        for change in self.shared.load.changes(scope, count, &mut self.rng) {
             let gaps = if source == DESCENDING { self.numbered.min(DESCENDING_GAPS_MAX) } else { self.numbered };
             let shuffled = (self.numbered + gaps) ^ 0x2B5;
             self.numbered += 1;
@@ -101,7 +101,8 @@ impl Writer<'_> {
                 change,
             });
             if self.rng.u8(..30) == 0 {
-                let repeat = if self.rng.u8(..4) == 0 { None } else { self.shared.echoes.lock().draw(&mut self.rng) };
+                let repeat =
+                    if self.rng.u8(..4) == 0 { None } else { self.shared.sent_updates.lock().draw(&mut self.rng) };
                 let mut repeat = repeat.unwrap_or_else(|| updates[self.rng.usize(..updates.len())]);
                 if self.rng.bool() {
                     repeat.change = Change::Flag(self.rng.u64(..));

@@ -11,7 +11,7 @@ use crate::load::Load;
 
 /// In virtual time, so it bounds the engine's own timeouts and nothing else.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
-/// Longer than two of the janitor's sweeps.
+/// Longer than two garbage collections.
 const QUIET: Duration = Duration::from_secs(11);
 /// Workers come back one by one, and late reports of old trouble may still end an epoch or two.
 const EPOCHS_AFTER_HEALING_MAX: u64 = 6;

@@ -24,7 +24,7 @@ const EXCUSES: [(&str, &str); 14] = [
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("a later epoch has been claimed", "epochs given up: superseded"),
-    ("this leader cannot reach the logs", "leads that made way"),
+    ("this leader cannot reach the logs", "leaders that made way"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
     ("is now the better way to recover", "replays given up for a checkpoint"),
@@ -88,24 +88,24 @@ pub(crate) fn present(cluster: &Cluster) -> Verdict {
     let truth = cluster.world.unix_time().as_secs();
     for time in GATEWAYS.into_iter().filter_map(|gateway| cluster.node(gateway).reader?.agreed_time()) {
         require!("present", (truth - 2..=truth).contains(&time.into()), "it is {truth}, and a gateway says {time}");
-        cluster.world.witness.count("presents checked", 1_u64);
+        cluster.world.observer.count("presents checked", 1_u64);
     }
     Ok(())
 }
 
 /// Checks that the nodes complained only of what was done to them.
 pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
-    let witness = &cluster.world.witness;
-    let is_store_damaged = witness.coverage.lock().contains_key(DAMAGED_CHECKPOINTS);
-    let had_private_store = witness.coverage.lock().contains_key(PRIVATE_STORE);
-    for warning in witness.warnings.lock().iter() {
+    let observer = &cluster.world.observer;
+    let is_store_damaged = observer.coverage.lock().contains_key(DAMAGED_CHECKPOINTS);
+    let had_private_store = observer.coverage.lock().contains_key(PRIVATE_STORE);
+    for warning in observer.warnings.lock().iter() {
         let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
         let is_unexplained_fallback =
             warning.contains("falling back") && !is_store_damaged && !warning.contains("the store is unavailable");
         let is_false_alarm = warning.contains(FOREIGN_STORE) && !is_store_damaged && !had_private_store;
         require!("consistent", !is_false_alarm, "{warning}");
         require!("consistent", excuse.is_some() && !is_unexplained_fallback, "{warning}");
-        excuse.inspect(|(_, what)| witness.count(what, 1_u64));
+        excuse.inspect(|(_, what)| observer.count(what, 1_u64));
     }
     Ok(())
 }

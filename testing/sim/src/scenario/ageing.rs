@@ -17,14 +17,14 @@ use crate::faults::{Disk, Fault};
 use crate::history::Seen;
 use crate::setup::Setup;
 use crate::stream::{Shape, Write};
-use crate::world::{Shelves, World};
+use crate::world::{Bucket, World};
 
 const DAY: Time = 86_400;
 const MONTH_DAYS: u32 = 31;
 const MONTHS: u32 = 12;
 const BATCHES_PER_DAY: u32 = 6;
 const BATCH_CALLS: usize = 30;
-/// The virtual time between batches. A month then has about twenty of the janitor's sweeps.
+/// The virtual time between batches. A month then has about twenty garbage collections.
 const PAUSE: Duration = Duration::from_millis(500);
 const SOURCES: usize = 6;
 const SUBSCRIBERS: u64 = 400;
@@ -35,7 +35,7 @@ const BUSY_DAY: u32 = MONTHS * MONTH_DAYS;
 const BUSY_DAY_CALLS: u64 = 2000;
 /// Of the memory which that took, this much may stay once its calls have gone: a few bitmaps and lists of pages.
 const KEPT_PERCENT_MAX: u64 = 3;
-/// A new epoch starts every worker afresh, which would hide a leak. So the year's last epoch lasts eight months.
+/// A new epoch starts every worker from nothing, which would hide a leak. So the year's last epoch lasts eight months.
 const MONTHS_WITH_RECOVERIES: Range<u32> = 2..4;
 /// Nodes remember their last few epochs, so the second month must have had as many before it.
 const FIRST_DAYS_WITH_RECOVERIES: u32 = 16;
@@ -57,12 +57,12 @@ type Sizes = [(&'static str, u64, u64); 7];
 /// Which of them is the nodes' memory.
 const MEMORY: usize = 1;
 /// By how much each one's [`floor`] may differ by chance, in its own unit. The counts of objects and of updates have no
-/// steady floor, since they depend on where a sweep falls between two checkpoints, so only their means are judged.
+/// steady floor, since they depend on where a collection falls between two checkpoints, so only their means are judged.
 const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(1 << 10), None, Some(100), None, Some(0)];
 
 pub(crate) async fn run(world: &Arc<World>, ageing: Ageing) -> Verdict {
     let cluster = Cluster::start(world, setup());
-    let (mut traffic, mut months) = (Traffic::new(world.dice(), ageing.closes_gaps), Vec::new());
+    let (mut traffic, mut months) = (Traffic::new(world.rng(), ageing.closes_gaps), Vec::new());
     let mut floors = Vec::new();
     for month in 0..MONTHS {
         let sizes = mean(&live_a_month(&cluster, ageing, &mut traffic, month).await?);
@@ -73,7 +73,7 @@ pub(crate) async fn run(world: &Arc<World>, ageing: Ageing) -> Verdict {
             floors.push(floor(&cluster, ageing, &mut traffic, month).await?);
         }
     }
-    world.witness.count("epochs", cluster.control().epoch_number());
+    world.observer.count("epochs", cluster.control().epoch_number());
     tracing::info!("the floors of the second month and the last: {floors:?}");
     for (((what, second, _), (_, last, _)), noise) in floors[0].into_iter().zip(floors[1]).zip(FLOOR_NOISE) {
         let is_no_larger = noise.is_none_or(|noise| last <= second + noise);
@@ -107,8 +107,8 @@ async fn live_a_month(
             for record in traffic.next(day, part) {
                 cluster.write(&GATEWAYS, &Write { record, object: None }).await;
             }
-            // Unevenly, or batches would beat against the janitor's sweeps, and some months be luckier than others.
-            cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.dice.f64())).await;
+            // Unevenly, or batches would beat against the garbage collections, and some months be luckier than others.
+            cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.rng.f64())).await;
             samples.push(measure(cluster, ageing, day.is_multiple_of(7) && part == 0).await?);
         }
     }
@@ -124,7 +124,7 @@ async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, mo
     let (record, mut samples) = (traffic.pass_the_window(month), Vec::new());
     for _ in 0..QUIET_BATCHES {
         cluster.write(&GATEWAYS, &Write { record: record.clone(), object: None }).await;
-        cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.dice.f64())).await;
+        cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.rng.f64())).await;
         samples.push(measure(cluster, ageing, false).await?);
     }
     let least = |index: usize| samples.iter().map(|sizes| sizes[index]).min().expect("there are samples");
@@ -174,10 +174,10 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
         let exporting = async { while cluster.read(GATEWAYS[0], Question::Export, wanted).await.is_err() {} };
         require!("progress", world.within(PATIENCE, exporting).await.is_some(), "there is no export");
         if let Some(Seen::Export(export)) = cluster.history.reads.lock().last().map(|read| &read.answer.value) {
-            world.witness.count("edges checked", export.edges.len() as u64);
+            world.observer.count("edges checked", export.edges.len() as u64);
         }
     }
-    let bytes = |shelves: &Shelves| shelves.objects.lock().values().map(|object| object.len() as u64).sum::<u64>();
+    let bytes = |bucket: &Bucket| bucket.objects.lock().values().map(|object| object.len() as u64).sum::<u64>();
     let disks = cluster.workers().into_iter().map(|worker| bytes(&cluster.node(worker).disk));
     Ok([
         ("the gaps in ids", gaps.unwrap_or(0), 0),
@@ -199,8 +199,8 @@ fn mean(samples: &[Sizes]) -> Sizes {
 
 struct Traffic {
     /// Each month starts from a copy of this.
-    first_dice: Rng,
-    dice: Rng,
+    first_rng: Rng,
+    rng: Rng,
     closes_gaps: bool,
     next_seqs: [u64; SOURCES],
     /// The time of day 0, which moves on by each silence.
@@ -210,10 +210,10 @@ struct Traffic {
 }
 
 impl Traffic {
-    fn new(dice: Rng, closes_gaps: bool) -> Self {
+    fn new(rng: Rng, closes_gaps: bool) -> Self {
         Self {
-            first_dice: dice.clone(),
-            dice,
+            first_rng: rng.clone(),
+            rng,
             closes_gaps,
             next_seqs: [0; SOURCES],
             origin: 1_700_000_000,
@@ -222,7 +222,7 @@ impl Traffic {
     }
 
     fn begin_month(&mut self) {
-        self.dice = self.first_dice.clone();
+        self.rng = self.first_rng.clone();
     }
 
     /// One call, after a silence at the end of this month that is longer than the window.
@@ -237,42 +237,42 @@ impl Traffic {
     /// One source's batch, and what follows it.
     fn next(&mut self, day: u32, part: u32) -> Vec<Record> {
         // Half of the sources are silent at any time, each for longer than the window.
-        let number = ((day % MONTH_DAYS) as usize / 5 + self.dice.usize(..SOURCES / 2)) % SOURCES;
+        let number = ((day % MONTH_DAYS) as usize / 5 + self.rng.usize(..SOURCES / 2)) % SOURCES;
         let source = Source::new(format!("switch-{number}")).expect("it is a valid name");
         let (oldest, time) = (u64::from(day) * TURNOVER, self.origin + day * DAY + part * DAY / BATCHES_PER_DAY);
         let mut changes = Vec::from_iter((0..BATCH_CALLS).map(|_| Change::Insert(self.call(oldest, time))));
         if day == BUSY_DAY {
-            let strangers = (1 << 32) + u64::from(part) * 2 * BUSY_DAY_CALLS;
+            let first_new = (1 << 32) + u64::from(part) * 2 * BUSY_DAY_CALLS;
             let call =
-                |number| Edge { src: id(strangers + 2 * number), dst: id(strangers + 2 * number + 1), weight: 1, time };
+                |number| Edge { src: id(first_new + 2 * number), dst: id(first_new + 2 * number + 1), weight: 1, time };
             changes.extend((0..BUSY_DAY_CALLS).map(call).map(Change::Insert));
         }
         changes.extend([Change::Flag(id(oldest + 6 * TURNOVER)), Change::Unflag(id(oldest.wrapping_sub(TURNOVER)))]);
 
-        let (dice, seq) = (&mut self.dice, &mut self.next_seqs[number]);
+        let (rng, seq) = (&mut self.rng, &mut self.next_seqs[number]);
         let update = |change| {
-            let dead_letters = u64::from(dice.u8(..20) == 0);
+            let dead_letters = u64::from(rng.u8(..20) == 0);
             *seq += dead_letters + 1;
             Update { source: 0, seq: *seq - 1, change }
         };
         let updates = changes.into_iter().map(update).collect();
         let batch = Record::Batch(Batch { sources: vec![source.clone()], updates });
         let repeat = (part == 0).then(|| self.first_batch.get_or_insert_with(|| batch.clone()).clone());
-        let closes = self.closes_gaps && self.dice.u8(..3) == 0;
+        let closes = self.closes_gaps && self.rng.u8(..3) == 0;
         let closing = closes.then(|| Record::Source(SourceChange::Close { source, below: self.next_seqs[number] }));
         [batch].into_iter().chain(repeat).chain(closing).collect()
     }
 
     /// Most calls are within circles of four, and so are repeated. A few are late, some by more than the window.
     fn call(&mut self, oldest: u64, time: Time) -> Edge {
-        let caller = oldest + self.dice.u64(..SUBSCRIBERS);
-        let callee = match self.dice.u8(..10) {
-            0 => oldest + self.dice.u64(..SUBSCRIBERS),
+        let caller = oldest + self.rng.u64(..SUBSCRIBERS);
+        let callee = match self.rng.u8(..10) {
+            0 => oldest + self.rng.u64(..SUBSCRIBERS),
             // A service that is called all year.
             1 => u64::MAX,
-            _ => caller ^ self.dice.u64(1..4),
+            _ => caller ^ self.rng.u64(1..4),
         };
-        let lateness = if self.dice.u8(..20) == 0 { self.dice.u32(..10 * DAY) } else { 0 };
+        let lateness = if self.rng.u8(..20) == 0 { self.rng.u32(..10 * DAY) } else { 0 };
         Edge { src: id(caller), dst: id(callee), weight: 1, time: time - lateness }
     }
 }

@@ -25,7 +25,7 @@ const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
 pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let Load { cluster, stream } = load;
     let (world, setup) = (&cluster.world, cluster.setup.lock().clone());
-    let mut dice = world.dice();
+    let mut rng = world.rng();
     require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
 
     let mut position = world.control.end();
@@ -34,10 +34,10 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
         drain(cluster, &mut position).await?;
     }
     for _ in 0..SUPERSTEPS {
-        let subscriber = Question::Vertex(Stream::subscriber(setup.shape, &mut dice));
-        let export = if dice.u8(..40) == 0 { Question::ExportFullRun } else { Question::Export };
-        let writes = (0..pick(&mut dice, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
-        let questions = vec![export, subscriber, Question::Ranking(pick(&mut dice, [1, usize::MAX]))];
+        let subscriber = Question::Vertex(Stream::subscriber(setup.shape, &mut rng));
+        let export = if rng.u8(..40) == 0 { Question::ExportFullRun } else { Question::Export };
+        let writes = (0..pick(&mut rng, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
+        let questions = vec![export, subscriber, Question::Ranking(pick(&mut rng, [1, usize::MAX]))];
         step(cluster, &mut position, writes, questions).await?;
     }
     drain(cluster, &mut position).await?;

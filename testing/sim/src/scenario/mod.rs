@@ -2,8 +2,8 @@
 
 pub(crate) mod ageing;
 mod calm;
-mod drills;
 pub(crate) mod fuzz;
+mod scripted;
 mod storm;
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::drills::{health, nodes, programs, readers, sickness, storage, time};
+use self::scripted::{health, nodes, programs, readers, sickness, storage, time};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -34,7 +34,7 @@ pub enum Scenario {
     /// Reads go on through the loss of one machine, and supersteps resume without it
     LostMachine,
     /// A worker that its peers cannot reach is left out, and nobody else is
-    EstrangedWorker,
+    UnreachableWorker,
     /// A leader that cannot reach the logs is left out, unless nobody can
     StrandedLeader,
     /// A worker or a machine that is slow, or cut off from the store, is replaced once, and is back when it is well
@@ -93,14 +93,14 @@ pub enum Scenario {
 
 impl Scenario {
     pub(crate) async fn play(self, world: &Arc<World>) -> Verdict {
-        let cluster = Cluster::start(world, self.setup(&mut world.dice()));
+        let cluster = Cluster::start(world, self.setup(&mut world.rng()));
         let load = &Load::new(&cluster);
         let outcome = match self {
             Self::Calm => calm::run(load, Vec::new()).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
             Self::Storm => storm::run(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
-            Self::EstrangedWorker => nodes::estranged_worker(load).await,
+            Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
             Self::SickWorker => sickness::sick_worker(load).await,
             Self::SickNewcomer => sickness::sick_newcomer(load).await,
@@ -135,29 +135,29 @@ impl Scenario {
     }
 
     /// Runs with faults last a minute or more, so they keep to smaller clusters and graphs.
-    fn setup(self, dice: &mut Rng) -> Setup {
+    fn setup(self, rng: &mut Rng) -> Setup {
         let workers = match self {
-            Self::Calm if dice.u8(..8) == 0 => dice.usize(9..=30),
-            Self::Calm => dice.usize(1..=8),
-            Self::Storm => pick(dice, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
-            Self::WrongClock | Self::FullWindow => pick(dice, [1, 1, 2, 3, 12]),
-            Self::SickWorker | Self::NobodySick => dice.usize(4..=7),
-            _ => dice.usize(2..=6),
+            Self::Calm if rng.u8(..8) == 0 => rng.usize(9..=30),
+            Self::Calm => rng.usize(1..=8),
+            Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
+            Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
+            Self::SickWorker | Self::NobodySick => rng.usize(4..=7),
+            _ => rng.usize(2..=6),
         };
         if self == Self::Hubs {
-            let mut setup = Setup::draw(dice, workers, Shape::Hubs);
+            let mut setup = Setup::draw(rng, workers, Shape::Hubs);
             (setup.settings.programs, setup.settings.window) = (vec![Poll::NAME.into()], None);
             return setup;
         }
-        let shape = match dice.u8(..if self == Self::Calm { 6 } else { 60 }) {
+        let shape = match rng.u8(..if self == Self::Calm { 6 } else { 60 }) {
             0 => Shape::Hubs,
             1 | 2 => Shape::Busy,
-            _ => Shape::Circles(pick(dice, [4, 24, 24, 100])),
+            _ => Shape::Circles(pick(rng, [4, 24, 24, 100])),
         };
-        let mut setup = Setup::draw(dice, workers, shape);
+        let mut setup = Setup::draw(rng, workers, shape);
         let settings = &mut setup.settings;
         match self {
-            Self::WrongClock | Self::FullWindow => settings.window = Some(pick(dice, [5, 30, 200])),
+            Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
@@ -168,17 +168,17 @@ impl Scenario {
 }
 
 fn count_work(cluster: &Cluster) {
-    let (witness, control, mut moves) = (&cluster.world.witness, cluster.control(), BTreeMap::new());
-    witness.count("epochs", control.epoch_number());
-    witness.count("supersteps", control.declared.superstep);
-    witness.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
+    let (observer, control, mut moves) = (&cluster.world.observer, cluster.control(), BTreeMap::new());
+    observer.count("epochs", control.epoch_number());
+    observer.count("supersteps", control.declared.superstep);
+    observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {
-        witness.count("reads checked", 1_u64);
+        observer.count("reads checked", 1_u64);
         if let Seen::Export(export) = &read.answer.value {
-            witness.count("exports checked", 1_u64);
+            observer.count("exports checked", 1_u64);
             let most = moves.entry(read.answer.layout.epoch.number).or_default();
             *most = export.summary.moves.max(*most);
         }
     }
-    witness.count("moves", moves.values().sum::<u64>());
+    observer.count("moves", moves.values().sum::<u64>());
 }

@@ -21,21 +21,21 @@ pub(super) async fn run(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     // Faults in one series follow each other closely enough to hit the recovery from the last; series overlap.
     let series = async |length: usize| {
-        let mut dice = world.dice();
+        let mut rng = world.rng();
         for _ in 0..length {
             world.sleep_between(GAPS.0, GAPS.1).await;
             // Supersteps take a small share of the time, so a fault that did not wait for one would seldom hit one.
-            let most = 1 << dice.u32(..9);
-            if dice.u8(..3) == 0 && world.within(AIM_LIMIT, cluster.next_epoch()).await.is_some() {
-                world.witness.count("faults aimed at a recovery", 1_u64);
+            let most = 1 << rng.u32(..9);
+            if rng.u8(..3) == 0 && world.within(AIM_LIMIT, cluster.next_epoch()).await.is_some() {
+                world.observer.count("faults aimed at a recovery", 1_u64);
             }
-            world.within(AIM_LIMIT, world.activity(dice.usize(..=most))).await;
-            Fault::draw(cluster, &mut dice).during(cluster, world.sleep_between(LENGTHS.0, LENGTHS.1)).await;
+            world.within(AIM_LIMIT, world.activity(rng.usize(..=most))).await;
+            Fault::draw(cluster, &mut rng).during(cluster, world.sleep_between(LENGTHS.0, LENGTHS.1)).await;
         }
     };
-    let mut dice = world.dice();
-    let faults = join_all((0..dice.usize(1..=3)).map(|_| series(dice.usize(2..=5))));
-    let is_greedy = dice.u8(..4) == 0;
+    let mut rng = world.rng();
+    let faults = join_all((0..rng.usize(1..=3)).map(|_| series(rng.usize(2..=5))));
+    let is_greedy = rng.u8(..4) == 0;
     let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
     let faults = async { drop(select(pin!(faults), pin!(greed)).await) }.map(Ok);
     load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
@@ -44,12 +44,12 @@ pub(super) async fn run(load: &Load) -> Verdict {
 
 /// One node's clock jumps about throughout, and no gateway is ever misled. The storm's end leaves it as it then is.
 async fn keep_one_clock_wrong(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
-    let node = any(&cluster.nodes_where(|_| true), &mut dice);
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    let node = any(&cluster.nodes_where(|_| true), &mut rng);
     loop {
-        let seconds = pick(&mut dice, [0, 10, 3500, 1 << 25]) * pick(&mut dice, [1, -1]);
+        let seconds = pick(&mut rng, [0, 10, 3500, 1 << 25]) * pick(&mut rng, [1, -1]);
         let watching = async {
-            for _ in 0..dice.usize(1..40) {
+            for _ in 0..rng.usize(1..40) {
                 world.sleep(Duration::from_millis(500)).await;
                 present(cluster)?;
             }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Entry, Log, LogError, LogReader};
 use tidewater_model::Position;
 
-use super::witness::copy_for_record;
+use super::observer::copy_for_record;
 use super::{Parties, World};
 
 /// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
@@ -26,7 +26,7 @@ pub(crate) struct Logged {
 }
 
 /// The log itself. Trimming only hides records, so that the checks can still read them.
-pub(crate) struct Ledger {
+pub(crate) struct SimLog {
     party: Parties,
     records: Mutex<Vec<Logged>>,
     trimmed_before: Mutex<Position>,
@@ -34,7 +34,7 @@ pub(crate) struct Ledger {
     grown: Event,
 }
 
-impl Ledger {
+impl SimLog {
     pub(super) fn new(party: Parties) -> Self {
         let (records, trimmed_before, trimmed_at, grown) = Default::default();
         Self { party, records, trimmed_before, trimmed_at, grown }
@@ -87,27 +87,27 @@ impl Ledger {
 pub(super) struct LogClient {
     pub world: Arc<World>,
     pub party: Parties,
-    pub ledger: Arc<Ledger>,
+    pub log: Arc<SimLog>,
 }
 
 impl LogClient {
     async fn request<T: Send + 'static>(
         &self,
-        act: impl FnOnce(&Ledger, &World) -> T + Send + 'static,
+        act: impl FnOnce(&SimLog, &World) -> T + Send + 'static,
     ) -> Result<T, LogError> {
-        let ledger = Arc::clone(&self.ledger);
-        let outcome = self.world.request((self.party, ledger.party), move |world| act(&ledger, world)).await;
+        let log = Arc::clone(&self.log);
+        let outcome = self.world.request((self.party, log.party), move |world| act(&log, world)).await;
         outcome.ok_or_else(|| LogError::Unavailable("no answer".into()))
     }
 
     /// A real client's own retry, which outlives the failure that it reported.
     fn retry_late(&self, payload: Bytes) {
-        let Self { world, party, ledger } = self.clone();
+        let Self { world, party, log } = self.clone();
         self.world.spawn(async move {
             world.sleep_between(LATE_RETRY_DELAYS.0, LATE_RETRY_DELAYS.1).await;
-            if world.travel(party, ledger.party).await {
-                world.witness.count("failed appends that landed later", 1_u64);
-                ledger.push(&world, &payload);
+            if world.travel(party, log.party).await {
+                world.observer.count("failed appends that landed later", 1_u64);
+                log.push(&world, &payload);
             }
         });
     }
@@ -117,16 +117,16 @@ impl LogClient {
 impl Log for LogClient {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         let copy = payload.clone();
-        let outcome = self.request(move |ledger, world| ledger.push(world, &copy)).await;
-        if outcome.is_err() && self.world.dice().u8(..3) == 0 {
+        let outcome = self.request(move |log, world| log.push(world, &copy)).await;
+        if outcome.is_err() && self.world.rng().u8(..3) == 0 {
             self.retry_late(payload);
         }
         outcome
     }
 
     async fn end(&self) -> Result<Position, LogError> {
-        let mut dice = self.world.dice();
-        self.request(move |ledger, _| if dice.u8(..3) == 0 { dice.u64(..=ledger.end()) } else { ledger.end() }).await
+        let mut rng = self.world.rng();
+        self.request(move |log, _| if rng.u8(..3) == 0 { rng.u64(..=log.end()) } else { log.end() }).await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
@@ -134,11 +134,11 @@ impl Log for LogClient {
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
-        let trim = move |ledger: &Ledger, world: &World| {
-            let mut trimmed_before = ledger.trimmed_before.lock();
-            world.witness.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
+        let trim = move |log: &SimLog, world: &World| {
+            let mut trimmed_before = log.trimmed_before.lock();
+            world.observer.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
             if position > *trimmed_before {
-                (*trimmed_before, *ledger.trimmed_at.lock()) = (position, world.now());
+                (*trimmed_before, *log.trimmed_at.lock()) = (position, world.now());
             }
         };
         self.request(trim).await
@@ -155,21 +155,21 @@ struct Cursor {
 #[async_trait]
 impl LogReader for Cursor {
     async fn next(&mut self) -> Result<Entry, LogError> {
-        let (LogClient { world, party, ledger }, position) = (&self.client, self.position + 1);
-        let payload = ledger.record(position).await;
+        let (LogClient { world, party, log }, position) = (&self.client, self.position + 1);
+        let payload = log.record(position).await;
         while self.fetched < position {
-            let end = ledger.end();
+            let end = log.end();
             world.sleep(FETCH_TIME).await;
-            if world.travel(*party, ledger.party).await && world.travel(ledger.party, *party).await {
-                if position < *ledger.trimmed_before.lock() {
+            if world.travel(*party, log.party).await && world.travel(log.party, *party).await {
+                if position < *log.trimmed_before.lock() {
                     return Err(LogError::Trimmed(position));
                 }
-                self.fetched = world.dice().u64(position..=end);
+                self.fetched = world.rng().u64(position..=end);
             } else {
                 world.sleep(FETCH_TIME * 50).await;
             }
         }
-        world.witness.count(RECORDS_READ, ledger.party == Parties::UPDATES);
+        world.observer.count(RECORDS_READ, log.party == Parties::UPDATES);
         self.position = position;
         Ok(Entry { position, payload })
     }

@@ -1,13 +1,13 @@
 //! Everything outside the engine: time, wires, logs and disks, each as unkind as its interface allows.
 
-mod garbler;
+mod link_faults;
 mod log;
+mod mutator;
 mod network;
+mod observer;
 mod process;
 mod scheduler;
 mod store;
-mod weather;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -21,17 +21,17 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
-use self::garbler::Garbler;
-pub use self::garbler::{Channel, Fuzz, Garble};
-pub(crate) use self::log::{Ledger, Logged, RECORDS_READ};
-use self::network::Switchboard;
+use self::link_faults::LinkFaults;
+pub(crate) use self::link_faults::{Condition, Effect, Parties};
+pub(crate) use self::log::{Logged, RECORDS_READ, SimLog};
+use self::mutator::Mutator;
+pub use self::mutator::{Channel, Fuzz, Mutation};
+use self::network::Sockets;
+pub(crate) use self::observer::Observer;
+pub use self::observer::{Coverage, is_in_node};
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 use self::scheduler::{Scheduler, Thread};
-pub(crate) use self::store::{CHECKPOINTS, Shelves};
-use self::weather::Weather;
-pub(crate) use self::weather::{Condition, Effect, Parties};
-pub(crate) use self::witness::Witness;
-pub use self::witness::{Coverage, is_in_node};
+pub(crate) use self::store::{Bucket, CHECKPOINTS};
 
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);
@@ -44,19 +44,19 @@ pub(crate) struct World {
     scheduler: Scheduler,
     /// For what no fault can stop: things on the wire, and the services.
     thread: Thread,
-    dice: Mutex<Rng>,
-    pub weather: Weather,
-    pub garbler: Garbler,
+    rng: Mutex<Rng>,
+    pub link_faults: LinkFaults,
+    pub mutator: Mutator,
     /// By node, how many seconds its clock is ahead.
     pub clock_errors: Mutex<BTreeMap<usize, i64>>,
-    switchboard: Switchboard,
-    pub updates: Arc<Ledger>,
-    pub control: Arc<Ledger>,
-    pub store: Arc<Shelves>,
+    sockets: Sockets,
+    pub updates: Arc<SimLog>,
+    pub control: Arc<SimLog>,
+    pub store: Arc<Bucket>,
     /// What some nodes have instead of the store, without knowing it.
-    pub private_store: Mutex<Option<(Parties, Arc<Shelves>)>>,
-    pub witness: Arc<Witness>,
-    /// Rung by every frame, append and put, so that a fault can be aimed between any two of them.
+    pub private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
+    pub observer: Arc<Observer>,
+    /// Notified by every frame, append and put, so that a fault can be aimed between any two of them.
     activity: Event,
 }
 
@@ -65,16 +65,16 @@ impl World {
         let scheduler = Scheduler::default();
         Arc::new(Self {
             thread: scheduler.new_thread(),
-            dice: Mutex::new(Rng::with_seed(seed)),
-            weather: Weather::default(),
-            garbler: Garbler::default(),
+            rng: Mutex::new(Rng::with_seed(seed)),
+            link_faults: LinkFaults::default(),
+            mutator: Mutator::default(),
             clock_errors: Mutex::default(),
-            switchboard: Switchboard::default(),
-            updates: Arc::new(Ledger::new(Parties::UPDATES)),
-            control: Arc::new(Ledger::new(Parties::CONTROL)),
+            sockets: Sockets::default(),
+            updates: Arc::new(SimLog::new(Parties::UPDATES)),
+            control: Arc::new(SimLog::new(Parties::CONTROL)),
             store: Arc::default(),
             private_store: Mutex::default(),
-            witness: Arc::new(Witness::new(scheduler.clone(), is_traced)),
+            observer: Arc::new(Observer::new(scheduler.clone(), is_traced)),
             activity: Event::new(),
             scheduler,
         })
@@ -82,19 +82,19 @@ impl World {
 
     /// Runs the world until `main` completes.
     pub(crate) fn run<T>(&self, main: impl Future<Output = T>) -> T {
-        tracing::subscriber::with_default(Arc::clone(&self.witness), || self.scheduler.run(self.dice(), main))
+        tracing::subscriber::with_default(Arc::clone(&self.observer), || self.scheduler.run(self.rng(), main))
     }
 
     /// Stops everything, which frees it. Returns a hash of all that happened.
     pub(crate) fn end(&self) -> u64 {
         self.scheduler.kill_all();
-        self.switchboard.clear();
+        self.sockets.clear();
         self.scheduler.digest()
     }
 
     /// A fresh stream of draws.
-    pub(crate) fn dice(&self) -> Rng {
-        self.dice.lock().fork()
+    pub(crate) fn rng(&self) -> Rng {
+        self.rng.lock().fork()
     }
 
     pub(crate) fn now(&self) -> Duration {
@@ -118,9 +118,9 @@ impl World {
 
     /// Sleeps for a time between two bounds, with every order of magnitude about as likely as the next.
     pub(crate) fn sleep_between(&self, least: Duration, most: Duration) -> impl Future<Output = ()> + use<> {
-        let mut dice = self.dice();
-        let scale = (least * (1 << dice.u32(..=(most.as_micros() / least.as_micros()).ilog2()))).min(most / 2);
-        self.sleep(least.max(scale + scale.mul_f64(dice.f64())))
+        let mut rng = self.rng();
+        let scale = (least * (1 << rng.u32(..=(most.as_micros() / least.as_micros()).ilog2()))).min(most / 2);
+        self.sleep(least.max(scale + scale.mul_f64(rng.f64())))
     }
 
     pub(crate) async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
@@ -143,9 +143,9 @@ impl World {
 
     /// One crossing of the network. Returns whether it arrived.
     async fn travel(&self, from: Parties, to: Parties) -> bool {
-        let latency = self.weather.latency(from, to, &mut self.dice());
+        let latency = self.link_faults.latency(from, to, &mut self.rng());
         self.sleep(latency).await;
-        self.weather.passage(from, to, self.dice()).await
+        self.link_faults.passage(from, to, self.rng()).await
     }
 
     /// Has a log or the store do something. Whether or not the caller hears back, it may be done, however late.

@@ -14,13 +14,13 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Network, Service, Unreachable};
 
+use super::observer::attributed;
 use super::scheduler::Thread;
-use super::witness::attributed;
 use super::{Channel, Parties, World};
 
 /// Who listens where.
 #[derive(Default)]
-pub(super) struct Switchboard(Mutex<BTreeMap<Address, Socket>>);
+pub(super) struct Sockets(Mutex<BTreeMap<Address, Socket>>);
 
 #[derive(Clone)]
 struct Socket {
@@ -37,7 +37,7 @@ struct Listener {
     inbox: mpsc::UnboundedSender<Bytes>,
 }
 
-impl Switchboard {
+impl Sockets {
     pub(super) fn listen(&self, world: &World, address: &Address, at: (usize, Thread), service: Arc<dyn Service>) {
         let ((node, thread), (inbox, messages), receiver) = (at, mpsc::unbounded(), Arc::clone(&service));
         let receive = move |message| receiver.receive(message);
@@ -67,25 +67,25 @@ impl Switchboard {
 type Connection = mpsc::UnboundedSender<(Duration, Bytes)>;
 
 /// One process's connections.
-pub(super) struct Wires {
+pub(super) struct SimNetwork {
     world: Arc<World>,
     party: Parties,
     connections: Mutex<BTreeMap<Address, (Parties, Connection)>>,
 }
 
-impl Wires {
+impl SimNetwork {
     pub(super) fn new(world: &Arc<World>, party: Parties) -> Self {
         Self { world: Arc::clone(world), party, connections: Mutex::default() }
     }
 
     fn connect(&self, address: &Address) -> (Parties, Connection) {
         let (world, address, from) = (Arc::clone(&self.world), address.clone(), self.party);
-        let (to, (connection, mut messages)) = (world.switchboard.party(&address), mpsc::unbounded::<(Duration, _)>());
+        let (to, (connection, mut messages)) = (world.sockets.party(&address), mpsc::unbounded::<(Duration, _)>());
         self.world.spawn(async move {
             while let Some((arrival, message)) = messages.next().await {
                 world.sleep(arrival.saturating_sub(world.now())).await;
-                if world.weather.passage(from, to, world.dice()).await
-                    && let Some(listener) = world.switchboard.listener(&address)
+                if world.link_faults.passage(from, to, world.rng()).await
+                    && let Some(listener) = world.sockets.listener(&address)
                 {
                     drop(listener.inbox.unbounded_send(message));
                 }
@@ -96,12 +96,12 @@ impl Wires {
 }
 
 #[async_trait]
-impl Network for Wires {
+impl Network for SimNetwork {
     fn send(&self, address: &Address, message: Bytes) {
         let (world, mut connections) = (&self.world, self.connections.lock());
         let (to, connection) = connections.entry(address.clone()).or_insert_with(|| self.connect(address));
-        let arrival = world.now() + world.weather.latency(self.party, *to, &mut world.dice());
-        drop(connection.unbounded_send((arrival, world.garbler.pass(Channel::Frames, message))));
+        let arrival = world.now() + world.link_faults.latency(self.party, *to, &mut world.rng());
+        drop(connection.unbounded_send((arrival, world.mutator.pass(Channel::Frames, message))));
         world.activity.notify(usize::MAX);
     }
 
@@ -122,10 +122,10 @@ async fn carry_call(
     request: Bytes,
     gave_up: oneshot::Receiver<Infallible>,
 ) -> Option<Bytes> {
-    let to = world.switchboard.party(&address);
+    let to = world.sockets.party(&address);
     world.travel(from, to).await.then_some(())?;
-    let (request, (reply, response)) = (world.garbler.pass(Channel::Requests, request), oneshot::channel());
-    let answering = world.switchboard.listener(&address).map(|Listener { node, thread, service, .. }| {
+    let (request, (reply, response)) = (world.mutator.pass(Channel::Requests, request), oneshot::channel());
+    let answering = world.sockets.listener(&address).map(|Listener { node, thread, service, .. }| {
         let network = Arc::clone(&world);
         // Word that the caller has given up travels like any other, and may be lost.
         let cancelled = async move {
@@ -142,6 +142,6 @@ async fn carry_call(
         world.scheduler.spawn(thread, attributed(node, answering.boxed()));
         response
     });
-    let response = answering?.await.ok().map(|response| world.garbler.pass(Channel::Responses, response));
+    let response = answering?.await.ok().map(|response| world.mutator.pass(Channel::Responses, response));
     world.travel(to, from).await.then_some(response?)
 }

@@ -9,11 +9,11 @@ use futures::future::BoxFuture;
 use tidewater_host::{Address, Host, Runtime, Service};
 
 use super::log::LogClient;
-use super::network::Wires;
+use super::network::SimNetwork;
+use super::observer::attributed;
 use super::scheduler::Thread;
 use super::store::StoreClient;
-use super::witness::attributed;
-use super::{Ledger, Parties, Shelves, World};
+use super::{Bucket, Parties, SimLog, World};
 
 pub(crate) const BACKGROUND_JOBS: &str = "background jobs";
 const BLOCKING_TIMES: (Duration, Duration) = (Duration::from_micros(10), Duration::from_millis(2));
@@ -38,19 +38,19 @@ impl Process {
             node,
             computing: world.scheduler.new_thread(),
             networking: world.scheduler.new_thread(),
-            clock_offset: Duration::from_millis(world.dice().u64(..10_000_000) * u64::from(world.dice().bool())),
+            clock_offset: Duration::from_millis(world.rng().u64(..10_000_000) * u64::from(world.rng().bool())),
             resident_bytes: AtomicU64::new(0),
             rivals: AtomicU32::new(0),
         })
     }
 
-    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Shelves>) -> Host {
+    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>) -> Host {
         let (world, party) = (&self.world, Parties::node(self.node));
-        let log = |ledger: &Arc<Ledger>| Arc::new(LogClient { world: world.clone(), party, ledger: ledger.clone() });
-        let store = |remote_for, shelves| Arc::new(StoreClient { world: world.clone(), remote_for, shelves });
+        let log = |log: &Arc<SimLog>| Arc::new(LogClient { world: world.clone(), party, log: log.clone() });
+        let store = |remote_for, bucket| Arc::new(StoreClient { world: world.clone(), remote_for, bucket });
         Host {
             runtime: Arc::clone(self) as Arc<dyn Runtime>,
-            network: Arc::new(Wires::new(world, party)),
+            network: Arc::new(SimNetwork::new(world, party)),
             updates: log(&world.updates),
             control: log(&world.control),
             store: store(Some(party), Arc::clone(&world.store)),
@@ -59,7 +59,7 @@ impl Process {
     }
 
     pub(crate) fn listen(&self, address: &Address, service: Arc<dyn Service>) {
-        self.world.switchboard.listen(&self.world, address, (self.node, self.networking), service);
+        self.world.sockets.listen(&self.world, address, (self.node, self.networking), service);
     }
 
     pub(crate) fn compute(&self, work: impl Future<Output = ()> + Send + 'static) {
@@ -67,14 +67,14 @@ impl Process {
     }
 
     /// Stops the computing thread, and the network's too if `is_total`, until the guard is dropped.
-    pub(crate) fn freeze(&self, is_total: bool) -> Frost {
+    pub(crate) fn freeze(&self, is_total: bool) -> FreezeGuard {
         let threads: Vec<Thread> = [self.computing].into_iter().chain(is_total.then_some(self.networking)).collect();
         threads.iter().for_each(|&thread| self.world.scheduler.pause(thread));
-        Frost { world: Arc::clone(&self.world), threads }
+        FreezeGuard { world: Arc::clone(&self.world), threads }
     }
 
     pub(crate) fn kill(&self) {
-        self.world.switchboard.hang_up(Parties::node(self.node));
+        self.world.sockets.hang_up(Parties::node(self.node));
         self.world.scheduler.kill(&[self.computing, self.networking]);
     }
 
@@ -101,7 +101,7 @@ impl Runtime for Process {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.world.witness.count(BACKGROUND_JOBS, 1_u64);
+        self.world.observer.count(BACKGROUND_JOBS, 1_u64);
         self.spawn(self.world.sleep_between(BLOCKING_TIMES.0, BLOCKING_TIMES.1).map(|()| work()).boxed());
     }
 
@@ -117,12 +117,12 @@ impl Runtime for Process {
 }
 
 /// Keeps some threads from running.
-pub(crate) struct Frost {
+pub(crate) struct FreezeGuard {
     world: Arc<World>,
     threads: Vec<Thread>,
 }
 
-impl Drop for Frost {
+impl Drop for FreezeGuard {
     fn drop(&mut self) {
         self.threads.iter().for_each(|&thread| self.world.scheduler.resume(thread));
     }

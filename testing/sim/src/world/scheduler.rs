@@ -134,10 +134,10 @@ impl Scheduler {
     }
 
     /// Runs everything until `main` completes.
-    pub(crate) fn run<T>(&self, mut dice: Rng, main: impl Future<Output = T>) -> T {
+    pub(crate) fn run<T>(&self, mut rng: Rng, main: impl Future<Output = T>) -> T {
         let (mut main, alarm) = (pin!(main), self.ringing_alarm(MAIN_TASK));
         for _ in 0..POLLS_MAX {
-            match self.next_ready(&mut dice) {
+            match self.next_ready(&mut rng) {
                 MAIN_TASK => match alarm.poll(main.as_mut()) {
                     Poll::Ready(output) => return output,
                     Poll::Pending => {}
@@ -153,7 +153,7 @@ impl Scheduler {
         Arc::new(Alarm { task, has_rung: true.into(), ready: Arc::clone(&self.ready) })
     }
 
-    fn next_ready(&self, dice: &mut Rng) -> u64 {
+    fn next_ready(&self, rng: &mut Rng) -> u64 {
         let mut state = self.state.lock();
         while self.ready.lock().is_empty() {
             let ((time, _), waker) = state.timers.pop_first().expect("every task waits for another");
@@ -161,7 +161,7 @@ impl Scheduler {
             waker.wake();
         }
         let mut ready = self.ready.lock();
-        let drawn = dice.usize(..ready.len());
+        let drawn = rng.usize(..ready.len());
         let task = ready.swap_remove(drawn);
         state.digest = mix(state.digest ^ task) ^ state.now.as_nanos() as u64;
         task

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 
-use super::witness::{attributing_to, copy_for_record};
+use super::observer::{attributing_to, copy_for_record};
 use super::{Channel, Parties, World};
 
 pub(crate) const CHECKPOINTS: &str = "checkpoints/";
@@ -19,7 +19,7 @@ const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::f
 
 /// The objects themselves.
 #[derive(Default)]
-pub(crate) struct Shelves {
+pub(crate) struct Bucket {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// While there are any, everything fails.
     pub outages: AtomicUsize,
@@ -27,43 +27,43 @@ pub(crate) struct Shelves {
     pub past: Mutex<Vec<(Duration, String, Bytes)>>,
 }
 
-impl Shelves {
+impl Bucket {
     /// The same objects, kept apart from now on.
     pub(crate) fn copy(&self) -> Self {
         Self { objects: Mutex::new(self.objects.lock().clone()), ..Self::default() }
     }
 
     /// Goes back to some earlier moment, and brings back what had been deleted by then too.
-    pub(crate) fn roll_back(&self, dice: &mut Rng) {
+    pub(crate) fn roll_back(&self, rng: &mut Rng) {
         let past = self.past.lock();
         *self.objects.lock() =
-            past[..dice.usize(..=past.len())].iter().cloned().map(|(_, key, object)| (key, object)).collect();
+            past[..rng.usize(..=past.len())].iter().cloned().map(|(_, key, object)| (key, object)).collect();
     }
 }
 
-/// One node's way to some shelves.
+/// One node's way to a bucket.
 pub(super) struct StoreClient {
     pub world: Arc<World>,
-    /// The node, unless the shelves are its own disk.
+    /// The node, unless the bucket is its own disk.
     pub remote_for: Option<Parties>,
-    pub shelves: Arc<Shelves>,
+    pub bucket: Arc<Bucket>,
 }
 
 impl StoreClient {
-    fn shelves(&self) -> Arc<Shelves> {
+    fn bucket(&self) -> Arc<Bucket> {
         let private = self.world.private_store.lock();
         let private = private.as_ref().filter(|(users, _)| self.remote_for.is_some_and(|node| users.meets(node)));
-        Arc::clone(private.map_or(&self.shelves, |(_, shelves)| shelves))
+        Arc::clone(private.map_or(&self.bucket, |(_, bucket)| bucket))
     }
 
     async fn request<T: Send + 'static>(
         &self,
-        act: impl FnOnce(&Shelves) -> T + Send + 'static,
+        act: impl FnOnce(&Bucket) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
-        let shelves = self.shelves();
+        let bucket = self.bucket();
         let act = move |world: &World| {
             world.activity.notify(usize::MAX);
-            (shelves.outages.load(Ordering::Relaxed) == 0).then(|| act(&shelves))
+            (bucket.outages.load(Ordering::Relaxed) == 0).then(|| act(&bucket))
         };
         self.world.sleep_between(DISK_TIMES.0, DISK_TIMES.1).await;
         let outcome = match self.remote_for {
@@ -79,9 +79,9 @@ impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         let (key, world) = (key.to_owned(), Arc::clone(&self.world));
         let object = copy_for_record(&object);
-        let put = move |shelves: &Shelves| {
-            shelves.past.lock().push((world.now(), key.clone(), object.clone()));
-            shelves.objects.lock().insert(key.clone(), object);
+        let put = move |bucket: &Bucket| {
+            bucket.past.lock().push((world.now(), key.clone(), object.clone()));
+            bucket.objects.lock().insert(key.clone(), object);
         };
         self.request(put).await
     }
@@ -89,29 +89,29 @@ impl Store for StoreClient {
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
         let (is_checkpoint, key) = (key.starts_with(CHECKPOINTS), key.to_owned());
         let object = self
-            .request(move |shelves| shelves.objects.lock().get(&key).cloned().ok_or(StoreError::Missing(key)))
+            .request(move |bucket| bucket.objects.lock().get(&key).cloned().ok_or(StoreError::Missing(key)))
             .await??;
-        Ok(if is_checkpoint { self.world.garbler.pass(Channel::Checkpoints, object) } else { object })
+        Ok(if is_checkpoint { self.world.mutator.pass(Channel::Checkpoints, object) } else { object })
     }
 
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
         let key = key.to_owned();
-        self.request(move |shelves| shelves.objects.lock().contains_key(&key)).await
+        self.request(move |bucket| bucket.objects.lock().contains_key(&key)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let prefix = format!("{folder}/");
         let mut keys: Vec<String> = self
-            .request(move |shelves| {
-                shelves.objects.lock().keys().filter(|key| key.starts_with(&prefix)).cloned().collect()
+            .request(move |bucket| {
+                bucket.objects.lock().keys().filter(|key| key.starts_with(&prefix)).cloned().collect()
             })
             .await?;
-        self.world.dice().shuffle(&mut keys);
+        self.world.rng().shuffle(&mut keys);
         Ok(keys)
     }
 
     async fn delete(&self, key: &str) -> Result<(), StoreError> {
         let key = key.to_owned();
-        self.request(move |shelves| drop(shelves.objects.lock().remove(&key))).await
+        self.request(move |bucket| drop(bucket.objects.lock().remove(&key))).await
     }
 }

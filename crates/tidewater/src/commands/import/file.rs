@@ -75,7 +75,8 @@ pub struct CheckedFile {
     pub rows: u64,
     /// The versions whose sources take its rows.
     lineage: Vec<Version>,
-    /// The rows up to the end of each block, to notice a file that changes between the passes before any change is sent.
+    /// The rows up to the end of each block, to notice a file that changes between the passes before any change is
+    /// sent.
     blocks: Vec<Version>,
 }
 

@@ -1,8 +1,9 @@
 //! The ids of a file's rows, given the files that were imported before.
 //!
 //! A source's name says which file it stands for: the hash of its first row, how many rows it has, and the hash of all
-//! of them. So the cluster's list of sources is also its list of imports. A file that has grown sends its old rows under
-//! the source that first had them, which skips them or finishes an interrupted import, and only the rest under its own.
+//! of them. So the cluster's list of sources is also its list of imports. A file that has grown sends its old rows
+//! under the source that first had them, which skips them or finishes an interrupted import, and only the rest under
+//! its own.
 
 use anyhow::{Result, bail};
 use tidewater_model::Source;

@@ -3,7 +3,7 @@
 //! | | |
 //! |---|---|
 //! | `data/` | What cannot be replaced: the local log, the checkpoints and the gateways' audit logs |
-//! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the ledger of who they are |
+//! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
 //! | `nodes/NAME/` | One node's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |
 //! | `tidewater.toml` | The settings that the nodes run with, rewritten at each start |
@@ -67,7 +67,7 @@ impl Folder {
         }
     }
 
-    /// Ties the folder to one kind of log. On another, the cluster would start empty as if nothing were wrong.
+    /// Binds the folder to one kind of log. On another, the cluster would start empty as if nothing were wrong.
     pub fn insist_on_log(&self, kind: &str) -> Result<()> {
         const NOTE: &str = "data/log-kind";
         let known = fs::read_to_string(self.join(NOTE)).unwrap_or_default();

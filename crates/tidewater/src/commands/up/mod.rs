@@ -29,7 +29,7 @@ use self::nodes::{Addresses, Planner};
 use super::coordinator::FAILURE_TIMEOUT;
 use crate::node;
 use crate::settings::{self, Settings, Written};
-use crate::supervisor::{Roster, Supervisor, stop_requested, watch_for_frozen_lock_holders};
+use crate::supervisor::{RunningNodes, Supervisor, stop_requested, watch_for_frozen_lock_holders};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
 pub const REPORT_FILE: &str = "cluster.json";
@@ -108,7 +108,7 @@ async fn operate(
     let control = Control::connect(&node::host(&settings, None)?).await?;
     let old_epoch = control.read(ControlState::epoch_number);
     let planner = Planner::new(folder)?;
-    planner.regulars(&addresses, workers).for_each(|node| supervisor.keep(node));
+    planner.initial_nodes(&addresses, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
         let has_begun = control.until(|state| (state.epoch_number() > old_epoch).then_some(()));
@@ -121,11 +121,11 @@ async fn operate(
     tracing::info!("{workers} workers are up in {}, behind {}", folder.path().display(), gateways.join(" and "));
     tracing::info!("the console is at {}/", gateways[0]);
 
-    let roster = supervisor.roster();
+    let running_nodes = supervisor.running_nodes();
     tokio::select! {
         error = supervisor.run() => Err(error),
         outcome = report_halts(&control, old_epoch) => outcome,
-        outcome = keep_reporting(folder, &gateways, roster, kafka.as_ref()) => outcome,
+        outcome = keep_reporting(folder, &gateways, running_nodes, kafka.as_ref()) => outcome,
     }
 }
 
@@ -171,19 +171,19 @@ async fn listening(addresses: &[SocketAddr]) -> Result<()> {
 async fn keep_reporting(
     folder: &Folder,
     gateways: &[String],
-    mut roster: watch::Receiver<Roster>,
+    mut running_nodes: watch::Receiver<RunningNodes>,
     kafka: Option<&LocalKafka>,
 ) -> Result<Infallible> {
     loop {
         let members = kafka::report(kafka);
-        let nodes = Vec::from_iter(roster.borrow_and_update().values().chain(&members).cloned());
+        let nodes = Vec::from_iter(running_nodes.borrow_and_update().values().chain(&members).cloned());
         let report = json!({ "gateways": gateways, "nodes": nodes });
         // It is only a report: a full disk is no reason to stop serving reads.
         if let Err(error) = folder.replace(REPORT_FILE, &format!("{report:#}\n")) {
             tracing::warn!("{error:#}");
         }
         tokio::select! {
-            outcome = roster.changed() => outcome?,
+            outcome = running_nodes.changed() => outcome?,
             outcome = kafka::changed(kafka, &members) => outcome?,
         }
     }

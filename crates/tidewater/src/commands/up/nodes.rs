@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::folder::Folder;
 use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
-use crate::supervisor::{Node, Ourselves};
+use crate::supervisor::{Node, OwnBinary};
 
 /// A dying node of the last run may let go of the folder's lock a moment before its port.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
@@ -34,18 +34,18 @@ impl Addresses {
 /// Makes a local cluster's nodes.
 pub struct Planner<'a> {
     folder: &'a Folder,
-    ourselves: Ourselves,
+    binary: OwnBinary,
     /// Environment variables that would override the settings file if a node inherited them.
     shadowing: Arc<[OsString]>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(folder: &'a Folder) -> Result<Self> {
-        Ok(Self { folder, ourselves: Ourselves::find()?, shadowing: variables_of_roles() })
+        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles() })
     }
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
-    pub fn regulars(&self, addresses: &Addresses, workers: u32) -> impl Iterator<Item = Node> {
+    pub fn initial_nodes(&self, addresses: &Addresses, workers: u32) -> impl Iterator<Item = Node> {
         let coordinators = (0..).zip(addresses.coordinators).map(|(number, address)| self.coordinator(number, address));
         let workers = (0..workers).map(|number| self.worker(format!("worker-{number}"), None));
         let gateways = (0..).zip(addresses.gateways).map(|(number, address)| self.gateway(number, address));
@@ -74,10 +74,10 @@ impl<'a> Planner<'a> {
     }
 
     fn node(&self, role: &'static str, name: String, flags: Vec<String>) -> Node {
-        let (ourselves, shadowing) = (self.ourselves.clone(), self.shadowing.clone());
+        let (binary, shadowing) = (self.binary.clone(), self.shadowing.clone());
         let settings = self.folder.join(SETTINGS_FILE);
         let launch = move || {
-            let mut command = ourselves.command();
+            let mut command = binary.command();
             command.arg(role).arg("--config").arg(&settings).args(&flags);
             for variable in shadowing.iter() {
                 command.env_remove(variable);

@@ -17,7 +17,7 @@ use tidewater_gateway::{Role, issue_token};
 use tokio::process::Child;
 
 use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
-use crate::supervisor::{self, Ourselves};
+use crate::supervisor::{self, OwnBinary};
 
 const START_PATIENCE: Duration = Duration::from_secs(600);
 /// Enough for the gateways, the coordinators and a local Kafka.
@@ -107,7 +107,7 @@ impl Scratch {
     fn start_in(temporary: TempDir, options: &Options, credentials: Credentials) -> Result<Self> {
         let dir = options.dir.clone().unwrap_or_else(|| temporary.path().join("cluster"));
         let output = File::create(temporary.path().join("up.log"))?;
-        let mut command = Ourselves::find()?.command();
+        let mut command = OwnBinary::find()?.command();
         command.arg("up").arg("--dir").arg(&dir).args(&options.flags);
         if !options.has_port {
             command.arg(format!("--port={}", free_ports()?));

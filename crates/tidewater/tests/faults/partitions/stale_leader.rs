@@ -35,11 +35,11 @@ fn the_logs_move_on_without_it() {
         clients.endure(100);
         read_the_latest_knowing_only(stale, clients.progress().acknowledged);
         heal();
-        clients.acquit();
+        clients.assert_promises_held();
     });
 }
 
-/// A bad record tries the feed's consumer and its producer, and writes nothing that the audit would not expect.
+/// A bad record tries the feed's consumer and its producer, and writes nothing that the checker would not expect.
 #[test]
 fn a_feed_moves_on_without_it() {
     in_namespaces(|| {
@@ -61,7 +61,7 @@ fn a_feed_moves_on_without_it() {
         send_a_bad_record(&all_but(stale));
         heal();
         clients.carry_on("healing");
-        clients.acquit();
+        clients.assert_promises_held();
     });
 }
 

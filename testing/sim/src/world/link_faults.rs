@@ -83,14 +83,14 @@ pub(crate) struct Condition {
 }
 
 #[derive(Default)]
-pub(crate) struct Weather {
+pub(crate) struct LinkFaults {
     /// By a number that is unique among those in force.
     conditions: Mutex<BTreeMap<usize, Condition>>,
     cleared: Event,
 }
 
-impl Weather {
-    /// Returns the number by which to [lift](Weather::lift) it.
+impl LinkFaults {
+    /// Returns the number by which to [lift](LinkFaults::lift) it.
     pub(crate) fn impose(&self, condition: Condition) -> usize {
         let mut conditions = self.conditions.lock();
         let number = conditions.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -103,20 +103,20 @@ impl Weather {
         self.cleared.notify(usize::MAX);
     }
 
-    pub(super) fn latency(&self, from: Parties, to: Parties, dice: &mut Rng) -> Duration {
-        let usual = Duration::from_micros(dice.u64(LATENCY_MICROSECONDS));
+    pub(super) fn latency(&self, from: Parties, to: Parties, rng: &mut Rng) -> Duration {
+        let usual = Duration::from_micros(rng.u64(LATENCY_MICROSECONDS));
         self.effects(from, to).into_iter().fold(usual, |latency, effect| match effect {
-            Effect::Delay(most) => latency + Duration::from_micros(dice.u64(..most * 1000)),
+            Effect::Delay(most) => latency + Duration::from_micros(rng.u64(..most * 1000)),
             _ => latency,
         })
     }
 
     /// Waits while the way is blocked, and returns whether what waited is still there.
-    pub(super) async fn passage(&self, from: Parties, to: Parties, mut dice: Rng) -> bool {
+    pub(super) async fn passage(&self, from: Parties, to: Parties, mut rng: Rng) -> bool {
         while self.effects(from, to).contains(&Effect::Hold) {
             self.cleared.listen().await;
         }
-        let loses = |effect| matches!(effect, Effect::Lose(percent) if dice.u8(..100) < percent);
+        let loses = |effect| matches!(effect, Effect::Lose(percent) if rng.u8(..100) < percent);
         !self.effects(from, to).into_iter().any(loses)
     }
 

@@ -1,4 +1,4 @@
-//! Drills in which a program is at fault.
+//! Scenarios in which a program is at fault.
 
 use tidewater_model::{Batch, Change, Record, Source};
 
@@ -27,7 +27,7 @@ pub(crate) async fn misfit(load: &Load) -> Verdict {
     load.during(world.sleep(A_WHILE * 4)).await;
     require!("one epoch", cluster.control().epoch_number() == halted.epoch_number(), "it tries again and again");
 
-    world.witness.warnings.lock().retain(|warning| !warning.contains(words));
+    world.observer.warnings.lock().retain(|warning| !warning.contains(words));
     cluster.setup.lock().settings.programs.pop();
     restart().await;
     recovery(load).await

@@ -1,4 +1,4 @@
-//! Drills in which nodes are lost, cut off or taken out.
+//! Scenarios in which nodes are lost, cut off or taken out.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -23,12 +23,12 @@ use super::{A_WHILE, undisturbed, warm_up};
 /// A machine dies, freezes or is cut off, and comes back. No point read or ranking fails, and supersteps resume
 /// without it.
 pub(crate) async fn lost_machine(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     warm_up(load).await?;
-    let machine = cluster.node(any(&cluster.workers(), &mut dice)).machine;
+    let machine = cluster.node(any(&cluster.workers(), &mut rng)).machine;
     let nodes = cluster.nodes_where(|node| node.machine == machine);
     let (side, gateway) = (Parties::nodes(nodes.clone()), GATEWAYS[usize::from(nodes.contains(&GATEWAYS[0]))]);
-    let fault = match dice.u8(..3) {
+    let fault = match rng.u8(..3) {
         0 => Fault::Crash(nodes, Disk::Lost),
         1 => Fault::Freeze(nodes),
         _ => Fault::between(side, !side, Effect::Hold),
@@ -41,15 +41,15 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
         Ok(())
     });
     let there_and_back = async {
-        match dice.u8(..3) {
-            0 => fault.during(cluster, load.during(cluster.world.sleep(A_WHILE.mul_f64(dice.f64() / 3.0)))).await,
+        match rng.u8(..3) {
+            0 => fault.during(cluster, load.during(cluster.world.sleep(A_WHILE.mul_f64(rng.f64() / 3.0)))).await,
             _ => fault.during(cluster, resuming).await?,
         }
         load.during(cluster.world.sleep(A_WHILE / 2)).await;
         Ok(())
     };
     // A slow store draws out each recovery, during which the answers must come from the epoch before.
-    let slow_store = Fault::between(Parties::STORE, !Parties::STORE, Effect::Delay(1 << cluster.world.dice().u32(..9)));
+    let slow_store = Fault::between(Parties::STORE, !Parties::STORE, Effect::Delay(1 << cluster.world.rng().u32(..9)));
     let reading = answered(cluster, gateway).map_ok(|never| match never {});
     slow_store.during(cluster, select(pin!(there_and_back), pin!(reading))).await.factor_first().0?;
     recovery(load).await
@@ -57,32 +57,29 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
 
 /// Reads for ever, allowing no wait beyond the reader's own retries.
 async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
-    let (mut dice, setup) = (cluster.world.dice(), cluster.setup.lock().clone());
+    let (mut rng, setup) = (cluster.world.rng(), cluster.setup.lock().clone());
     loop {
-        let is_ranking = dice.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program == "fraud");
-        let question = if is_ranking {
-            Question::Ranking(5)
-        } else {
-            Question::Vertex(Stream::subscriber(setup.shape, &mut dice))
-        };
+        let is_ranking = rng.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program == "fraud");
+        let question =
+            if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(setup.shape, &mut rng)) };
         let outcome = cluster.read(gateway, question, Wanted::default()).await;
         require!("answered", outcome.is_ok(), "{question:?} at {:?}: {outcome:?}", cluster.world.now());
-        cluster.world.sleep(Duration::from_millis(dice.u64(..40))).await;
+        cluster.world.sleep(Duration::from_millis(rng.u64(..40))).await;
     }
 }
 
 /// A worker can reach the coordinators but not its peers, or not in one direction. The others go on without it.
-pub(crate) async fn estranged_worker(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+pub(crate) async fn unreachable_worker(load: &Load) -> Verdict {
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     cluster.boot(cluster.add(Role::Worker));
     warm_up(load).await?;
-    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut dice));
+    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut rng));
     let peers = cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare));
     let (one, others, effect) =
-        (Parties::node(worker), Parties::nodes(peers), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
+        (Parties::node(worker), Parties::nodes(peers), pick(&mut rng, [Effect::Hold, Effect::Lose(100)]));
     let mut conditions = vec![Condition { from: one, to: others, effect }, Condition { from: others, to: one, effect }];
-    dice.shuffle(&mut conditions);
-    conditions.truncate(dice.usize(1..=2));
+    rng.shuffle(&mut conditions);
+    conditions.truncate(rng.usize(1..=2));
     let answer = Fault::Network(conditions).during(cluster, load.during(progress(load, GATEWAYS[0]))).await?;
     let members: Vec<&String> = answer.layout.epoch.members.iter().map(|member| &member.name).collect();
     let is_fair = workers.iter().all(|&node| members.contains(&&name(node)) != (node == worker));
@@ -92,10 +89,10 @@ pub(crate) async fn estranged_worker(load: &Load) -> Verdict {
 
 /// The logs are lost to everyone, which costs no epoch, and then to the leader's machine, which is left out meanwhile.
 pub(crate) async fn stranded_leader(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     let epoch = warm_up(load).await?.layout.epoch.clone();
-    let logs = pick(&mut dice, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL]);
-    let effect = pick(&mut dice, [Effect::Hold, Effect::Lose(100)]);
+    let logs = pick(&mut rng, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL]);
+    let effect = pick(&mut rng, [Effect::Hold, Effect::Lose(100)]);
     Fault::between(logs, !logs, effect).during(cluster, load.during(cluster.world.sleep(A_WHILE * 4))).await;
     undisturbed(load, epoch.number).await?;
 
@@ -155,10 +152,10 @@ pub(crate) async fn zombie_epoch(load: &Load) -> Verdict {
 pub(crate) async fn sleeper(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     warm_up(load).await?;
-    let worker = any(&cluster.workers(), &mut world.dice());
+    let worker = any(&cluster.workers(), &mut world.rng());
     Fault::Crash(vec![worker], Disk::Lost).during(cluster, async {}).await;
     cluster.next_epoch().await;
-    world.sleep(Duration::from_millis(world.dice().u64(3..8))).await;
+    world.sleep(Duration::from_millis(world.rng().u64(3..8))).await;
     let sleeping = async {
         Fault::Freeze(vec![worker]).during(cluster, load.during(world.sleep(A_WHILE * 3))).await;
         world.sleep(A_WHILE / 4).await;
@@ -201,7 +198,7 @@ pub(crate) async fn late_frames(load: &Load) -> Verdict {
 pub(crate) async fn crash_loop(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     warm_up(load).await?;
-    let worker = any(&cluster.workers(), &mut world.dice());
+    let worker = any(&cluster.workers(), &mut world.rng());
     let crashing = async {
         loop {
             Fault::Crash(vec![worker], Disk::Intact).during(cluster, world.sleep(A_WHILE / 100)).await;
@@ -217,11 +214,11 @@ pub(crate) async fn crash_loop(load: &Load) -> Verdict {
 
 /// The active coordinator dies or freezes. That costs no epoch, and the standby handles the next failure.
 pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     let epoch = warm_up(load).await?.layout.epoch.number;
     let active = vec![COORDINATORS[usize::from(cluster.control().coordinator != Some(address(COORDINATORS[0], 0)))]];
-    let fault = if dice.bool() { Fault::Crash(active, Disk::Lost) } else { Fault::Freeze(active) };
-    let worker = any(&cluster.workers(), &mut dice);
+    let fault = if rng.bool() { Fault::Crash(active, Disk::Lost) } else { Fault::Freeze(active) };
+    let worker = any(&cluster.workers(), &mut rng);
     let epoch = fault.during(cluster, async {
         undisturbed(load, epoch).await?;
         Fault::Crash(vec![worker], Disk::Intact).during(cluster, async {}).await;
@@ -233,7 +230,7 @@ pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
 
 /// Full memory is reported while it lasts, a pause stops all moves, and a retired worker is left out.
 pub(crate) async fn operations(load: &Load) -> Verdict {
-    let (cluster, worker) = (&load.cluster, any(&load.cluster.workers(), &mut load.cluster.world.dice()));
+    let (cluster, worker) = (&load.cluster, any(&load.cluster.workers(), &mut load.cluster.world.rng()));
     let summary = async || {
         progress(load, GATEWAYS[0]).await?;
         progress(load, GATEWAYS[0]).await?;

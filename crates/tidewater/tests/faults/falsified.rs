@@ -1,15 +1,15 @@
-//! Every check can fail: a true history is doctored in one way at a time, and the right check must object.
+//! Every check can fail: a true history is falsified in one way at a time, and the right check must object.
 
 use tidewater_checker::history::{self, Answer, Attempt, Event, Failure, Notice, Question, Read, Tables, Tag};
 use tidewater_checker::{Check, Judge, Plan};
 use tidewater_harness::Cluster;
 
 use crate::BINARY;
-use crate::trial::Clients;
+use crate::fixture::Clients;
 
-type Doctor = fn(&mut Vec<Event>);
+type Falsifier = fn(&mut Vec<Event>);
 
-const LIES: &[(&str, Check, Doctor)] = &[
+const LIES: &[(&str, Check, Falsifier)] = &[
     ("a position below an earlier one", Check::Order, |events| last_attempt(events).position = Ok(1)),
     ("an acknowledged batch that a read lacks", Check::Durability, |events| {
         let is_receipt = |read: &Read| matches!(read.question, Question::Receipt(..));
@@ -92,7 +92,7 @@ fn each_lie_is_caught_by_its_check() {
     cluster.node("gateway-0").kill();
     cluster.node("worker-1").kill();
     clients.endure(400);
-    clients.acquit();
+    clients.assert_promises_held();
 
     let truth: Vec<_> = history::load(file.path()).unwrap().map(Result::unwrap).collect();
     let broken = |events: Vec<Event>| {

@@ -21,17 +21,17 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
 /// One node's clock, or one sender's, is wrong and jumps. Every call that was sent on time stays for its window.
 pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
-    let (liar, window) = (dice.bool().then(|| any(&cluster.nodes_where(|_| true), &mut dice)), window(cluster));
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    let (liar, window) = (rng.bool().then(|| any(&cluster.nodes_where(|_| true), &mut rng)), window(cluster));
     let mut sent = Vec::new();
     for _ in 0..4 {
-        let error = pick(&mut dice, [5, i64::from(window), 3500, 1 << 25]) * pick(&mut dice, [1, 1, -1]);
+        let error = pick(&mut rng, [5, i64::from(window), 3500, 1 << 25]) * pick(&mut rng, [1, 1, -1]);
         let calling = async {
             for _ in 0..12 {
-                let (gateway, now) = (any(&GATEWAYS, &mut dice), world.unix_time().as_secs() as Time);
+                let (gateway, now) = (any(&GATEWAYS, &mut rng), world.unix_time().as_secs() as Time);
                 // A sender may as well go by the clock of the machine that it shares with the node.
                 call(cluster, gateway, 0, Some(now.saturating_add_signed(error as i32))).await;
-                let (id, time) = (sent.len() as u64 + 1, dice.bool().then_some(now));
+                let (id, time) = (sent.len() as u64 + 1, rng.bool().then_some(now));
                 let position = call(cluster, gateway, id, time).await;
                 require!("clocks", position.is_some(), "a punctual call was refused");
                 sent.push((id, now));
@@ -62,13 +62,13 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
 /// Writers retry one batch at every gateway while memory is full. Stream time follows real time, up to the present.
 pub(crate) async fn full_window(load: &Load) -> Verdict {
     const FULL_FOR: Time = 40;
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let now = || world.unix_time().as_secs() as Time;
-    let first = now() - pick(&mut dice, [0, 86_400]);
-    let start = if dice.bool() { first } else { first + clock_lead_max(window(cluster)) };
+    let first = now() - pick(&mut rng, [0, 86_400]);
+    let start = if rng.bool() { first } else { first + clock_lead_max(window(cluster)) };
     export(cluster, call(cluster, GATEWAYS[0], 1, Some(start)).await.unwrap_or(0)).await;
 
-    let (worker, liar) = (any(&cluster.workers(), &mut dice), any(&cluster.nodes_where(|_| true), &mut dice));
+    let (worker, liar) = (any(&cluster.workers(), &mut rng), any(&cluster.nodes_where(|_| true), &mut rng));
     let retrying = async {
         let flag = Record::Batch(Batch::numbered(source(), 1 << 60, [Change::Flag(1)]));
         export(cluster, cluster.write(&GATEWAYS, &Write { record: flag, object: None }).await).await;
@@ -83,7 +83,7 @@ pub(crate) async fn full_window(load: &Load) -> Verdict {
         Ok(())
     };
     let retrying = Fault::FullMemory(worker).during(cluster, retrying);
-    Fault::WrongClock(liar, pick(&mut dice, [-86_400, 86_400])).during(cluster, retrying).await?;
+    Fault::WrongClock(liar, pick(&mut rng, [-86_400, 86_400])).during(cluster, retrying).await?;
     let is_taken = world.within(PATIENCE, call(cluster, GATEWAYS[1], 2, None)).await.flatten().is_some();
     require!("memory", is_taken, "inserts are still refused");
     Ok(())
@@ -91,14 +91,14 @@ pub(crate) async fn full_window(load: &Load) -> Verdict {
 
 /// No coordinator lives for as long as the log must wait, and their clocks jump. It is trimmed, and not early.
 pub(crate) async fn trim_clock(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let margin = cluster.setup.lock().settings.trim_after.expect("this scenario trims");
     warm_up(load).await?;
     while world.updates.last_trim().0 <= 1 {
         require!("trimmed", world.now() < 6 * margin, "nothing was trimmed by {:?}", world.now());
-        let victims = if dice.bool() { COORDINATORS.into() } else { vec![cluster.active_coordinator()] };
+        let victims = if rng.bool() { COORDINATORS.into() } else { vec![cluster.active_coordinator()] };
         Fault::Crash(victims, Disk::Lost).during(cluster, world.sleep(3 * SECOND)).await;
-        let jump = Fault::WrongClock(cluster.active_coordinator(), pick(&mut dice, [-86_400, 86_400]));
+        let jump = Fault::WrongClock(cluster.active_coordinator(), pick(&mut rng, [-86_400, 86_400]));
         jump.during(cluster, load.during(world.sleep(margin / 3))).await;
     }
     let (trimmed_before, at) = world.updates.last_trim();

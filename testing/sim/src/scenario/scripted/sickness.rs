@@ -1,4 +1,4 @@
-//! Drills in which workers are alive, but slow or partly cut off.
+//! Scenarios in which workers are alive, but slow or partly cut off.
 
 use std::collections::BTreeSet;
 
@@ -15,15 +15,15 @@ use crate::world::{Condition, Effect, Parties};
 
 /// A worker, or all of a machine's, falls sick. One epoch leaves out those and no others, and the roster says why.
 pub(crate) async fn sick_worker(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let before = warm_up(load).await?.layout.epoch.clone();
-    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut dice));
-    let machine = Some(cluster.node(worker).machine).filter(|_| dice.bool());
+    let (workers, worker) = (cluster.workers(), any(&cluster.workers(), &mut rng));
+    let machine = Some(cluster.node(worker).machine).filter(|_| rng.bool());
     let sick: Vec<usize> =
         workers.iter().copied().filter(|&node| node == worker || Some(cluster.node(node).machine) == machine).collect();
-    let (side, cut) = (Parties::nodes(sick.clone()), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
-    let (fault, sickness) = match dice.u8(..4) {
-        0 => (Fault::Stutter(sick.clone(), pick(&mut dice, [200, 500, 1000])), Sickness::SlowProcessor),
+    let (side, cut) = (Parties::nodes(sick.clone()), pick(&mut rng, [Effect::Hold, Effect::Lose(100)]));
+    let (fault, sickness) = match rng.u8(..4) {
+        0 => (Fault::Stutter(sick.clone(), pick(&mut rng, [200, 500, 1000])), Sickness::SlowProcessor),
         1 => (Fault::Starve(sick.clone()), Sickness::SlowProcessor),
         // It averages 100 ms on what they send.
         2 => (
@@ -36,7 +36,7 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
     let replacing = async {
         let mut epoch = before.number + 1;
         // A recovery needs the store too, and one that waits for it must not be waited for.
-        if sickness == Sickness::NoStore && dice.bool() {
+        if sickness == Sickness::NoStore && rng.bool() {
             Fault::Crash(sick.clone(), Disk::Lost).during(cluster, async {}).await;
             world.sleep(A_WHILE / 4).await;
             epoch = cluster.control().epoch_number() + 1;
@@ -54,18 +54,18 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         undisturbed(load, after.number).await
     };
     fault.during(cluster, replacing).await?;
-    world.witness.count("sick leads", sick.iter().any(|&node| name(node) == before.members[Epoch::LEADER].name));
-    world.witness.count("sick machines", sick.len() > 1);
-    world.witness.count("sick workers replaced by spares", spares > 0);
+    world.observer.count("sick leaders", sick.iter().any(|&node| name(node) == before.members[Epoch::LEADER].name));
+    world.observer.count("sick machines", sick.len() > 1);
+    world.observer.count("sick workers replaced by spares", spares > 0);
     recovery(load).await
 }
 
 /// A new worker that could do no work costs no epoch, and is taken in once that is mended.
 pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     let (epoch, peers) = (warm_up(load).await?.layout.epoch.number, Parties::nodes(all_workers(cluster)));
-    let (newcomer, effect) = (cluster.add(Role::Worker), pick(&mut dice, [Effect::Hold, Effect::Lose(100)]));
-    let (condition, sickness) = match dice.u8(..3) {
+    let (newcomer, effect) = (cluster.add(Role::Worker), pick(&mut rng, [Effect::Hold, Effect::Lose(100)]));
+    let (condition, sickness) = match rng.u8(..3) {
         0 => (Condition { from: Parties::node(newcomer), to: Parties::STORE, effect }, Sickness::NoStore),
         1 => (Condition { from: peers, to: Parties::node(newcomer), effect }, Sickness::Unreachable),
         _ => (Condition { from: Parties::NONE, to: Parties::NONE, effect }, Sickness::Unreachable),
@@ -89,13 +89,13 @@ pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
 
 /// Supersteps are slow, or some links are, but no worker is sicker than the rest. That costs no epoch.
 pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let (epoch, mut workers) = (warm_up(load).await?.layout.epoch.number, cluster.workers());
-    dice.shuffle(&mut workers);
+    rng.shuffle(&mut workers);
     // The spares stay well, so there is somebody better to be had.
     let (everyone, one, other) =
         (Parties::nodes(workers.clone()), Parties::node(workers[0]), Parties::node(workers[1]));
-    let fault = match dice.u8(..6) {
+    let fault = match rng.u8(..6) {
         0 => Fault::Starve(workers.clone()),
         1 => Fault::Stutter(workers.clone(), 200),
         2 => Fault::between(everyone, everyone, Effect::Delay(200)),

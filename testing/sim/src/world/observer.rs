@@ -43,7 +43,7 @@ pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
 /// How often each thing of interest happened.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub(crate) struct Witness {
+pub(crate) struct Observer {
     scheduler: Scheduler,
     is_traced: bool,
     /// The warnings and errors that were logged.
@@ -51,7 +51,7 @@ pub(crate) struct Witness {
     pub coverage: Mutex<Coverage>,
 }
 
-impl Witness {
+impl Observer {
     pub(super) fn new(scheduler: Scheduler, is_traced: bool) -> Self {
         let (warnings, coverage) = Default::default();
         Self { scheduler, is_traced, warnings, coverage }
@@ -62,7 +62,7 @@ impl Witness {
     }
 }
 
-impl Subscriber for Witness {
+impl Subscriber for Observer {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
         metadata.is_event() && *metadata.level() <= if self.is_traced { Level::INFO } else { Level::WARN }
     }

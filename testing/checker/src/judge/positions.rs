@@ -9,7 +9,7 @@ use crate::history::{Attempt, BatchName, Failure};
 
 /// Whether a batch counts at some cutoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Inclusion {
     In,
     Out,
     Doubtful,
@@ -24,15 +24,15 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct Positions {
     entries: BTreeMap<BatchName, Entry>,
     /// The batch under way, for each writer that has one.
     under_way: BTreeMap<usize, BatchName>,
-    positions: BTreeMap<u64, BatchName>,
+    batch_at: BTreeMap<u64, BatchName>,
     acknowledged: u64,
 }
 
-impl Ledger {
+impl Positions {
     pub fn starting_at(cutoff: u64) -> Self {
         Self { acknowledged: cutoff, ..Self::default() }
     }
@@ -56,7 +56,7 @@ impl Ledger {
             } else if position <= entry.out_until {
                 judgement = Err(format!("{name:?} got {position}, but cutoff {} was without it", entry.out_until));
             }
-            if let Some(other) = self.positions.insert(position, name).filter(|&other| other != name) {
+            if let Some(other) = self.batch_at.insert(position, name).filter(|&other| other != name) {
                 judgement = Err(format!("{name:?} and {other:?} both got position {position}"));
             }
             entry.in_from = entry.in_from.min(position);
@@ -71,17 +71,17 @@ impl Ledger {
         judgement
     }
 
-    pub fn standing(&self, name: BatchName, cutoff: u64) -> Standing {
+    pub fn inclusion(&self, name: BatchName, cutoff: u64) -> Inclusion {
         match self.entries.get(&name) {
-            Some(entry) if entry.in_from <= cutoff => Standing::In,
-            Some(entry) if entry.out_until < cutoff => Standing::Doubtful,
-            _ => Standing::Out,
+            Some(entry) if entry.in_from <= cutoff => Inclusion::In,
+            Some(entry) if entry.out_until < cutoff => Inclusion::Doubtful,
+            _ => Inclusion::Out,
         }
     }
 
     /// Takes a read's word on a batch that was in doubt, and holds all other reads to it.
     pub fn learn(&mut self, name: BatchName, cutoff: u64, is_in: bool) {
-        if let (Standing::Doubtful, Some(entry)) = (self.standing(name, cutoff), self.entries.get_mut(&name)) {
+        if let (Inclusion::Doubtful, Some(entry)) = (self.inclusion(name, cutoff), self.entries.get_mut(&name)) {
             *(if is_in { &mut entry.in_from } else { &mut entry.out_until }) = cutoff;
         }
     }
@@ -93,7 +93,7 @@ impl Ledger {
 
     /// Whether no answer that is still to come could bear on this cutoff.
     pub fn is_settled(&self, cutoff: u64) -> bool {
-        self.under_way.values().all(|&name| self.standing(name, cutoff) == Standing::Out)
+        self.under_way.values().all(|&name| self.inclusion(name, cutoff) == Inclusion::Out)
     }
 
     /// The greatest position acknowledged.

@@ -25,7 +25,7 @@ async fn warm_up(load: &Load) -> Result<Answer<()>, Violation> {
     let answer = progress(load, GATEWAYS[1]).await?;
     load.during(async {
         world.sleep(A_WHILE / 2).await;
-        world.activity(world.dice().usize(..200)).await;
+        world.activity(world.rng().usize(..200)).await;
     })
     .await;
     Ok(answer)

@@ -33,7 +33,7 @@ pub(crate) async fn greedy_reader(load: &Load) -> Verdict {
     let pin = pins.into_iter().flatten().next().expect("all were granted");
 
     world.sleep(A_MOMENT).await;
-    let jobs = || world.witness.coverage.lock().get(BACKGROUND_JOBS).copied().unwrap_or(0);
+    let jobs = || world.observer.coverage.lock().get(BACKGROUND_JOBS).copied().unwrap_or(0);
     let before = jobs();
     world.within(Duration::from_millis(20), join_all((0..ABANDONED_SCANS).map(|_| pin.digest()))).await;
     world.sleep(10 * A_MOMENT).await;
@@ -42,7 +42,7 @@ pub(crate) async fn greedy_reader(load: &Load) -> Verdict {
 
     progress(load, GATEWAYS[0]).await?;
     require!("pins give way", pin.digest().await.is_ok(), "a pin was lost although there was room");
-    let worker = any(&cluster.workers(), &mut world.dice());
+    let worker = any(&cluster.workers(), &mut world.rng());
     Fault::FullMemory(worker).during(cluster, progress(load, GATEWAYS[0])).await?;
     require!("pins give way", pin.digest().await == Err(ReadError::PinLost), "a pin outlived a shortage of memory");
     Ok(())

@@ -12,25 +12,25 @@ use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Node, Phase, Roster, Running, process, rotation};
+use super::{Node, Phase, Running, RunningNodes, process, rotation};
 use crate::fatal::{self, Fatal, fatal};
 
 /// The pause before a restart doubles from the first of these to the second, while a node keeps dying young.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-const YOUTH: Duration = Duration::from_secs(2);
+const EARLY_DEATH: Duration = Duration::from_secs(2);
 /// How much of the end of a node's output is searched for its last words.
 const TAIL_BYTES: u64 = 4096;
 
-pub struct Keeper {
+pub struct Monitor {
     pub node: Node,
     pub number: usize,
-    pub roster: watch::Sender<Roster>,
+    pub running_nodes: watch::Sender<RunningNodes>,
     pub phase: watch::Receiver<Phase>,
     pub lock: Option<Arc<File>>,
 }
 
-impl Keeper {
+impl Monitor {
     /// Returns when told to stop, or with the reason why the node cannot be kept running.
     pub async fn run(mut self) -> Result<()> {
         let mut child = None;
@@ -59,7 +59,7 @@ impl Keeper {
                 Err(error) => tracing::warn!("{error:#}; restarting it"),
                 Ok(status) => tracing::warn!("{} ended ({status}); restarting it", self.node.name),
             }
-            pause = if born.elapsed() < YOUTH { LONGEST_PAUSE.min(pause * 2) } else { SHORTEST_PAUSE };
+            pause = if born.elapsed() < EARLY_DEATH { LONGEST_PAUSE.min(pause * 2) } else { SHORTEST_PAUSE };
             sleep(pause).await;
         }
     }
@@ -92,7 +92,7 @@ impl Keeper {
         let child = process::spawn(command)?;
         let pid = child.id().context("it has no process id")?;
         let running = Running { name: name.clone(), role, pid, dir: dir.clone() };
-        self.roster.send_modify(|roster| drop(roster.insert(self.number, running)));
+        self.running_nodes.send_modify(|running_nodes| drop(running_nodes.insert(self.number, running)));
         Ok(child)
     }
 }

@@ -16,7 +16,7 @@ const NOTICE: Duration = Duration::from_secs(15);
 
 /// One fault on an idle cluster, where silence proves nothing. Each gateway must name it for as long as it lasts.
 pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     warm_up(load).await?;
     world.sleep(A_WHILE).await;
     let monitors = [monitor(cluster, GATEWAYS[0]).await, monitor(cluster, GATEWAYS[1]).await];
@@ -35,14 +35,14 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
     let (workers, first) = (cluster.workers(), Parties::nodes([GATEWAYS[0]]));
     let everyone = cluster.nodes_where(|_| true).into_iter();
     let all_workers = Parties::nodes(everyone.filter(|node| !GATEWAYS.contains(node) && !COORDINATORS.contains(node)));
-    let (log, name) = match dice.bool() {
+    let (log, name) = match rng.bool() {
         true => (Parties::UPDATES, Dependency::UpdateLog),
         false => (Parties::CONTROL, Dependency::ControlLog),
     };
-    let (victim, cut) = (vec![workers[dice.usize(..workers.len())]], Effect::Lose(100));
+    let (victim, cut) = (vec![workers[rng.usize(..workers.len())]], Effect::Lose(100));
     let is = |due: Health| move |health: &Health| *health == due;
     let lacks_worker = |health: &Health| matches!(health, Health::WorkerDown { .. }) && health.is_ready();
-    match dice.u8(..7) {
+    match rng.u8(..7) {
         0 => {
             let says_so = is(Health::CutOff(Dependency::Workers));
             Fault::between(first, all_workers, cut).during(cluster, expect([&says_so, &runs])).await?;
@@ -56,7 +56,7 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
         4 => {
             let unattended = async {
                 let (frozen, restarted) = (Fault::Freeze(victim.clone()), Fault::Crash(victim, Disk::Intact));
-                if dice.bool() {
+                if rng.bool() {
                     return frozen.during(cluster, expect([&lacks_worker, &lacks_worker])).await;
                 }
                 restarted.during(cluster, async {}).await;

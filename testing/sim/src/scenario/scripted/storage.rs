@@ -1,4 +1,4 @@
-//! Drills in which the store or a log fails.
+//! Scenarios in which the store or a log fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::world::{Condition, Effect, Ledger, Logged, Parties, RECORDS_READ};
+use crate::world::{Condition, Effect, Logged, Parties, RECORDS_READ, SimLog};
 
 use super::{A_WHILE, undisturbed, warm_up};
 
@@ -32,10 +32,10 @@ pub(crate) async fn dead_store(load: &Load) -> Verdict {
 
 /// One node's store is not the cluster's, from its start or from the middle of its run. It says so, and is left out.
 pub(crate) async fn private_store(load: &Load) -> Verdict {
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     warm_up(load).await?;
-    let (worker, newcomer) = (any(&cluster.workers(), &mut dice), cluster.add(Role::Worker));
-    let node = pick(&mut dice, [worker, worker, newcomer, COORDINATORS[0], COORDINATORS[1], GATEWAYS[1]]);
+    let (worker, newcomer) = (any(&cluster.workers(), &mut rng), cluster.add(Role::Worker));
+    let node = pick(&mut rng, [worker, worker, newcomer, COORDINATORS[0], COORDINATORS[1], GATEWAYS[1]]);
     let going_on = async {
         cluster.boot(newcomer);
         if node == GATEWAYS[1] {
@@ -53,21 +53,21 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         let is_in =
             members.iter().any(|member| member.name == name(node)) || control.coordinator == Some(address(node, 0));
         require!("left out", !is_in, "node {node} still takes part");
-        let says_so = world.witness.warnings.lock().iter().any(|warning| warning.contains(FOREIGN_STORE));
+        let says_so = world.observer.warnings.lock().iter().any(|warning| warning.contains(FOREIGN_STORE));
         require!("left out", says_so, "nobody said that a {FOREIGN_STORE}");
         Ok(())
     };
-    Fault::PrivateStore { nodes: vec![node], is_copy: dice.bool() }.during(cluster, going_on).await?;
+    Fault::PrivateStore { nodes: vec![node], is_copy: rng.bool() }.during(cluster, going_on).await?;
     recovery(load).await
 }
 
 /// The update log loses or changes what has been served. The cluster halts and says so, until the log is put back.
 pub(crate) async fn changed_log(load: &Load) -> Verdict {
-    let (cluster, mut dice) = (&load.cluster, load.cluster.world.dice());
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     warm_up(load).await?;
     progress(load, GATEWAYS[0]).await?;
     let declared = cluster.control().declared;
-    let (last, is_truncated) = (declared.cutoff as usize - 1, dice.bool());
+    let (last, is_truncated) = (declared.cutoff as usize - 1, rng.bool());
     let change = |log: &mut Vec<Logged>| match is_truncated {
         true => log.truncate(last),
         false => log[last].payload = Record::Advance(1).encode(),
@@ -89,7 +89,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     let (halted, words) = (cluster.control().halted, chunk.key());
     require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
-    world.witness.warnings.lock().retain(|warning| !warning.contains(&words));
+    world.observer.warnings.lock().retain(|warning| !warning.contains(&words));
     world.store.objects.lock().insert(chunk.key(), object);
     Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
     recovery(load).await
@@ -98,7 +98,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
 /// A record or a chunk cannot be read. The cluster halts on it, across a restart too, until that position is skipped.
 /// The decision then holds through recoveries that replay it, even though the chunk has come back.
 pub(crate) async fn skipped_record(load: &Load) -> Verdict {
-    let (cluster, world, kind) = (&load.cluster, &load.cluster.world, load.cluster.world.dice().u8(..4));
+    let (cluster, world, kind) = (&load.cluster, &load.cluster.world, load.cluster.world.rng().u8(..4));
     warm_up(load).await?;
     let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
     let (chunk, object) = BulkChunk::pack(Source::new("lost").expect("it is a valid name"), 0, &[edge]);
@@ -132,7 +132,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     world.store.objects.lock().insert(chunk.key(), object);
     progress(load, GATEWAYS[0]).await?;
     world
-        .witness
+        .observer
         .warnings
         .lock()
         .retain(|warning| !warning.contains(&format!("position {position} of the update log")));
@@ -146,7 +146,7 @@ pub(crate) async fn only_copy(load: &Load) -> Verdict {
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
     cluster.setup.lock().settings.trim_after = Some(Duration::ZERO);
     restart().await;
-    load.during(world.sleep(A_WHILE + A_WHILE.mul_f64(world.dice().f64()))).await;
+    load.during(world.sleep(A_WHILE + A_WHILE.mul_f64(world.rng().f64()))).await;
     Fault::DamagedCheckpoints.during(cluster, restart()).await;
     Fault::DeadStore.during(cluster, world.sleep(A_WHILE * 3)).await;
     recovery(load).await
@@ -182,18 +182,18 @@ pub(crate) async fn long_recovery(load: &Load) -> Verdict {
         }
     };
     slow_store().during(cluster, flickering).await;
-    let has_fallen_back = world.witness.warnings.lock().iter().any(|warning| warning.contains("falling back"));
+    let has_fallen_back = world.observer.warnings.lock().iter().any(|warning| warning.contains("falling back"));
     require!("patient", !has_fallen_back, "a sound checkpoint was given up");
     recovery(load).await
 }
 
-/// The store is down when a recovery needs it, and the log is whole but slow to apply. If the store stays away, the log is
-/// replayed. If it comes back, the replay is given up.
+/// The store is down when a recovery needs it, and the log is whole but slow to apply. If the store stays away, the log
+/// is replayed. If it comes back, the replay is given up.
 pub(crate) async fn store_outage(load: &Load) -> Verdict {
     const RECORDS: u64 = 200;
-    let (cluster, world, mut dice) = (&load.cluster, &load.cluster.world, load.cluster.world.dice());
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
-    cluster.setup.lock().settings.trim_after = pick(&mut dice, [None, Some(Duration::from_secs(86_400))]);
+    cluster.setup.lock().settings.trim_after = pick(&mut rng, [None, Some(Duration::from_secs(86_400))]);
     cluster.setup.lock().settings.limits.wave_updates_max = 1;
     Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
     for _ in 0..RECORDS {
@@ -203,12 +203,12 @@ pub(crate) async fn store_outage(load: &Load) -> Verdict {
     recovery(load).await?;
 
     let wipe = || Fault::Crash(cluster.workers(), Disk::Lost).during(cluster, async {});
-    if dice.bool() {
+    if rng.bool() {
         Fault::DeadStore.during(cluster, wipe().then(|()| progress(load, GATEWAYS[0]))).await?;
         return recovery(load).await;
     }
     let workers = Parties::nodes(cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare)));
-    let records_read = || world.witness.coverage.lock()[RECORDS_READ];
+    let records_read = || world.observer.coverage.lock()[RECORDS_READ];
     let before = records_read();
     let blinking = async {
         Fault::DeadStore.during(cluster, wipe().then(|()| world.sleep(A_WHILE * 2))).await;
@@ -226,7 +226,7 @@ fn slow_store() -> Fault {
 }
 
 /// Restarts the cluster on a log that has been changed. It must complain in these words, and show nothing.
-async fn tampered(cluster: &Arc<Cluster>, log: &Ledger, change: impl FnOnce(&mut Vec<Logged>), words: &str) -> Verdict {
+async fn tampered(cluster: &Arc<Cluster>, log: &SimLog, change: impl FnOnce(&mut Vec<Logged>), words: &str) -> Verdict {
     let (world, everything) = (&cluster.world, Fault::Crash(cluster.nodes_where(|_| true), Disk::Intact));
     let original = everything.clone().during(cluster, async {
         world.sleep(A_WHILE).await;
@@ -238,7 +238,7 @@ async fn tampered(cluster: &Arc<Cluster>, log: &Ledger, change: impl FnOnce(&mut
     let wanted = Wanted { wait: PATIENCE, ..Wanted::default() };
     let outcome = cluster.read(GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
     require!("halts", outcome.is_err(), "it answered {outcome:?}");
-    let complaints = world.witness.warnings.lock().extract_if(.., |warning| warning.contains(words)).count();
+    let complaints = world.observer.warnings.lock().extract_if(.., |warning| warning.contains(words)).count();
     require!("halts", complaints > 0, "nobody said that {words}");
     everything.during(cluster, async { log.tamper(|records| *records = original) }).await;
     Ok(())

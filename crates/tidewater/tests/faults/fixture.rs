@@ -1,4 +1,4 @@
-//! A cluster under the audit's load, and the conditions that tests wait for between harms.
+//! A cluster under the checker's load, and the conditions that tests wait for between harms.
 
 use std::ops::Deref;
 use std::process::Command;
@@ -10,7 +10,7 @@ use tidewater_checker::{Check, Plan, Progress, Recorder, Verdict};
 use tidewater_harness::{Cluster, Node, wait_for};
 
 use crate::BINARY;
-use crate::site::Turn;
+use crate::site::CoreShare;
 
 /// Checkpoints follow each other without a pause, so that every harm falls during one.
 pub const ALWAYS_CHECKPOINTING: &str = "--checkpoint-interval=100ms";
@@ -21,14 +21,14 @@ pub const WINDOW: &str = "--window=12s";
 pub struct Clients {
     recorder: Recorder,
     // Dropped after the recorder has finished writing it.
-    history: Evidence,
+    history: HistoryFile,
     gateways: Vec<String>,
     started: Instant,
 }
 
 impl Clients {
     pub fn start(mut plan: Plan) -> Self {
-        let history = Evidence(NamedTempFile::with_suffix(".history.gz").unwrap());
+        let history = HistoryFile(NamedTempFile::with_suffix(".history.gz").unwrap());
         plan.history.get_or_insert_with(|| history.0.path().into());
         let gateways = plan.gateways.clone();
         Self { recorder: Recorder::start(plan).unwrap(), history, gateways, started: Instant::now() }
@@ -92,7 +92,7 @@ impl Clients {
     }
 
     /// Ends the load. Every promise must have held, and every check must have had something to judge.
-    pub fn acquit(self) -> Verdict {
+    pub fn assert_promises_held(self) -> Verdict {
         let (_history, verdict) = (self.history, self.recorder.finish().unwrap());
         println!("{verdict}");
         assert!(verdict.is_clean(), "a promise was broken");
@@ -109,9 +109,9 @@ impl Clients {
 }
 
 /// A file of history that outlasts its test if that fails.
-struct Evidence(NamedTempFile);
+struct HistoryFile(NamedTempFile);
 
-impl Drop for Evidence {
+impl Drop for HistoryFile {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.0.disable_cleanup(true);
@@ -121,24 +121,24 @@ impl Drop for Evidence {
 }
 
 /// `tidewater up --log kafka`, and its clients.
-pub struct Trial {
+pub struct Fixture {
     clients: Clients,
     pub cluster: Cluster,
-    _turn: Turn,
+    _cores: CoreShare,
 }
 
-impl Trial {
+impl Fixture {
     pub fn start(options: &[&str]) -> Self {
-        let trial = Self::start_with(options, |cluster| Plan::new(cluster.gateways()));
-        trial.carry_on("the start");
-        trial
+        let fixture = Self::start_with(options, |cluster| Plan::new(cluster.gateways()));
+        fixture.carry_on("the start");
+        fixture
     }
 
     /// Starts the load that `prepare` gives, and waits for nothing.
     pub fn start_with(options: &[&str], prepare: impl FnOnce(&mut Cluster) -> Plan) -> Self {
-        let turn = Turn::take();
+        let cores = CoreShare::take();
         let mut cluster = Cluster::start(BINARY, &on_kafka(options));
-        Self { clients: Clients::start(prepare(&mut cluster)), cluster, _turn: turn }
+        Self { clients: Clients::start(prepare(&mut cluster)), cluster, _cores: cores }
     }
 
     /// The latest process of a node.
@@ -171,8 +171,8 @@ impl Trial {
         assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
     }
 
-    pub fn acquit(self) -> Verdict {
-        self.clients.acquit()
+    pub fn assert_promises_held(self) -> Verdict {
+        self.clients.assert_promises_held()
     }
 
     pub fn abandon(self) -> Vec<Check> {
@@ -180,7 +180,7 @@ impl Trial {
     }
 }
 
-impl Deref for Trial {
+impl Deref for Fixture {
     type Target = Clients;
 
     fn deref(&self) -> &Clients {

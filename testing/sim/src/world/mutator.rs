@@ -23,7 +23,7 @@ pub enum Channel {
 
 /// One change to one item of a channel.
 #[derive(Clone, Debug)]
-pub struct Garble {
+pub struct Mutation {
     /// How many items go by unharmed first.
     pub spared: usize,
     /// Where the change is, modulo the item's length.
@@ -40,24 +40,28 @@ pub struct Fuzz {
     /// Which one.
     pub channel: Channel,
     /// In order.
-    pub garbles: VecDeque<Garble>,
+    pub mutations: VecDeque<Mutation>,
     /// Whether the checksum is made to fit, as only a forger or a bug would.
     pub is_resealed: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Garbler(pub Mutex<Option<Fuzz>>);
+pub(crate) struct Mutator(Mutex<Option<Fuzz>>);
 
-impl Garbler {
+impl Mutator {
+    pub(crate) fn set(&self, fuzz: Option<Fuzz>) {
+        *self.0.lock() = fuzz;
+    }
+
     pub(super) fn pass(&self, channel: Channel, item: Bytes) -> Bytes {
         let mut fuzz = self.0.lock();
         let Some(fuzz) = fuzz.as_mut().filter(|fuzz| fuzz.channel == channel) else { return item };
         // Most frames are empty and most requests are heartbeats, so a long item uses up more of the wait.
-        let is_due = |next: &mut Garble| {
+        let is_due = |next: &mut Mutation| {
             next.spared = next.spared.saturating_sub(item.len().ilog2().saturating_sub(4).pow(2).max(1) as usize);
             next.spared == 0
         };
-        let Some(Garble { offset, removed, inserted, .. }) = fuzz.garbles.pop_front_if(is_due) else { return item };
+        let Some(Mutation { offset, removed, inserted, .. }) = fuzz.mutations.pop_front_if(is_due) else { return item };
         let mut bytes = item[..item.len() - if fuzz.is_resealed { CHECKSUM_BYTES } else { 0 }].to_vec();
         let start = offset % bytes.len();
         bytes.splice(start..bytes.len().min(start.saturating_add(removed)), inserted);
