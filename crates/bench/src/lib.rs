@@ -20,7 +20,7 @@ mod recorder;
 mod report;
 mod sampled;
 mod session;
-mod shared;
+mod state;
 mod table;
 mod windowed;
 mod writers;

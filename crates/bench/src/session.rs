@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::processes::Processes;
-use crate::shared::{SECOND, Shared};
+use crate::state::{SECOND, SessionState};
 use crate::writers::Writer;
 use crate::{Error, Plan, Recovery, Report, Second, disturb, load, readers};
 
@@ -24,28 +24,28 @@ const SETTLED_SHARE: f64 = 0.001;
 
 /// A cluster under observation.
 pub struct Session {
-    shared: Arc<Shared>,
+    state: Arc<SessionState>,
     _sampler: JoinSet<()>,
 }
 
 impl Session {
     /// Starts the timeline. With the path of a `cluster.json`, it also sees that cluster's processes.
     pub fn new(client: Client, listing: Option<PathBuf>) -> Self {
-        let shared = Arc::new(Shared::new(client, Processes::new(listing)));
+        let state = Arc::new(SessionState::new(client, Processes::new(listing)));
         let mut sampler = JoinSet::new();
-        sampler.spawn(shared.clone().sample_every_second());
-        Self { shared, _sampler: sampler }
+        sampler.spawn(state.clone().sample_every_second());
+        Self { state, _sampler: sampler }
     }
 
     /// The last few seconds, the one under way included.
     pub fn latest(&self, seconds: usize) -> Vec<Second> {
-        let timeline = &self.shared.recorder.lock().timeline;
+        let timeline = &self.state.recorder().timeline;
         timeline[timeline.len().saturating_sub(seconds)..].to_vec()
     }
 
     /// Sends a slice of the base graph, through the log or as bulk chunks, and waits until reads show it.
     pub async fn load(&self, world: &World, slice: Share, bulk: bool) -> Result<Status, Error> {
-        let client = self.shared.client.with_patience(load::PATIENCE);
+        let client = self.state.client().with_patience(load::PATIENCE);
         let position = load::load(&client, world, slice, bulk).await?;
         Ok(client.status(Wanted::including(position)).await?.value)
     }
@@ -54,7 +54,7 @@ impl Session {
     pub async fn settle(&self, limit: Duration) -> Result<Option<Duration>, Error> {
         let (began, mut moves) = (Instant::now(), Vec::new());
         while began.elapsed() < limit {
-            let status = self.shared.client.status(Wanted::LATEST).await?.value;
+            let status = self.state.client().status(Wanted::LATEST).await?.value;
             moves.push(status.moves);
             let moved = moves.iter().nth_back(SETTLED_SECONDS).map(|&earlier| status.moves.abs_diff(earlier));
             if !status.placing && moved.is_some_and(|moved| moved as f64 <= SETTLED_SHARE * status.vertices as f64) {
@@ -67,35 +67,35 @@ impl Session {
 
     /// Carries the plan out, and waits for the cluster to catch up.
     pub async fn run(&self, plan: &Plan) -> Result<Report, Error> {
-        let shared = &self.shared;
-        if let Some(fault) = plan.faults.iter().find(|fault| shared.processes.lock().find(&fault.target).is_none()) {
+        let state = &self.state;
+        if let Some(fault) = plan.faults.iter().find(|fault| state.processes().find(&fault.target).is_none()) {
             return Err(Error::NoSuchNode(fault.target.clone()));
         }
         let writers =
             try_join_all(Share::WHOLE.split(plan.writers).map(|substream| Writer::prepare(plan, substream))).await?;
         let mut watchers = JoinSet::new();
         // One for each gateway, so that a frozen one hides nothing.
-        for (client, reader) in shared.client.for_each_gateway().zip(1..) {
-            watchers.spawn(readers::watch(shared.clone(), client, plan.world.reads(reader)));
+        for (client, reader) in state.client().for_each_gateway().zip(1..) {
+            watchers.spawn(readers::watch(state.clone(), client, plan.world.reads(reader)));
         }
-        let before = shared.reading().await?;
+        let before = state.reading().await?;
         // The run starts on a whole second, so that the timeline's seconds are its own.
-        let start = Duration::from_secs(shared.now().as_secs() + 1);
+        let start = Duration::from_secs(state.now().as_secs() + 1);
 
         let measured = async {
             let (writers, ()) =
-                tokio::join!(self.write(writers, start, plan.duration), readers::read(shared.clone(), plan, start));
-            Ok::<_, Error>((writers?, shared.now() - start, shared.reading().await?))
+                tokio::join!(self.write(writers, start, plan.duration), readers::read(state.clone(), plan, start));
+            Ok::<_, Error>((writers?, state.now() - start, state.reading().await?))
         };
-        let faults = try_join_all(plan.faults.iter().map(|fault| disturb::inject(shared, fault, start)));
+        let faults = try_join_all(plan.faults.iter().map(|fault| disturb::inject(state, fault, start)));
         let export =
-            async { Ok(OptionFuture::from(plan.export_at.map(|at| disturb::export(shared, start + at))).await) };
+            async { Ok(OptionFuture::from(plan.export_at.map(|at| disturb::export(state, start + at))).await) };
         let ((writers, elapsed, after), faults, export) = tokio::try_join!(measured, faults, export)?;
         drop(watchers);
 
         let starved = writers.iter().map(|writer| writer.starved).max().unwrap_or_default();
         let planned = futures::future::join_all(writers.into_iter().map(Writer::planned)).await.into_iter().sum();
-        let mut recorder = shared.recorder.lock();
+        let mut recorder = state.recorder();
         recorder.give_up(planned);
         let report = Report::new(plan, &recorder, start, elapsed, &before, &after);
         if report.is_complete() && planned > 0 && before.status.value.checksum == after.status.value.checksum {
@@ -112,17 +112,17 @@ impl Session {
 
     /// Runs the writers until reads show all that they sent, or time is up.
     async fn write(&self, writers: Vec<Writer>, start: Duration, duration: Duration) -> Result<Vec<Writer>, Error> {
-        let deadline = self.shared.began + start + duration + CATCH_UP_LIMIT;
+        let deadline = self.state.instant(start + duration + CATCH_UP_LIMIT);
         let mut running = JoinSet::new();
         for mut writer in writers {
-            let shared = self.shared.clone();
+            let state = self.state.clone();
             running.spawn(async move {
-                let outcome = timeout_at(deadline, writer.run(&shared, start)).await;
+                let outcome = timeout_at(deadline, writer.run(&state, start)).await;
                 outcome.unwrap_or(Ok(())).map(|()| writer)
             });
         }
         let writers = running.join_all().await.into_iter().collect::<Result<_, _>>()?;
-        while !self.shared.recorder.lock().has_seen_everything() && Instant::now() < deadline {
+        while !self.state.recorder().has_seen_everything() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
         }
         Ok(writers)

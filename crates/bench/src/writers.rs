@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::recorder::DueTimes;
-use crate::shared::Shared;
+use crate::state::SessionState;
 use crate::{Error, Plan};
 
 /// A substream sends no more often than this, unless it is behind. The wait counts against the cluster.
@@ -74,15 +74,15 @@ impl Writer {
     }
 
     /// Sends the whole substream, with its first moment at `start`.
-    pub async fn run(&mut self, shared: &Arc<Shared>, start: Duration) -> Result<(), Error> {
+    pub async fn run(&mut self, state: &Arc<SessionState>, start: Duration) -> Result<(), Error> {
         let (mut under_way, mut earliest) = (UnderWay::default(), start);
-        while let Some(first) = self.peek(shared, start).await {
+        while let Some(first) = self.peek(state, start).await {
             under_way.await_fewer_than(self.in_flight).await?;
-            shared.sleep_until(earliest.max(start + first.at)).await;
-            let now = shared.now();
+            state.sleep_until(earliest.max(start + first.at)).await;
+            let now = state.now();
             let (mut updates, mut due_times) = (Vec::new(), DueTimes::new());
             while updates.len() < BATCH_UPDATES_MAX
-                && let Some(sent) = self.peek(shared, start).await.filter(|sent| start + sent.at <= now)
+                && let Some(sent) = self.peek(state, start).await.filter(|sent| start + sent.at <= now)
             {
                 self.ready.pop_front();
                 updates.push(Update { source: 0, seq: sent.seq, change: sent.change });
@@ -97,7 +97,7 @@ impl Writer {
                 }
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
-            under_way.send(shared, Batch { sources: vec![self.source.clone()], updates }, due_times).await?;
+            under_way.send(state, Batch { sources: vec![self.source.clone()], updates }, due_times).await?;
         }
         under_way.await_fewer_than(1).await
     }
@@ -113,12 +113,12 @@ impl Writer {
         planned
     }
 
-    async fn peek(&mut self, shared: &Shared, start: Duration) -> Option<Sent> {
+    async fn peek(&mut self, state: &SessionState, start: Duration) -> Option<Sent> {
         if self.ready.is_empty() {
-            let waiting_since = self.chunks.is_empty().then(|| shared.now());
+            let waiting_since = self.chunks.is_empty().then(|| state.now());
             self.ready = self.chunks.recv().await?.into();
             if let Some(since) = waiting_since {
-                self.starved += shared.now().saturating_sub(since.max(start + self.ready[0].at));
+                self.starved += state.now().saturating_sub(since.max(start + self.ready[0].at));
             }
         }
         self.ready.front().copied()
@@ -140,14 +140,14 @@ impl UnderWay {
         Ok(())
     }
 
-    async fn send(&mut self, shared: &Arc<Shared>, batch: Batch, due_times: DueTimes) -> Result<(), Error> {
+    async fn send(&mut self, state: &Arc<SessionState>, batch: Batch, due_times: DueTimes) -> Result<(), Error> {
         for update in &batch.updates {
             while self.touched.contains(&update.change.ends()) {
                 self.await_oldest().await?;
             }
         }
         self.touched.extend(batch.updates.iter().map(|update| update.change.ends()));
-        let (sending, handle) = send_until_acknowledged(shared.clone(), batch, due_times).remote_handle();
+        let (sending, handle) = send_until_acknowledged(state.clone(), batch, due_times).remote_handle();
         tokio::spawn(sending);
         self.batches.push_back(handle);
         Ok(())
@@ -161,16 +161,16 @@ impl UnderWay {
 }
 
 /// Gives the batch back once it is acknowledged. It retries here rather than in the client, to count the refusals.
-async fn send_until_acknowledged(shared: Arc<Shared>, batch: Batch, due_times: DueTimes) -> Result<Batch, Error> {
-    let client = shared.client.with_patience(Duration::ZERO);
+async fn send_until_acknowledged(state: Arc<SessionState>, batch: Batch, due_times: DueTimes) -> Result<Batch, Error> {
+    let client = state.client().with_patience(Duration::ZERO);
     let position = loop {
         match client.write(&batch).await {
-            Err(error) if error.is_temporary() => shared.recorder.lock().second(shared.now()).refused_writes += 1,
+            Err(error) if error.is_temporary() => state.recorder().second(state.now()).refused_writes += 1,
             outcome => break outcome?,
         }
         sleep(RETRY_PAUSE).await;
     };
-    let at = shared.now();
-    shared.recorder.lock().acknowledged(position, due_times, at);
+    let at = state.now();
+    state.recorder().acknowledged(position, due_times, at);
     Ok(batch)
 }

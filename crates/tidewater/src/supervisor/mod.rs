@@ -77,8 +77,7 @@ impl Supervisor {
     /// Starts a node in the background.
     pub fn keep(&mut self, node: Node) {
         let (running_nodes, phase) = (self.running_nodes.clone(), self.phase.subscribe());
-        self.monitors
-            .spawn(Monitor { node, number: self.started, running_nodes, phase, lock: self.lock.clone() }.run());
+        self.monitors.spawn(Monitor::new(node, self.started, running_nodes, phase, self.lock.clone()).run());
         self.started += 1;
     }
 

@@ -23,14 +23,24 @@ const EARLY_DEATH: Duration = Duration::from_secs(2);
 const TAIL_BYTES: u64 = 4096;
 
 pub struct Monitor {
-    pub node: Node,
-    pub number: usize,
-    pub running_nodes: watch::Sender<RunningNodes>,
-    pub phase: watch::Receiver<Phase>,
-    pub lock: Option<Arc<File>>,
+    node: Node,
+    number: usize,
+    running_nodes: watch::Sender<RunningNodes>,
+    phase: watch::Receiver<Phase>,
+    lock: Option<Arc<File>>,
 }
 
 impl Monitor {
+    pub fn new(
+        node: Node,
+        number: usize,
+        running_nodes: watch::Sender<RunningNodes>,
+        phase: watch::Receiver<Phase>,
+        lock: Option<Arc<File>>,
+    ) -> Self {
+        Self { node, number, running_nodes, phase, lock }
+    }
+
     /// Returns when told to stop, or with the reason why the node cannot be kept running.
     pub async fn run(mut self) -> Result<()> {
         let mut child = None;

@@ -5,7 +5,7 @@ mod http;
 mod load;
 mod readers;
 mod reply;
-mod shared;
+mod state;
 mod writer;
 
 use std::path::PathBuf;
@@ -18,8 +18,8 @@ use fastrand::Rng;
 use tidewater_model::Time;
 
 use self::http::Gateway;
-pub use self::shared::Progress;
-use self::shared::Shared;
+pub use self::state::Progress;
+use self::state::RecorderState;
 use crate::history::{Event, Failure, Tag, Transcript};
 use crate::{Error, Judge, Verdict};
 
@@ -72,7 +72,7 @@ impl Plan {
 
 /// The clients at work. Dropping it stops them.
 pub struct Recorder {
-    shared: Arc<Shared>,
+    state: Arc<RecorderState>,
     writers: Vec<JoinHandle<()>>,
     readers: Vec<JoinHandle<()>>,
     judge: Option<JoinHandle<Result<Verdict, Error>>>,
@@ -96,38 +96,38 @@ impl Recorder {
         let now = edges.iter().map(|edge| edge.time).fold(*unix_time, Time::max);
 
         let (events, history) = mpsc::channel();
-        let shared = Arc::new(Shared::new(plan, gateways, *window, now, events));
-        shared.record(start);
-        let writers = (0..shared.plan.writers)
-            .map(|number| spawn(&shared, move |shared, rng| writer::write(shared, number, rng)))
+        let state = Arc::new(RecorderState::new(plan, gateways, *window, now, events));
+        state.record(start);
+        let writers = (0..state.plan().writers)
+            .map(|number| spawn(&state, move |state, rng| writer::write(state, number, rng)))
             .collect();
         let hopping = [readers::hop, readers::read_own_writes, readers::investigate, readers::follow, readers::export];
-        let readers = (0..shared.gateways.len())
-            .map(|gateway| spawn(&shared, move |shared, rng| readers::stay(shared, gateway, rng)))
-            .chain(hopping.map(|reader| spawn(&shared, reader)))
+        let readers = (0..state.gateways().len())
+            .map(|gateway| spawn(&state, move |state, rng| readers::stay(state, gateway, rng)))
+            .chain(hopping.map(|reader| spawn(&state, reader)))
             .collect();
-        let judging = shared.clone();
+        let judging = state.clone();
         let judge = thread::spawn(move || judge(&judging, &history, transcript));
-        Ok(Self { shared, writers, readers, judge: Some(judge) })
+        Ok(Self { state, writers, readers, judge: Some(judge) })
     }
 
     /// How far things have come.
     pub fn progress(&self) -> Progress {
-        self.shared.progress.lock().clone()
+        self.state.progress()
     }
 
     /// Stops writing, waits until every batch is acknowledged, exported and seen on every gateway, and gives the
     /// verdict. A cluster that does not get there within the plan's patience fails the check of progress.
     pub fn finish(self) -> Result<Verdict, Error> {
-        let deadline = Instant::now() + self.shared.plan.patience;
+        let deadline = Instant::now() + self.state.plan().patience;
         let wait_until = |condition: &dyn Fn() -> bool| {
             while !condition() && Instant::now() < deadline {
                 thread::sleep(POLL);
             }
         };
-        self.shared.stop_writing();
+        self.state.stop_writing();
         wait_until(&|| self.writers.iter().all(JoinHandle::is_finished));
-        let last = self.shared.close();
+        let last = self.state.close();
         wait_until(&|| self.progress().has_shown(last));
         self.abandon()
     }
@@ -139,11 +139,11 @@ impl Recorder {
     }
 
     fn stop(&mut self) {
-        self.shared.stop();
+        self.state.stop();
         for client in self.writers.drain(..).chain(self.readers.drain(..)) {
             client.join().expect("a client does not panic");
         }
-        self.shared.record(Event::End { at: self.shared.now() });
+        self.state.record(Event::End { at: self.state.now() });
     }
 }
 
@@ -157,9 +157,9 @@ impl Drop for Recorder {
     }
 }
 
-fn spawn(shared: &Arc<Shared>, client: impl FnOnce(&Shared, Rng) + Send + 'static) -> JoinHandle<()> {
-    let shared = shared.clone();
-    thread::spawn(move || client(&shared, Rng::new()))
+fn spawn(state: &Arc<RecorderState>, client: impl FnOnce(&RecorderState, Rng) + Send + 'static) -> JoinHandle<()> {
+    let state = state.clone();
+    thread::spawn(move || client(&state, Rng::new()))
 }
 
 fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
@@ -182,7 +182,11 @@ fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
     Err(Error::NoStart("none was named".into()))
 }
 
-fn judge(shared: &Shared, history: &Receiver<Event>, mut transcript: Option<Transcript>) -> Result<Verdict, Error> {
+fn judge(
+    state: &RecorderState,
+    history: &Receiver<Event>,
+    mut transcript: Option<Transcript>,
+) -> Result<Verdict, Error> {
     let (mut judge, mut written) = (Judge::default(), Ok(()));
     for event in history {
         if let (Some(transcript), Ok(())) = (&mut transcript, &written) {
@@ -190,7 +194,7 @@ fn judge(shared: &Shared, history: &Receiver<Event>, mut transcript: Option<Tran
         }
         let is_end = matches!(event, Event::End { .. });
         judge.observe(event);
-        shared.judged(&judge);
+        state.judged(&judge);
         if is_end {
             break;
         }

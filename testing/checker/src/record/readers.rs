@@ -5,88 +5,88 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 
-use super::Shared;
+use super::RecorderState;
 use crate::history::{BatchName, Event, Question, RECEIPT_BATCHES, Tag};
 
 const READ_EVERY: Duration = Duration::from_millis(15);
 
 /// Stays on one gateway and passes nothing, so that only the gateway keeps it from going back.
-pub fn stay(shared: &Shared, gateway: usize, mut rng: Rng) {
-    repeat(shared, || _ = shared.read(gateway, question(shared, &mut rng), Tag::default()));
+pub fn stay(state: &RecorderState, gateway: usize, mut rng: Rng) {
+    repeat(state, || _ = state.read(gateway, question(state, &mut rng), Tag::default()));
 }
 
 /// Hops between gateways, passing the last superstep that it saw.
-pub fn hop(shared: &Shared, mut rng: Rng) {
+pub fn hop(state: &RecorderState, mut rng: Rng) {
     let mut superstep = 0;
-    repeat(shared, || {
-        let gateway = rng.usize(..shared.gateways.len());
-        let tag = shared.read(gateway, question(shared, &mut rng), Tag { superstep, cutoff: 0 });
+    repeat(state, || {
+        let gateway = rng.usize(..state.gateways().len());
+        let tag = state.read(gateway, question(state, &mut rng), Tag { superstep, cutoff: 0 });
         superstep = tag.map_or(superstep, |tag| tag.superstep);
     });
 }
 
 /// Asks any gateway for the receipt of the latest acknowledged batch, passing its position.
-pub fn read_own_writes(shared: &Shared, mut rng: Rng) {
-    repeat(shared, || {
-        let (name, cutoff) = *shared.latest.lock();
-        let question = Question::Receipt(name, shared.load.receipt(name));
-        shared.read(rng.usize(..shared.gateways.len()), question, Tag { superstep: 0, cutoff });
+pub fn read_own_writes(state: &RecorderState, mut rng: Rng) {
+    repeat(state, || {
+        let (name, cutoff) = state.latest_acknowledged();
+        let question = Question::Receipt(name, state.load().receipt(name));
+        state.read(rng.usize(..state.gateways().len()), question, Tag { superstep: 0, cutoff });
     });
 }
 
 /// Asks what analysts ask. Those answers come from pins, which is another way to go back.
-pub fn investigate(shared: &Shared, mut rng: Rng) {
-    repeat(shared, || {
-        let (lookup, suspects) = (Question::Lookup(shared.load.anyone(&mut rng)), Question::Suspects { limit: 20 });
-        shared.read(rng.usize(..shared.gateways.len()), if rng.bool() { lookup } else { suspects }, Tag::default());
+pub fn investigate(state: &RecorderState, mut rng: Rng) {
+    repeat(state, || {
+        let (lookup, suspects) = (Question::Lookup(state.load().anyone(&mut rng)), Question::Suspects { limit: 20 });
+        state.read(rng.usize(..state.gateways().len()), if rng.bool() { lookup } else { suspects }, Tag::default());
         thread::sleep(10 * READ_EVERY);
     });
 }
 
 /// Follows the feed of alerts, resuming it on one gateway after another.
-pub fn follow(shared: &Shared, mut rng: Rng) {
+pub fn follow(state: &RecorderState, mut rng: Rng) {
     let mut after = None;
-    repeat(shared, || {
-        for notice in shared.gateways[rng.usize(..shared.gateways.len())].alerts(after) {
+    repeat(state, || {
+        for notice in state.gateways()[rng.usize(..state.gateways().len())].alerts(after) {
             after = Some(notice.superstep());
-            shared.record(Event::Notice(notice));
+            state.record(Event::Notice(notice));
         }
     });
 }
 
 /// Exports from each gateway in turn. It never goes back, so the judge needs only one copy of the graph.
-pub fn export(shared: &Shared, mut rng: Rng) {
+pub fn export(state: &RecorderState, mut rng: Rng) {
     let (mut superstep, mut gateway, mut due) = (0, 0, Instant::now());
-    repeat(shared, || {
-        let closing = shared.closing_cutoff();
-        if (closing.is_none() && Instant::now() < due) || shared.judge_is_behind() {
+    repeat(state, || {
+        let closing = state.closing_cutoff();
+        if (closing.is_none() && Instant::now() < due) || state.judge_is_behind() {
             return;
         }
-        gateway = (gateway + 1) % shared.gateways.len();
+        gateway = (gateway + 1) % state.gateways().len();
         let question = if closing.is_none() && rng.u8(..4) == 0 { Question::Subscribers } else { Question::Tables };
-        if let Some(tag) = shared.read(gateway, question, Tag { superstep, cutoff: closing.unwrap_or(0) }) {
-            (superstep, due) = (tag.superstep, Instant::now() + shared.plan.export_every);
+        if let Some(tag) = state.read(gateway, question, Tag { superstep, cutoff: closing.unwrap_or(0) }) {
+            (superstep, due) = (tag.superstep, Instant::now() + state.plan().export_every);
         }
     });
 }
 
-fn question(shared: &Shared, rng: &mut Rng) -> Question {
+fn question(state: &RecorderState, rng: &mut Rng) -> Question {
     match rng.u8(..10) {
         0 => Question::Status,
         1 => Question::Rings { limit: rng.usize(1..=50) },
         2..=4 => {
             // One that is just appearing, or just lapsing, shows a cutoff that is off by a single batch.
-            let BatchName { writer, index } = shared.latest.lock().0;
+            let BatchName { writer, index } = state.latest_acknowledged().0;
             let back = rng.usize(..4) + if rng.bool() { RECEIPT_BATCHES } else { 0 };
             let name = BatchName { writer, index: (index + 2).saturating_sub(back) };
-            Question::Receipt(name, shared.load.receipt(name))
+            Question::Receipt(name, state.load().receipt(name))
         }
-        _ => Question::Subscriber(shared.load.anyone(rng)),
+        _ => Question::Subscriber(state.load().anyone(rng)),
     }
 }
 
-fn repeat(shared: &Shared, mut read: impl FnMut()) {
-    while !shared.is_over() {
+fn repeat(state: &RecorderState, mut read: impl FnMut()) {
+    while !state.is_over() {
         read();
         thread::sleep(READ_EVERY);
     }

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use tidewater_model::{Batch, Change, Update};
 
 use super::load::BatchScope;
-use super::{Shared, http};
+use super::{RecorderState, http};
 use crate::history::{Attempt, BatchName, Event};
 
 const BATCH_EVERY: Duration = Duration::from_millis(50);
@@ -53,34 +53,34 @@ impl SentUpdates {
 }
 
 struct Writer<'a> {
-    shared: &'a Shared,
+    state: &'a RecorderState,
     rng: Rng,
     gateway: usize,
     numbered: u64,
     numbered_at_close: u64,
 }
 
-pub fn write(shared: &Shared, writer: usize, rng: Rng) {
-    let mut this = Writer { shared, rng, gateway: writer % shared.gateways.len(), numbered: 0, numbered_at_close: 0 };
+pub fn write(state: &RecorderState, writer: usize, rng: Rng) {
+    let mut this = Writer { state, rng, gateway: writer % state.gateways().len(), numbered: 0, numbered_at_close: 0 };
     let (started, mut made) = (Instant::now(), 0);
-    let rate = shared.plan.rate as f64 / shared.plan.writers as f64;
-    for index in (0..).take_while(|_| shared.is_writing()) {
+    let rate = state.plan().rate as f64 / state.plan().writers as f64;
+    for index in (0..).take_while(|_| state.is_writing()) {
         let began = Instant::now();
         let count = ((started.elapsed().as_secs_f64() * rate) as usize - made).min(BATCH_CHANGES_MAX);
         made += count;
 
-        let (name, relay_lock) = (BatchName { writer, index }, shared.relay_lock.try_lock());
-        let scope = BatchScope { name, time: shared.clock.lock().next(writer), has_relay_lock: relay_lock.is_some() };
+        let (name, relay_lock) = (BatchName { writer, index }, state.try_lock_relayed());
+        let scope = BatchScope { name, time: state.next_time(writer), has_relay_lock: relay_lock.is_some() };
         let batch = this.compose(scope, count);
-        shared.record(Event::Sending { name, at: shared.now(), batch: batch.clone() });
+        state.record(Event::Sending { name, at: state.now(), batch: batch.clone() });
         let attempts = this.deliver(name, &batch);
         let position = attempts.iter().filter_map(|attempt| attempt.position.as_ref().ok().copied()).min();
-        shared.record(Event::Sent { name, at: shared.now(), attempts });
+        state.record(Event::Sent { name, at: state.now(), attempts });
         drop(relay_lock);
 
         if let Some(position) = position {
-            shared.sent_updates.lock().remember(&batch.updates, &mut this.rng);
-            shared.acknowledged(name, position);
+            state.sent_updates().remember(&batch.updates, &mut this.rng);
+            state.acknowledged(name, position);
             this.close_gaps(writer as u16);
         }
         thread::sleep(BATCH_EVERY.saturating_sub(began.elapsed()));
@@ -91,7 +91,7 @@ impl Writer<'_> {
     fn compose(&mut self, scope: BatchScope, count: usize) -> Batch {
         let source = scope.name.writer as u16;
         let mut updates = Vec::new();
-        for change in self.shared.load.changes(scope, count, &mut self.rng) {
+        for change in self.state.load().changes(scope, count, &mut self.rng) {
             let gaps = if source == DESCENDING { self.numbered.min(DESCENDING_GAPS_MAX) } else { self.numbered };
             let shuffled = (self.numbered + gaps) ^ 0x2B5;
             self.numbered += 1;
@@ -101,8 +101,7 @@ impl Writer<'_> {
                 change,
             });
             if self.rng.u8(..30) == 0 {
-                let repeat =
-                    if self.rng.u8(..4) == 0 { None } else { self.shared.sent_updates.lock().draw(&mut self.rng) };
+                let repeat = if self.rng.u8(..4) == 0 { None } else { self.state.sent_updates().draw(&mut self.rng) };
                 let mut repeat = repeat.unwrap_or_else(|| updates[self.rng.usize(..updates.len())]);
                 if self.rng.bool() {
                     repeat.change = Change::Flag(self.rng.u64(..));
@@ -110,49 +109,49 @@ impl Writer<'_> {
                 updates.push(repeat);
             }
         }
-        Batch { sources: self.shared.sources.clone(), updates }
+        Batch { sources: self.state.sources().to_vec(), updates }
     }
 
     /// The history has neither request, so if the closed id were applied, its flag would show as a stray one.
     fn close_gaps(&mut self, source: u16) {
-        let (gateway, sources) = (&self.shared.gateways[self.gateway], &self.shared.sources);
+        let (gateway, sources) = (&self.state.gateways()[self.gateway], self.state.sources());
         let below = 2 * self.numbered / SHUFFLED * SHUFFLED;
         let is_due = source != DESCENDING && self.numbered >= self.numbered_at_close + CLOSE_EVERY;
         if is_due && gateway.close(&sources[usize::from(source)], below).is_ok() {
             self.numbered_at_close = self.numbered;
             // The updates have only odd numbers.
             let stray = Update { source, seq: below - 2, change: Change::Flag(u64::MAX - below) };
-            gateway.write(&http::csv(&Batch { sources: sources.clone(), updates: vec![stray] })).ok();
+            gateway.write(&http::csv(&Batch { sources: sources.to_vec(), updates: vec![stray] })).ok();
         }
     }
 
     fn deliver(&mut self, name: BatchName, batch: &Batch) -> Vec<Attempt> {
-        let shared = self.shared;
+        let state = self.state;
         let (csv, mut attempts) = (http::csv(batch), Vec::new());
         if self.rng.u8(..50) == 0 {
             // If any of this were applied, it would leave a stray flag and use up an id of the real batch.
             let stray = Update { change: Change::Flag(self.rng.u64(..)), ..batch.updates[0] };
             let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray] });
-            attempts.push(shared.write(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
+            attempts.push(state.write(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
         }
         let mut was_full = false;
         loop {
-            let (first, second) = (self.gateway, (self.gateway + 1) % shared.gateways.len());
+            let (first, second) = (self.gateway, (self.gateway + 1) % state.gateways().len());
             let twice = self.rng.u8(..20) == 0;
             thread::scope(|scope| {
-                let twin = twice.then(|| scope.spawn(|| shared.write(second, &csv, false)));
-                attempts.push(shared.write(first, &csv, false));
+                let twin = twice.then(|| scope.spawn(|| state.write(second, &csv, false)));
+                attempts.push(state.write(first, &csv, false));
                 attempts.extend(twin.map(|twin| twin.join().expect("sending does not panic")));
             });
             if !was_full && attempts.iter().any(Attempt::found_memory_full) {
                 was_full = true;
-                shared.record(Event::MemoryFull { name });
+                state.record(Event::MemoryFull { name });
             }
             let done = attempts.iter().any(|attempt| attempt.position.is_ok());
             if !done || self.rng.u8(..20) == 0 {
                 self.gateway = second;
             }
-            if done || self.shared.is_over() {
+            if done || self.state.is_over() {
                 return attempts;
             }
             thread::sleep(RETRY_AFTER);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Sender;
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_model::{Source, Time};
 
 use super::Plan;
@@ -45,18 +45,18 @@ impl Progress {
     }
 }
 
-pub struct Shared {
-    pub plan: Plan,
-    pub gateways: Vec<Gateway>,
-    pub load: Load,
+pub struct RecorderState {
+    plan: Plan,
+    gateways: Vec<Gateway>,
+    load: Load,
     /// One for each writer.
-    pub sources: Vec<Source>,
-    pub clock: Mutex<Clock>,
-    pub relay_lock: Mutex<()>,
-    pub sent_updates: Mutex<SentUpdates>,
+    sources: Vec<Source>,
+    clock: Mutex<Clock>,
+    relay_lock: Mutex<()>,
+    sent_updates: Mutex<SentUpdates>,
     /// The batch that was acknowledged last, and its position.
-    pub latest: Mutex<(BatchName, u64)>,
-    pub progress: Mutex<Progress>,
+    latest: Mutex<(BatchName, u64)>,
+    progress: Mutex<Progress>,
     events: Sender<Event>,
     backlog: AtomicUsize,
     started: Instant,
@@ -65,7 +65,7 @@ pub struct Shared {
     over: AtomicBool,
 }
 
-impl Shared {
+impl RecorderState {
     pub fn new(plan: Plan, gateways: Vec<Gateway>, window: Option<u32>, now: Time, events: Sender<Event>) -> Self {
         let run = fastrand::u64(..);
         let source = |writer| Source::new(format!("checker:{run:x}:{writer}")).expect("a valid name");
@@ -90,6 +90,44 @@ impl Shared {
             plan,
             gateways,
         }
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn gateways(&self) -> &[Gateway] {
+        &self.gateways
+    }
+
+    pub fn load(&self) -> &Load {
+        &self.load
+    }
+
+    pub fn sources(&self) -> &[Source] {
+        &self.sources
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.lock().clone()
+    }
+
+    pub fn latest_acknowledged(&self) -> (BatchName, u64) {
+        *self.latest.lock()
+    }
+
+    /// The time for the calls of a writer's next batch.
+    pub fn next_time(&self, writer: usize) -> Time {
+        self.clock.lock().next(writer)
+    }
+
+    /// The right to change relayed edges and flags, unless another writer has it.
+    pub fn try_lock_relayed(&self) -> Option<MutexGuard<'_, ()>> {
+        self.relay_lock.try_lock()
+    }
+
+    pub fn sent_updates(&self) -> MutexGuard<'_, SentUpdates> {
+        self.sent_updates.lock()
     }
 
     pub fn now(&self) -> Micros {

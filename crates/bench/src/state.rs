@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_client::{Client, Stamped, Wanted};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -16,16 +16,33 @@ use crate::{Error, Usage, joined};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
-pub(crate) struct Shared {
-    pub client: Client,
-    pub recorder: Mutex<Recorder>,
-    pub processes: Mutex<Processes>,
-    pub began: Instant,
+pub(crate) struct SessionState {
+    client: Client,
+    recorder: Mutex<Recorder>,
+    processes: Mutex<Processes>,
+    began: Instant,
 }
 
-impl Shared {
+impl SessionState {
     pub fn new(client: Client, processes: Processes) -> Self {
         Self { client, recorder: Mutex::default(), processes: Mutex::new(processes), began: Instant::now() }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn recorder(&self) -> MutexGuard<'_, Recorder> {
+        self.recorder.lock()
+    }
+
+    pub fn processes(&self) -> MutexGuard<'_, Processes> {
+        self.processes.lock()
+    }
+
+    /// The moment that is so long after the session began.
+    pub fn instant(&self, at: Duration) -> Instant {
+        self.began + at
     }
 
     /// The time since the session began.
@@ -34,12 +51,12 @@ impl Shared {
     }
 
     pub async fn sleep_until(&self, at: Duration) {
-        tokio::time::sleep_until(self.began + at).await;
+        tokio::time::sleep_until(self.instant(at)).await;
     }
 
     async fn usage(self: &Arc<Self>) -> BTreeMap<String, Usage> {
-        let shared = self.clone();
-        joined(spawn_blocking(move || shared.processes.lock().usage())).await
+        let state = self.clone();
+        joined(spawn_blocking(move || state.processes().usage())).await
     }
 
     pub async fn reading(self: &Arc<Self>) -> Result<Reading, Error> {
@@ -51,7 +68,7 @@ impl Shared {
         for at in (0..).map(Duration::from_secs) {
             self.sleep_until(at).await;
             let (status, usage) =
-                tokio::join!(timeout_at(self.began + at + SECOND, client.status(Wanted::LATEST)), self.usage());
+                tokio::join!(timeout_at(self.instant(at + SECOND), client.status(Wanted::LATEST)), self.usage());
             let mut recorder = self.recorder.lock();
             let second = recorder.second(at);
             second.memory_bytes = usage.get("worker").map(|workers| workers.memory_bytes);
