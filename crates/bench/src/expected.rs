@@ -4,24 +4,25 @@
 use std::fmt;
 
 use rayon::prelude::*;
-use tidewater_client::Status;
+use tidewater_client::{Client, Status};
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, VertexId, Window};
+use tidewater_model::{Change, Edge, Position, VertexId, Window};
 use tidewater_workload::World;
 
 use crate::fingerprint::slices;
 use crate::plan::History;
+use crate::sampled::Sampler;
 use crate::windowed::Remains;
-use crate::{Error, Fingerprint, Plan};
+use crate::{Checked, Error, Fingerprint, Plan};
 
 /// What a cluster should hold once it has the base graph and every update of a plan.
 pub struct Expected {
-    pub(crate) world: World,
+    world: World,
     graph: Fingerprint,
     /// With a window, how many of the edges have calls that end at different turns.
     repeated_edges: Option<u64>,
     /// Whether each subscriber who has ever been flagged still is.
-    pub(crate) flags: Map<VertexId, bool>,
+    flags: Map<VertexId, bool>,
 }
 
 /// What one substream does. No other touches the same edges or flags.
@@ -70,6 +71,15 @@ impl Expected {
             return Ok(());
         }
         Err(Error::Wrong(format!("its edges and their checksum are {found}, and it was sent {}", self.graph)))
+    }
+
+    /// Checks up to `count` subscribers and those near them, in a cluster that stays at `cutoff` meanwhile.
+    pub async fn check_sample(self, client: &Client, cutoff: Position, count: u32) -> Result<Checked, Error> {
+        self.into_sampler().check(client, cutoff, count).await
+    }
+
+    pub(crate) fn into_sampler(self) -> Sampler {
+        Sampler::new(self.world, self.flags)
     }
 }
 

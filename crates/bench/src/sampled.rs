@@ -14,10 +14,10 @@ use tidewater_client::{Client, LOOKUP_IDS_MAX, NEIGHBOURS_MAX, Neighbourhood, St
 use tidewater_model::hash::Map;
 use tidewater_model::{Change, Edge, Position, VertexId};
 use tidewater_reference::{Graph, fraud};
-use tidewater_workload::Share;
+use tidewater_workload::{Share, World};
 use tokio::task::spawn_blocking;
 
-use crate::{Error, Expected, joined};
+use crate::{Error, joined};
 
 const COMMUNITY_ROUNDS: usize = 5;
 const RISK_ROUNDS: usize = 3;
@@ -54,9 +54,19 @@ struct Subgraph {
     distances: Map<VertexId, usize>,
 }
 
-impl Expected {
-    /// Checks up to `count` subscribers and those near them, in a cluster that stays at `cutoff` meanwhile.
-    pub async fn check_sample(self, client: &Client, cutoff: Position, count: u32) -> Result<Checked, Error> {
+/// Chooses subscribers, and works out what a cluster should say of them.
+pub(crate) struct Sampler {
+    world: World,
+    /// Whether each subscriber who has ever been flagged still is.
+    flags: Map<VertexId, bool>,
+}
+
+impl Sampler {
+    pub fn new(world: World, flags: Map<VertexId, bool>) -> Self {
+        Self { world, flags }
+    }
+
+    pub async fn check(self, client: &Client, cutoff: Position, count: u32) -> Result<Checked, Error> {
         let fetch = async |ids: &[VertexId], limit: u64| {
             let ids_max = LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1) as usize);
             let asking = stream::iter(ids.chunks(ids_max)).map(async |ids| {
@@ -180,9 +190,9 @@ mod tests {
     use tidewater_workload::Model;
 
     use super::*;
-    use crate::Fingerprint;
     use crate::expected::tests::held_in_full;
     use crate::plan::tests::plan;
+    use crate::{Expected, Fingerprint};
 
     #[tokio::test]
     async fn a_part_of_the_graph_gives_the_results_of_the_whole() {
@@ -192,7 +202,8 @@ mod tests {
 
     async fn check(model: Model, count: u32) {
         let plan = plan(model, 20_000.0, 2);
-        let (expected, full) = (Expected::after(&plan, Some(Fingerprint::default())).unwrap(), held_in_full(&plan));
+        let sampler = Expected::after(&plan, Some(Fingerprint::default())).unwrap().into_sampler();
+        let full = held_in_full(&plan);
         let mut lists = Map::<VertexId, Map<VertexId, u64>>::default();
         for edge in full.edges() {
             for (end, other) in [(edge.src, edge.dst), (edge.dst, edge.src)] {
@@ -206,9 +217,9 @@ mod tests {
         let fetch = async |ids: &[VertexId], limit| {
             Ok(ids.iter().filter_map(|&id| neighbourhood(id, limit as usize)).collect())
         };
-        let subgraph = Subgraph::walk(expected.choose(count), fetch).await.unwrap();
+        let subgraph = Subgraph::walk(sampler.choose(count), fetch).await.unwrap();
 
-        let (samples, results) = (expected.results(&subgraph), fraud(&full).subscribers);
+        let (samples, results) = (sampler.results(&subgraph), fraud(&full).subscribers);
         for sample in &samples {
             let result = results[full.vertices().binary_search(&sample.id).unwrap()];
             assert_eq!((sample.community.unwrap_or(result.community), sample.risk), (result.community, result.risk));

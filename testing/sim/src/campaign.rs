@@ -7,12 +7,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidewater_model::hash::mix_all;
 
 use crate::checks::Verdict;
-use crate::scenario::{ageing, fuzz};
+use crate::scenario::fuzz;
 use crate::world::World;
-use crate::{Ageing, Coverage, Fuzz, Scenario, Violation};
+use crate::{Coverage, Fuzz, Scenario, Violation};
 
 /// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,54 +35,40 @@ pub struct Campaign {
     pub digest: u64,
 }
 
-impl Scenario {
-    /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
-    pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        let world = World::new(mix_all([seed, self as u64]), is_traced);
-        report(&world, self.play(&world))
+impl Fuzz {
+    /// Runs the cluster of one seed, and garbles its bytes.
+    pub fn run(self, seed: u64) -> Report {
+        let world = World::new(seed, false);
+        Report::of(&world, fuzz::run(&world, self))
     }
+}
 
-    /// Runs many seeds, on so many threads.
-    pub fn campaign(self, seeds: Range<u64>, threads: usize) -> Campaign {
-        let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+impl Report {
+    /// Runs a world to its end.
+    pub(crate) fn of(world: &World, main: impl Future<Output = Verdict>) -> Self {
+        let verdict = catch_unwind(AssertUnwindSafe(|| world.run(main))).unwrap_or_else(|panic| {
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
+        });
+        world.observer.count("seeds", 1_u64);
+        world.observer.count("virtual seconds", world.now().as_secs());
+        Self { violation: verdict.err(), digest: world.end(), coverage: world.observer.coverage.lock().clone() }
+    }
+}
+
+impl Campaign {
+    pub(crate) fn run(scenario: Scenario, seeds: Range<u64>, threads: usize) -> Self {
+        let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Self::default()));
         let work = || {
             while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
-                let report = self.run(seed, false);
+                let report = scenario.run(seed, false);
                 campaign.lock().add(seed, report);
             }
         };
         std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
         campaign.into_inner()
     }
-}
 
-impl Fuzz {
-    /// Runs the cluster of one seed, and garbles its bytes.
-    pub fn run(self, seed: u64) -> Report {
-        let world = World::new(seed, false);
-        report(&world, fuzz::run(&world, self))
-    }
-}
-
-impl Ageing {
-    /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
-    pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        let world = World::new(seed, is_traced);
-        report(&world, ageing::run(&world, self))
-    }
-}
-
-fn report(world: &World, main: impl Future<Output = Verdict>) -> Report {
-    let verdict = catch_unwind(AssertUnwindSafe(|| world.run(main))).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Violation { check: "no panic", detail: message.unwrap_or_default().into() })
-    });
-    world.observer.count("seeds", 1_u64);
-    world.observer.count("virtual seconds", world.now().as_secs());
-    Report { violation: verdict.err(), digest: world.end(), coverage: world.observer.coverage.lock().clone() }
-}
-
-impl Campaign {
     fn add(&mut self, seed: u64, report: Report) {
         self.violations.extend(report.violation.map(|violation| (seed, violation)));
         report.coverage.into_iter().for_each(|(what, count)| *self.coverage.entry(what).or_default() += count);

@@ -27,60 +27,58 @@ pub(crate) enum Question {
     ExportFullRun,
 }
 
-impl Cluster {
-    /// Sends a record, through one gateway after another, until one says that it is durable.
-    pub(crate) async fn write(&self, gateways: &[usize], write: &Write) -> Position {
-        self.history.objects.lock().extend(write.object.clone());
-        let payload = write.record.encode();
-        loop {
-            let gateway = self.node(gateways[self.world.rng().usize(..gateways.len())]);
-            if let Some(process) = gateway.process
-                && let Some(position) = Self::log(&process.host(&gateway.disk), gateway.reader, write).await
-            {
-                self.history.acknowledgements.lock().push(Acknowledgement { payload, position });
-                return position;
-            }
-            self.world.sleep(RETRY_PAUSE).await;
+/// Sends a record, through one gateway after another, until one says that it is durable.
+pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) -> Position {
+    cluster.history.objects.lock().extend(write.object.clone());
+    let payload = write.record.encode();
+    loop {
+        let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
+        if let Some(process) = gateway.process
+            && let Some(position) = append(&process.host(&gateway.disk), gateway.reader, write).await
+        {
+            cluster.history.acknowledgements.lock().push(Acknowledgement { payload, position });
+            return position;
         }
+        cluster.world.sleep(RETRY_PAUSE).await;
     }
+}
 
-    async fn log(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Position> {
-        if let Some((key, object)) = &write.object {
-            reader?.store().put(key, object.clone()).await.ok()?;
-        }
-        host.updates.append(write.record.encode()).await.ok()
+async fn append(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Position> {
+    if let Some((key, object)) = &write.object {
+        reader?.store().put(key, object.clone()).await.ok()?;
     }
+    host.updates.append(write.record.encode()).await.ok()
+}
 
-    /// Gives orders, as an operator does.
-    pub(crate) async fn change_orders(&self, change: impl Fn(&mut Orders)) {
-        let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
-        let change = async { Control::connect(&host).await?.change_orders(change).await };
-        change.await.expect("the control log is sound");
-    }
+/// Gives orders, as an operator does.
+pub(crate) async fn change_orders(cluster: &Cluster, change: impl Fn(&mut Orders)) {
+    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
+    let change = async { Control::connect(&host).await?.change_orders(change).await };
+    change.await.expect("the control log is sound");
+}
 
-    /// Asks for a position to be skipped, as an operator does.
-    pub(crate) async fn skip(&self, position: Position, accepts_loss: bool) -> Result<(), SkipError> {
-        let host = Process::new(&self.world, OPERATOR).host(&Arc::default());
-        let skipping = async { Control::connect(&host).await?.skip(position, accepts_loss).await };
-        skipping.await.expect("the control log is sound")?;
-        self.history.skips.lock().insert(position);
-        Ok(())
-    }
+/// Asks for a position to be skipped, as an operator does.
+pub(crate) async fn skip(cluster: &Cluster, position: Position, accepts_loss: bool) -> Result<(), SkipError> {
+    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
+    let skipping = async { Control::connect(&host).await?.skip(position, accepts_loss).await };
+    skipping.await.expect("the control log is sound")?;
+    cluster.history.skips.lock().insert(position);
+    Ok(())
+}
 
-    /// Asks a gateway. The wait is endless if the gateway dies meanwhile.
-    pub(crate) async fn read(
-        &self,
-        gateway: usize,
-        question: Question,
-        wanted: Wanted,
-    ) -> Result<Answer<()>, ReadError> {
-        let reader = self.reader(gateway).await;
-        let asked_after = self.history.reads.lock().len();
-        let answer = ask(&reader, question, wanted).await?;
-        let receipt = Answer { stamp: answer.stamp, layout: Arc::clone(&answer.layout), value: () };
-        self.history.reads.lock().push(Read { gateway, wanted, asked_after, answered_at: self.world.now(), answer });
-        Ok(receipt)
-    }
+/// Asks a gateway. The wait is endless if the gateway dies meanwhile.
+pub(crate) async fn read(
+    cluster: &Cluster,
+    gateway: usize,
+    question: Question,
+    wanted: Wanted,
+) -> Result<Answer<()>, ReadError> {
+    let reader = cluster.reader(gateway).await;
+    let asked_after = cluster.history.reads.lock().len();
+    let answer = ask(&reader, question, wanted).await?;
+    let receipt = Answer { stamp: answer.stamp, layout: Arc::clone(&answer.layout), value: () };
+    cluster.history.reads.lock().push(Read { gateway, wanted, asked_after, answered_at: cluster.world.now(), answer });
+    Ok(receipt)
 }
 
 async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answer<Seen>, ReadError> {

@@ -11,6 +11,7 @@ use fastrand::Rng;
 use futures::future::{Either, select};
 use tidewater_engine::{Epoch, Route};
 
+use crate::client;
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::pick;
 use crate::world::{Bucket, CHECKPOINTS, Condition, Effect, Parties, Process};
@@ -167,15 +168,15 @@ impl Fault {
                 output
             }
             Self::Retirement(node) => {
-                cluster.change_orders(|orders| _ = orders.retired.insert(name(node))).await;
+                client::change_orders(cluster, |orders| _ = orders.retired.insert(name(node))).await;
                 let output = meanwhile.await;
-                cluster.change_orders(|orders| _ = orders.retired.remove(&name(node))).await;
+                client::change_orders(cluster, |orders| _ = orders.retired.remove(&name(node))).await;
                 output
             }
             Self::MigrationCap(rate) => {
-                cluster.change_orders(|orders| orders.migration_bytes_per_s = Some(rate)).await;
+                client::change_orders(cluster, |orders| orders.migration_bytes_per_s = Some(rate)).await;
                 let output = meanwhile.await;
-                cluster.change_orders(|orders| orders.migration_bytes_per_s = None).await;
+                client::change_orders(cluster, |orders| orders.migration_bytes_per_s = None).await;
                 output
             }
             Self::NewWorker => {

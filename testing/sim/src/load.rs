@@ -10,7 +10,7 @@ use futures::future::{Either, select, select_all};
 use parking_lot::Mutex;
 use tidewater_engine::Wanted;
 
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::setup::pick;
 use crate::stream::Stream;
@@ -46,7 +46,7 @@ impl Load {
         loop {
             self.cluster.world.sleep_between(WRITE_PAUSES.0, WRITE_PAUSES.1).await;
             let write = self.stream.lock().next();
-            self.cluster.write(&GATEWAYS, &write).await;
+            client::write(&self.cluster, &GATEWAYS, &write).await;
         }
     }
 
@@ -66,8 +66,10 @@ impl Load {
                 15..25 => Question::Ranking(pick(&mut rng, [2, usize::MAX])),
                 _ => Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut rng)),
             };
-            let is_answered =
-                matches!(cluster.world.within(READ_LIMIT, cluster.read(gateway, question, wanted)).await, Some(Ok(_)));
+            let is_answered = matches!(
+                cluster.world.within(READ_LIMIT, client::read(cluster, gateway, question, wanted)).await,
+                Some(Ok(_))
+            );
             cluster.world.observer.count("reads refused", !is_answered);
         }
     }

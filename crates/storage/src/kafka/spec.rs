@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
+use tidewater_host::LogError;
 
 use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
 
@@ -89,6 +91,13 @@ impl KafkaSpec {
         config.set("message.max.bytes", BATCH_BYTES_MAX.to_string());
         config.set("queue.buffering.max.kbytes", (QUEUED_BYTES_MAX >> 10).to_string());
         config
+    }
+
+    /// Makes the topics if they are not there, and checks that they can keep the promises.
+    ///
+    /// It blocks, and goes on trying for `patience` while Kafka is unavailable. Several processes may call it at once.
+    pub fn prepare(&self, patience: Duration) -> Result<(), LogError> {
+        super::topics::prepare(self, patience)
     }
 
     pub(super) fn topic(&self, name: &str) -> String {

@@ -49,35 +49,30 @@ impl Need {
     }
 }
 
-impl KafkaSpec {
-    /// Makes the topics if they are not there, and checks that they can keep the promises.
-    ///
-    /// It blocks, and goes on trying for `patience` while Kafka is unavailable. Several processes may call it at once.
-    pub fn prepare(&self, patience: Duration) -> Result<(), LogError> {
-        let started = Instant::now();
-        let admin = self.client_config().create_with_context(Context::default()).map_err(misconfigured)?;
-        let topics = Topics { admin, names: LOGS.map(|log| self.topic(log)) };
-        loop {
-            match topics.prepare() {
-                Err(LogError::Unavailable(reason)) if started.elapsed() > patience => {
-                    return Err(LogError::Unavailable(format!("{self}: {}", self.refusal().unwrap_or(reason))));
-                }
-                Err(LogError::Unavailable(_)) => {
-                    contact_all_brokers(topics.admin.inner());
-                    std::thread::sleep(Duration::from_millis(100));
-                }
-                outcome => return outcome,
+pub(super) fn prepare(spec: &KafkaSpec, patience: Duration) -> Result<(), LogError> {
+    let started = Instant::now();
+    let admin = spec.client_config().create_with_context(Context::default()).map_err(misconfigured)?;
+    let topics = Topics { admin, names: LOGS.map(|log| spec.topic(log)) };
+    loop {
+        match topics.prepare() {
+            Err(LogError::Unavailable(reason)) if started.elapsed() > patience => {
+                return Err(LogError::Unavailable(format!("{spec}: {}", refusal(spec).unwrap_or(reason))));
             }
+            Err(LogError::Unavailable(_)) => {
+                contact_all_brokers(topics.admin.inner());
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
         }
     }
+}
 
-    /// Why the brokers turn us away, if they do. Calls just time out then, and only a client that is polled hears why.
-    fn refusal(&self) -> Option<String> {
-        let client: BaseConsumer<_> = self.client_config().create_with_context(Context::default()).ok()?;
-        client.fetch_metadata(None, QUESTION_LIMIT).err()?;
-        while client.poll(Duration::from_millis(10)).is_some() {}
-        client.context().refusal.lock().take()
-    }
+/// Why the brokers turn us away, if they do. Calls just time out then, and only a client that is polled hears why.
+fn refusal(spec: &KafkaSpec) -> Option<String> {
+    let client: BaseConsumer<_> = spec.client_config().create_with_context(Context::default()).ok()?;
+    client.fetch_metadata(None, QUESTION_LIMIT).err()?;
+    while client.poll(Duration::from_millis(10)).is_some() {}
+    client.context().refusal.lock().take()
 }
 
 struct Topics {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_engine::{Answer, Checkpoint, Wanted};
 
 use super::{Verdict, Violation, folder, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::load::Load;
 
@@ -20,10 +20,10 @@ const EPOCHS_AFTER_HEALING_MAX: u64 = 6;
 pub(crate) async fn progress(load: &Load, gateway: usize) -> Result<Answer<()>, Violation> {
     let (cluster, write) = (&load.cluster, load.stream.lock().next());
     let exporting = async {
-        let min_cutoff = cluster.write(&[gateway], &write).await;
+        let min_cutoff = client::write(cluster, &[gateway], &write).await;
         let wanted = Wanted { min_superstep: 0, min_cutoff, wait: Duration::from_secs(1) };
         loop {
-            if let Ok(answer) = cluster.read(gateway, Question::Export, wanted).await {
+            if let Ok(answer) = client::read(cluster, gateway, Question::Export, wanted).await {
                 return answer;
             }
         }
@@ -56,7 +56,7 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
         // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
         if cluster.setup.lock().is_shuffled {
-            cluster.change_orders(|orders| orders.migration_bytes_per_s = Some(0)).await;
+            client::change_orders(cluster, |orders| orders.migration_bytes_per_s = Some(0)).await;
         }
     }
 }

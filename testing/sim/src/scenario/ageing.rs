@@ -10,8 +10,9 @@ use fastrand::Rng;
 use tidewater_engine::{Limits, Settings, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
 
+use crate::Report;
 use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS};
 use crate::faults::{Disk, Fault};
 use crate::history::Seen;
@@ -60,7 +61,15 @@ const MEMORY: usize = 1;
 /// steady floor, since they depend on where a collection falls between two checkpoints, so only their means are judged.
 const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(1 << 10), None, Some(100), None, Some(0)];
 
-pub(crate) async fn run(world: &Arc<World>, ageing: Ageing) -> Verdict {
+impl Ageing {
+    /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
+    pub fn run(self, seed: u64, is_traced: bool) -> Report {
+        let world = World::new(seed, is_traced);
+        Report::of(&world, live_a_year(&world, self))
+    }
+}
+
+async fn live_a_year(world: &Arc<World>, ageing: Ageing) -> Verdict {
     let cluster = Cluster::start(world, setup());
     let (mut traffic, mut months) = (Traffic::new(world.rng(), ageing.closes_gaps), Vec::new());
     let mut floors = Vec::new();
@@ -105,7 +114,7 @@ async fn live_a_month(
         restart_something(cluster, day).await;
         for part in 0..BATCHES_PER_DAY {
             for record in traffic.next(day, part) {
-                cluster.write(&GATEWAYS, &Write { record, object: None }).await;
+                client::write(cluster, &GATEWAYS, &Write { record, object: None }).await;
             }
             // Unevenly, or batches would beat against the garbage collections, and some months be luckier than others.
             cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.rng.f64())).await;
@@ -123,7 +132,7 @@ async fn live_a_month(
 async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, month: u32) -> Result<Sizes, Violation> {
     let (record, mut samples) = (traffic.pass_the_window(month), Vec::new());
     for _ in 0..QUIET_BATCHES {
-        cluster.write(&GATEWAYS, &Write { record: record.clone(), object: None }).await;
+        client::write(cluster, &GATEWAYS, &Write { record: record.clone(), object: None }).await;
         cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.rng.f64())).await;
         samples.push(measure(cluster, ageing, false).await?);
     }
@@ -171,7 +180,7 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
     let gaps = reader.summary(wanted).await.map(|summary| summary.value.sources.gaps);
     require!("progress", gaps.is_ok(), "there is no fresh superstep at {:?}", world.now());
     if is_exported {
-        let exporting = async { while cluster.read(GATEWAYS[0], Question::Export, wanted).await.is_err() {} };
+        let exporting = async { while client::read(cluster, GATEWAYS[0], Question::Export, wanted).await.is_err() {} };
         require!("progress", world.within(PATIENCE, exporting).await.is_some(), "there is no export");
         if let Some(Seen::Export(export)) = cluster.history.reads.lock().last().map(|read| &read.answer.value) {
             world.observer.count("edges checked", export.edges.len() as u64);

@@ -10,7 +10,7 @@ use tidewater_engine::{ControlRecord, Wanted};
 use tidewater_model::Position;
 
 use crate::checks::{Oracle, Verdict, Violation, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::history::Seen;
 use crate::load::Load;
@@ -26,7 +26,11 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let Load { cluster, stream } = load;
     let (world, setup) = (&cluster.world, cluster.setup.lock().clone());
     let mut rng = world.rng();
-    require!("progress", cluster.read(GATEWAYS[0], Question::Summary, ANY).await.is_ok(), "no first superstep");
+    require!(
+        "progress",
+        client::read(cluster, GATEWAYS[0], Question::Summary, ANY).await.is_ok(),
+        "no first superstep"
+    );
 
     let mut position = world.control.end();
     for write in opening {
@@ -68,11 +72,11 @@ async fn step(
     let world = &cluster.world;
     for write in writes {
         let cluster = Arc::clone(cluster);
-        world.spawn(async move { _ = cluster.write(&GATEWAYS, &write).await });
+        world.spawn(async move { _ = client::write(&cluster, &GATEWAYS, &write).await });
     }
     for question in questions {
         let cluster = Arc::clone(cluster);
-        world.spawn(async move { drop(cluster.read(GATEWAYS[0], question, ANY).await) });
+        world.spawn(async move { drop(client::read(&cluster, GATEWAYS[0], question, ANY).await) });
     }
     loop {
         *position += 1;

@@ -7,10 +7,12 @@ mod scripted;
 mod storm;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use tidewater_model::hash::mix_all;
 
 use self::scripted::{health, nodes, programs, readers, sickness, storage, time};
 use crate::checks::{Verdict, consistent, judge};
@@ -21,6 +23,7 @@ use crate::poll::Poll;
 use crate::setup::{Setup, pick};
 use crate::stream::{Shape, Stream};
 use crate::world::World;
+use crate::{Campaign, Report};
 
 /// What happens to the cluster. The five promises are checked in all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -92,7 +95,18 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub(crate) async fn play(self, world: &Arc<World>) -> Verdict {
+    /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
+    pub fn run(self, seed: u64, is_traced: bool) -> Report {
+        let world = World::new(mix_all([seed, self as u64]), is_traced);
+        Report::of(&world, self.play(&world))
+    }
+
+    /// Runs many seeds, on so many threads.
+    pub fn campaign(self, seeds: Range<u64>, threads: usize) -> Campaign {
+        Campaign::run(self, seeds, threads)
+    }
+
+    async fn play(self, world: &Arc<World>) -> Verdict {
         let cluster = Cluster::start(world, self.setup(&mut world.rng()));
         let load = &Load::new(&cluster);
         let outcome = match self {

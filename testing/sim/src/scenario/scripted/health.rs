@@ -6,6 +6,7 @@ use tidewater_engine::{Dependency, Health, Monitor};
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, recovery, require};
+use crate::client;
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
@@ -69,7 +70,7 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
             let is_stale = |health: &Health| matches!(health, Health::Stale(_));
             let writing = async {
                 let write = load.stream.lock().next();
-                cluster.write(&[GATEWAYS[1]], &write).await;
+                client::write(cluster, &[GATEWAYS[1]], &write).await;
                 expect([&is_stale, &is_stale]).await
             };
             Fault::Freeze(COORDINATORS.into()).during(cluster, Fault::Stall(victim).during(cluster, writing)).await?;

@@ -9,7 +9,7 @@ use futures::future::{Either, join, select};
 use tidewater_engine::{Epoch, Wanted};
 
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
 use crate::faults::{Disk, Fault, any};
 use crate::history::Seen;
@@ -62,7 +62,7 @@ async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Viola
         let is_ranking = rng.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program == "fraud");
         let question =
             if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(setup.shape, &mut rng)) };
-        let outcome = cluster.read(gateway, question, Wanted::default()).await;
+        let outcome = client::read(cluster, gateway, question, Wanted::default()).await;
         require!("answered", outcome.is_ok(), "{question:?} at {:?}: {outcome:?}", cluster.world.now());
         cluster.world.sleep(Duration::from_millis(rng.u64(..40))).await;
     }

@@ -4,6 +4,7 @@ use tidewater_model::{Batch, Change, Record, Source};
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, recovery, require};
+use crate::client;
 use crate::cluster::GATEWAYS;
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
@@ -16,7 +17,7 @@ pub(crate) async fn misfit(load: &Load) -> Verdict {
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Intact).during(cluster, async {}).await;
     warm_up(load).await?;
     let flag = Batch::numbered(Source::new("analyst").expect("it is a valid name"), 0, [Change::Flag(u64::MAX - 7)]);
-    cluster.write(&GATEWAYS, &Write { record: Record::Batch(flag), object: None }).await;
+    client::write(cluster, &GATEWAYS, &Write { record: Record::Batch(flag), object: None }).await;
     world.sleep(A_WHILE).await;
     cluster.setup.lock().settings.programs.push(Narrow::NAME.into());
     restart().await;

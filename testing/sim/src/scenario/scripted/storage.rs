@@ -10,7 +10,7 @@ use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 
 use crate::checks::{FOREIGN_STORE, PATIENCE, Verdict, progress, recovery, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Role, address, name};
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
@@ -85,7 +85,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
     let (chunk, object) = BulkChunk::pack(Source::new("import").expect("it is a valid name"), 0, &[edge]);
     cluster.history.objects.lock().insert(chunk.key(), object.clone());
-    cluster.write(&GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
+    client::write(cluster, &GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
     world.sleep(A_WHILE).await;
     let (halted, words) = (cluster.control().halted, chunk.key());
     require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
@@ -122,13 +122,13 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     if kind == 0 {
         let wanted = Wanted { min_superstep: 0, min_cutoff: position - 1, wait: A_WHILE };
-        let outcome = cluster.read(GATEWAYS[0], Question::Vertex(1), wanted).await;
+        let outcome = client::read(cluster, GATEWAYS[0], Question::Vertex(1), wanted).await;
         require!("halts", outcome.is_ok(), "what came before the record is not served");
     }
 
-    let outcomes = [cluster.skip(position + 1, true).await, cluster.skip(position, false).await];
+    let outcomes = [client::skip(cluster, position + 1, true).await, client::skip(cluster, position, false).await];
     let is_careful = matches!(outcomes, [Err(SkipError::NotHaltedOn(_)), _]) && outcomes[1].is_ok() == (kind == 0);
-    require!("skips", is_careful && cluster.skip(position, true).await.is_ok(), "it says {outcomes:?}");
+    require!("skips", is_careful && client::skip(cluster, position, true).await.is_ok(), "it says {outcomes:?}");
     world.store.objects.lock().insert(chunk.key(), object);
     progress(load, GATEWAYS[0]).await?;
     world
@@ -198,7 +198,7 @@ pub(crate) async fn store_outage(load: &Load) -> Verdict {
     Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
     for _ in 0..RECORDS {
         let write = load.stream.lock().next();
-        cluster.write(&GATEWAYS, &write).await;
+        client::write(cluster, &GATEWAYS, &write).await;
     }
     recovery(load).await?;
 
@@ -236,7 +236,7 @@ async fn tampered(cluster: &Arc<Cluster>, log: &SimLog, change: impl FnOnce(&mut
     });
     let original = original.await;
     let wanted = Wanted { wait: PATIENCE, ..Wanted::default() };
-    let outcome = cluster.read(GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
+    let outcome = client::read(cluster, GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
     require!("halts", outcome.is_err(), "it answered {outcome:?}");
     let complaints = world.observer.warnings.lock().extract_if(.., |warning| warning.contains(words)).count();
     require!("halts", complaints > 0, "nobody said that {words}");

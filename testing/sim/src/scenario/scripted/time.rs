@@ -8,7 +8,7 @@ use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time, clock
 
 use super::warm_up;
 use crate::checks::{PATIENCE, Verdict, progress, require};
-use crate::client::Question;
+use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, name};
 use crate::faults::{Disk, Fault, any};
 use crate::history::Seen;
@@ -71,7 +71,7 @@ pub(crate) async fn full_window(load: &Load) -> Verdict {
     let (worker, liar) = (any(&cluster.workers(), &mut rng), any(&cluster.nodes_where(|_| true), &mut rng));
     let retrying = async {
         let flag = Record::Batch(Batch::numbered(source(), 1 << 60, [Change::Flag(1)]));
-        export(cluster, cluster.write(&GATEWAYS, &Write { record: flag, object: None }).await).await;
+        export(cluster, client::write(cluster, &GATEWAYS, &Write { record: flag, object: None }).await).await;
         let writers = GATEWAYS.map(|gateway| call(cluster, gateway, 2, Some(start)));
         let is_taken = world.within(FULL_FOR * SECOND, join_all(writers)).await.is_some();
         require!("memory", !is_taken, "an insert was taken while memory was full");
@@ -124,7 +124,7 @@ async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>
             if !reader.latest().is_some_and(|latest| latest.value.is_memory_full) {
                 let call = Change::Insert(Edge { src: u64::MAX, dst: callee, weight: 1, time });
                 let record = Record::Batch(Batch::numbered(source(), cluster.world.updates.end(), [call]));
-                return Some(cluster.write(&[gateway], &Write { record, object: None }).await);
+                return Some(client::write(cluster, &[gateway], &Write { record, object: None }).await);
             }
             drop(reader.advance_window().await);
         }
@@ -135,8 +135,8 @@ async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>
 /// The edges as of a cutoff or later, once every gateway has heard of it.
 async fn export(cluster: &Cluster, min_cutoff: Position) -> Vec<Edge> {
     let wanted = Wanted { min_superstep: 0, min_cutoff, wait: SECOND };
-    while cluster.read(GATEWAYS[1], Question::Summary, wanted).await.is_err() {}
-    while cluster.read(GATEWAYS[0], Question::Export, wanted).await.is_err() {}
+    while client::read(cluster, GATEWAYS[1], Question::Summary, wanted).await.is_err() {}
+    while client::read(cluster, GATEWAYS[0], Question::Export, wanted).await.is_err() {}
     match &cluster.history.reads.lock().last().expect("one was just made").answer.value {
         Seen::Export(export) => export.edges.clone(),
         _ => unreachable!("nobody else is reading"),
