@@ -16,6 +16,31 @@ use crate::windowed::Remains;
 use crate::{Checked, Error, Fingerprint, Plan};
 
 /// What a cluster should hold once it has the base graph and every update of a plan.
+///
+/// ```
+/// use std::num::NonZero;
+/// use std::time::Duration;
+///
+/// use tidewater_bench::{Expected, Plan};
+/// use tidewater_workload::{Model, Share, Traffic, World};
+///
+/// let world = World::new(Model::new(1_000, 42))?;
+/// let edges = world.base(Share::WHOLE).count();
+/// let plan = Plan {
+///     world,
+///     traffic: Traffic::new(2_000.0),
+///     duration: Duration::ZERO,
+///     earlier: Vec::new(),
+///     writers: 2,
+///     in_flight: NonZero::<usize>::MIN,
+///     reads: 0.0,
+///     export_at: None,
+///     faults: Vec::new(),
+/// };
+/// // A run of no length leaves the base graph.
+/// assert_eq!(Expected::after(&plan, None)?.to_string(), format!("{edges} edges"));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Expected {
     world: World,
     graph: Fingerprint,

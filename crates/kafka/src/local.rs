@@ -11,6 +11,18 @@ use crate::supervisor::Supervisor;
 use crate::{Error, Jars};
 
 /// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
+///
+/// ```no_run
+/// use tidewater_kafka::{Jars, LocalKafka};
+///
+/// let kafka = LocalKafka::start("kafka".as_ref(), 9090, Jars::fetch()?)?;
+/// while !kafka.is_writable() {
+///     kafka.check()?;
+///     std::thread::sleep(std::time::Duration::from_millis(100));
+/// }
+/// println!("kafka://{}", kafka.brokers());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct LocalKafka {
     brokers: String,
     status: Arc<Mutex<Status>>,

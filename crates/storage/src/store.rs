@@ -73,6 +73,18 @@ impl FromStr for StoreSpec {
 }
 
 /// Opens the store that a cluster shares.
+///
+/// ```
+/// use tidewater_storage::{StoreSpec, open_store};
+///
+/// # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// let folder = tempfile::tempdir()?;
+/// let spec: StoreSpec = folder.path().display().to_string().parse()?;
+/// let store = open_store(&spec, &tokio::runtime::Handle::current())?;
+/// store.put("notes/first", "hello".into()).await?;
+/// assert_eq!(store.get("notes/first").await?, "hello");
+/// # Ok(()) }
+/// ```
 pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
     let (endpoints, reserve) = match spec {
         StoreSpec::Folder(folder) => (vec![local(folder, true)?], Some(Reserve::new(folder, STORE_MARGIN))),

@@ -105,6 +105,17 @@ pub struct Sent {
 }
 
 /// One substream of updates, in the order in which they are due.
+///
+/// ```
+/// use tidewater_workload::{Model, Share, Traffic, World};
+///
+/// let world = World::new(Model::new(1_000, 42))?;
+/// let stream = world.stream(Traffic::new(2_000.0), Share::WHOLE)?;
+/// let first_second = Vec::from_iter(stream.take_while(|sent| sent.at.as_secs() < 1));
+/// assert!((1_500..4_500).contains(&first_second.len()));
+/// assert!(first_second.is_sorted_by_key(|sent| sent.at));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Stream {
     world: World,
     traffic: Traffic,

@@ -8,6 +8,16 @@ use tempfile::NamedTempFile;
 use crate::wait_for;
 
 /// A child process. Dropping it kills it, and shows its output if the test is failing.
+///
+/// ```
+/// use std::process::Command;
+///
+/// use tidewater_harness::{Process, wait_for};
+///
+/// let mut process = Process::spawn(Command::new("sh").args(["-c", "echo ready; exec sleep 600"]));
+/// wait_for("it to be ready", || process.output().contains("ready").then_some(()));
+/// assert_eq!(process.ended(), None);
+/// ```
 pub struct Process {
     child: Child,
     output: NamedTempFile,

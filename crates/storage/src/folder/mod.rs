@@ -32,6 +32,19 @@ use writer::Writer;
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 /// A log in a folder. It is durable, but it is one copy.
+///
+/// ```
+/// use tidewater_host::Log;
+/// use tidewater_storage::FolderLog;
+///
+/// # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// let folder = tempfile::tempdir()?;
+/// let log = FolderLog::open(folder.path(), &tokio::runtime::Handle::current())?;
+/// assert_eq!(log.append("first".into()).await?, 1);
+/// assert_eq!(log.append("second".into()).await?, 2);
+/// assert_eq!(log.read_after(1).next().await?.payload, "second");
+/// # Ok(()) }
+/// ```
 pub struct FolderLog {
     segments: Segments,
     runtime: Handle,

@@ -64,6 +64,13 @@ const CONSUMER: &[(&str, &str)] = &[
 const CONSUMER_FIXED: &[(&str, &str)] = &[("enable.auto.commit", "false"), ("auto.offset.reset", "error")];
 
 /// A Kafka cluster, written `kafka://HOST:PORT[,HOST:PORT...][/PREFIX][?properties=FILE]`.
+///
+/// ```
+/// let spec: tidewater_storage::KafkaSpec = "kafka://ash:9092,birch:9092/fraud".parse()?;
+/// assert_eq!((&*spec.brokers, &*spec.prefix), ("ash:9092,birch:9092", "fraud"));
+/// assert_eq!(spec.producer_config().get("acks"), Some("all"));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone, PartialEq, Eq)]
 pub struct KafkaSpec {
     /// Some of its brokers, separated by commas.

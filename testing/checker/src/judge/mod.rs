@@ -34,6 +34,24 @@ const PAUSES_RECOMPUTED: usize = 2;
 const EXPORTS_WAITING_MAX: usize = 4;
 
 /// Give it every event of a history, in order, and then ask for the verdict.
+///
+/// ```
+/// use tidewater_checker::history::{Attempt, BatchName, Event};
+/// use tidewater_checker::{Check, Judge};
+/// use tidewater_model::{Batch, Change, Source};
+///
+/// let mut judge = Judge::default();
+/// let gateways = vec!["http://ash:7400".into()];
+/// judge.observe(Event::Start { gateways, window: None, unix_time: 0, cutoff: 5, edges: vec![], flagged: vec![] });
+///
+/// // The log had reached position 5, and yet a new batch is told that it is at 3.
+/// let name = BatchName { writer: 0, index: 0 };
+/// let batch = Batch::numbered(Source::new("switch")?, 0, [Change::Flag(1)]);
+/// judge.observe(Event::Sending { name, at: 0, batch });
+/// judge.observe(Event::Sent { name, at: 10, attempts: vec![Attempt { gateway: 0, spoiled: false, position: Ok(3) }] });
+/// assert!(judge.verdict().broken().contains(&Check::Order));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Judge {
     positions: Positions,
     replay: Replay,
