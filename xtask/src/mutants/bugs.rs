@@ -115,7 +115,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A former hub is not sent its neighbours' values",
-        file: "crates/engine/src/worker/compute.rs",
+        file: "crates/engine/src/compute/programs.rs",
         find: "inbox.sum::<Demotions>().count > 0",
         replace: "false",
     },

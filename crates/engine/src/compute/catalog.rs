@@ -48,7 +48,7 @@ impl Catalog {
         Ok(self.instantiate(programs, Homes::SINGLE)?.iter().map(|computation| computation.schema().clone()).collect())
     }
 
-    pub(crate) fn instantiate(
+    pub(super) fn instantiate(
         &self,
         programs: &[String],
         homes: Homes,

@@ -14,8 +14,10 @@ mod catalog;
 mod columns;
 mod context;
 mod groups;
+mod hubs;
 mod luggage;
 mod margins;
+mod programs;
 mod recompute;
 mod rounds;
 mod spread;
@@ -31,6 +33,7 @@ pub use self::catalog::{Catalog, CatalogError};
 use self::columns::{lengthen, permute};
 use self::groups::Groups;
 pub(crate) use self::groups::{Publication, RankChange};
+pub(crate) use self::programs::Programs;
 use self::spread::Audiences;
 use self::tally::Tally;
 use crate::epoch::Homes;
@@ -38,7 +41,7 @@ use crate::error::EpochError;
 use crate::peers::{Aggregate, Channel, Inbox, Outbox};
 
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
-pub(crate) trait Computation: Send {
+trait Computation: Send {
     fn schema(&self) -> &Schema;
 
     /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
@@ -48,7 +51,7 @@ pub(crate) trait Computation: Send {
     fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
 
     /// The results that this superstep changed.
-    fn take_publication(&mut self) -> Publication;
+    fn take_publication(&mut self) -> Result<Publication, EpochError>;
 
     /// Sends the values of their neighbours to remote vertices that have just stopped being hubs.
     fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox);
@@ -200,8 +203,11 @@ impl<P: Program> Computation for Incremental<P> {
         Ok(())
     }
 
-    fn take_publication(&mut self) -> Publication {
-        std::mem::take(&mut self.publication)
+    fn take_publication(&mut self) -> Result<Publication, EpochError> {
+        match self.publication.misfit.take() {
+            Some(misfit) => Err(EpochError::Misfit { program: self.schema.name.clone(), misfit }),
+            None => Ok(std::mem::take(&mut self.publication)),
+        }
     }
 
     fn introduce_to(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {

@@ -7,6 +7,8 @@
 //! Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
 //! there first, and the wave's updates are applied afterwards.
 
+use std::sync::Arc;
+
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{EdgeExpiry, Place, VertexRef};
 use tidewater_host::{Host, StoreError};
@@ -15,9 +17,11 @@ use tidewater_model::{Change, Edge, Omission};
 
 use super::run::Run;
 use super::timing::{Pace, PhaseTimer};
+use crate::compute::Programs;
 use crate::error::EpochError;
 use crate::leader::{AdmittedChunk, Leader, SuperstepPlan, Wave, address};
 use crate::peers::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+use crate::publish::Table;
 use crate::tasks::RETRY_PAUSE;
 
 /// The workers that the store still fails.
@@ -71,11 +75,20 @@ impl Run {
             if let Some(plan) = wave.plan {
                 if wave.is_full_run {
                     self.fallback = None;
-                    self.review_all_hubs().await?;
+                    Programs::promote_hubs(&mut self.exchange, &mut self.partition, &mut self.directory).await?;
                 }
                 return Ok(plan);
             }
         }
+    }
+
+    /// Makes this superstep a full run: new programs, for which every vertex is new, and a whole new table.
+    fn forget_results(&mut self) -> Result<(), EpochError> {
+        self.programs = Programs::new(&self.shared.config.catalog, &self.epoch.settings.programs, self.epoch.homes())?;
+        self.table = Table::new(&Arc::clone(self.table.layout()), self.partition.rank());
+        self.partition.regard_all_as_created();
+        self.is_placement_undecided = true;
+        Ok(())
     }
 
     /// The next wave. A replay that stands in for a checkpoint ends the epoch here, once that is quicker to load.

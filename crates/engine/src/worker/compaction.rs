@@ -103,7 +103,7 @@ impl Run {
     }
 
     fn follow_compaction(&mut self, old_slots: &[Slot]) {
-        self.computations.iter_mut().for_each(|computation| computation.compact(old_slots, &self.partition));
+        self.programs.compact(old_slots, &self.partition);
         self.policy.forget_slots();
     }
 }

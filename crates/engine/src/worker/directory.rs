@@ -1,6 +1,6 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{IdIndex, Place, VertexRef, owner_checksum, prefetch};
+use tidewater_graph::{IdIndex, Partition, Place, Slot, VertexRef, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
@@ -14,7 +14,7 @@ const JOIN_LOAD_PERCENT_MAX: u64 = 104;
 /// What a new vertex is expected to weigh by the end of its first superstep.
 const NEWCOMER_LOAD: u64 = 8;
 
-pub(super) struct Directory {
+pub(crate) struct Directory {
     rank: Rank,
     homes: Homes,
     index: IdIndex,
@@ -91,6 +91,36 @@ impl Directory {
             self.places = old_slots.into_iter().map(|slot| self.places[slot as usize]).collect();
         }
         Ok(())
+    }
+
+    /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
+    pub(crate) fn absorb_places(
+        &mut self,
+        partition: &mut Partition,
+        channel: Channel,
+        inbox: &Inbox,
+    ) -> Result<Vec<Slot>, EpochError> {
+        self.absorb(channel, inbox)?;
+        let mut slots = Vec::new();
+        for batch in inbox.batches::<VertexRef>(channel) {
+            let (from, batch) = batch?;
+            partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
+            for VertexRef { id, place } in batch {
+                let Some(slot) = partition.index().slot(id) else { continue };
+                if partition.owns(slot) && from != partition.rank() {
+                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
+                }
+                partition.set_place(slot, place);
+                slots.push(slot);
+            }
+        }
+        self.check_owners(partition).map(|()| slots)
+    }
+
+    /// Programs and policies keep tables by rank, so a place that a peer made up must not reach them.
+    pub(crate) fn check_owners(&self, partition: &Partition) -> Result<(), EpochError> {
+        let is_known = partition.highest_owner() < self.homes.count();
+        is_known.then_some(()).ok_or(EpochError::Inconsistent("a vertex is placed on no worker"))
     }
 
     fn set(&mut self, id: VertexId, place: Option<Place>) {

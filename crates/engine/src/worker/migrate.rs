@@ -99,7 +99,7 @@ impl Run {
             audience.drain(..).for_each(|rank| buffers.write(rank, &vertex));
         }
         let inbox = self.exchange.exchange(Outbox::of(Channel::Moves, buffers)).await?;
-        let moved = self.absorb_places(Channel::Moves, &inbox)?;
+        let moved = self.directory.absorb_places(&mut self.partition, Channel::Moves, &inbox)?;
         if moves.iter().any(|&(slot, to)| self.partition.place(slot).owner() != to) {
             return Err(EpochError::Inconsistent("a vertex was announced to go where it was not sent"));
         }
@@ -111,9 +111,7 @@ impl Run {
 
     async fn ship(&mut self, departing: &[Slot]) -> Result<(), EpochError> {
         let (mut outbox, mut parcels) = (Outbox::default(), SendBuffers::default());
-        for computation in &mut self.computations {
-            computation.pack(departing, &self.partition, &mut outbox);
-        }
+        self.programs.pack(departing, &self.partition, &mut outbox);
         for batch in departing.chunks(PREFETCH_VERTICES) {
             self.partition.prefetch_for_departure(batch);
             for &slot in batch {
@@ -127,7 +125,7 @@ impl Run {
 
         self.arrived.extend(receive_parcels(&mut self.partition, &inbox)?);
         self.stirred.extend(&self.arrived);
-        self.computations.iter_mut().try_for_each(|computation| computation.unpack(&self.partition, &inbox))?;
+        self.programs.unpack(&self.partition, &inbox)?;
         // Mirrors that only the departed needed must go now: their workers no longer send them anything.
         self.partition.commit();
         Ok(())

@@ -4,7 +4,6 @@ mod apply;
 mod books;
 mod checks;
 mod compaction;
-mod compute;
 mod directory;
 mod migrate;
 mod publish;
@@ -24,6 +23,7 @@ use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
 pub(crate) use self::books::MEMORY_FULL_PERCENT;
+pub(crate) use self::directory::Directory;
 use self::run::Run;
 use self::timing::Pace;
 use crate::calls::ask;

@@ -12,19 +12,15 @@ use crate::publish::{Footprint, Published};
 
 impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
-    pub(super) fn address_results(&mut self) -> Result<Outbox, EpochError> {
+    pub(super) fn address_results(&mut self, publications: Vec<Publication>) -> Outbox {
         let mut outbox = Outbox::of(Channel::Owners, self.holdings().with_copies(&self.backups));
-        for (computation, number) in self.computations.iter_mut().zip(0..) {
-            let (Publication { rows, ranks, misfit }, mut ranking) =
-                (computation.take_publication(), SendBuffers::default());
-            if let Some(misfit) = misfit {
-                return Err(EpochError::Misfit { program: computation.schema().name.clone(), misfit });
-            }
+        for (Publication { rows, ranks, .. }, number) in publications.into_iter().zip(0..) {
+            let mut ranking = SendBuffers::default();
             ranks.iter().for_each(|change| ranking.write(self.epoch.ranking_home(), change));
             outbox.post(Channel::Rows(number), rows.with_copies(&self.backups));
             outbox.post(Channel::Ranks(number), ranking.with_copies(&self.backups));
         }
-        Ok(outbox)
+        outbox
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.

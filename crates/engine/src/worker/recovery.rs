@@ -18,6 +18,7 @@ use super::migrate::receive_parcels;
 use super::run::Run;
 use super::timing::PhaseTimer;
 use crate::checkpoint::{Fallback, Loader, Saver};
+use crate::compute::Programs;
 use crate::error::EpochError;
 use crate::leader::{Leader, Sequencer};
 use crate::peers::{Aggregate, Channel, Outbox, Peers, SendBuffers};
@@ -73,7 +74,7 @@ impl Run {
             exchange,
             leader,
             partition,
-            computations: Vec::new(),
+            programs: Programs::default(),
             saver: Saver::new(host, epoch),
             fallback,
             directory,

@@ -13,7 +13,7 @@ use super::directory::Directory;
 use super::timing::PhaseTimer;
 use crate::Epoch;
 use crate::checkpoint::{Fallback, Saver};
-use crate::compute::Computation;
+use crate::compute::Programs;
 use crate::leader::Leader;
 use crate::peers::Peers;
 use crate::publish::{Published, Table};
@@ -28,7 +28,7 @@ pub(super) struct Run {
 
     /// As an owner: the vertices, each program's values for them, and their checkpoints.
     pub partition: Partition,
-    pub computations: Vec<Box<dyn Computation>>,
+    pub programs: Programs,
     pub saver: Saver,
     /// Only in the first superstep, and only if a newer checkpoint was passed over for want of the store.
     pub fallback: Option<Fallback>,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::run::Run;
 use crate::Summary;
+use crate::compute::Publication;
 use crate::error::EpochError;
 use crate::leader::SuperstepPlan;
 use crate::peers::{Inbox, Outbox};
@@ -13,12 +14,13 @@ impl Run {
         let plan = self.apply_updates().await?;
         self.timer.end("apply");
 
+        let mut publications = Vec::new();
         if plan.has_news {
-            self.compute_rounds().await?;
+            publications = self.programs.run(&mut self.exchange, &mut self.partition, &mut self.directory).await?;
         }
         self.timer.end("compute");
 
-        let (summary, inbox) = self.account(&plan).await?;
+        let (summary, inbox) = self.account(&plan, publications).await?;
         self.timer.end("account");
         self.compact(&plan, &inbox).await?;
         self.timer.end("compact");
@@ -34,8 +36,12 @@ impl Run {
     }
 
     /// Sends the changed results to their homes, and with them every worker's books, which must balance.
-    async fn account(&mut self, plan: &SuperstepPlan) -> Result<(Arc<Summary>, Inbox), EpochError> {
-        let mut outbox = self.address_results()?;
+    async fn account(
+        &mut self,
+        plan: &SuperstepPlan,
+        publications: Vec<Publication>,
+    ) -> Result<(Arc<Summary>, Inbox), EpochError> {
+        let mut outbox = self.address_results(publications);
         self.tidy();
         self.save(plan);
         self.report(&mut outbox);
