@@ -39,7 +39,8 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "epochs given up: a peer was silent",
         "epochs given up: superseded",
     ];
-    passes(Scenario::Storm, 1250, &reached);
+    // The rarest faults are one draw in 96. A new fault takes from their share, and then needs more seeds.
+    passes(Scenario::Storm, 1850, &reached);
 }
 
 #[test]
