@@ -94,14 +94,17 @@ async fn requests_that_wait_take_nothing_from_other_tokens() {
     let _lookups = Vec::from_iter((0..150).map(|_| send("POST /v1/lookup?", 500 << 10)));
     // A lookup that is refused for its body gives its place back, so no fixed number of these is sure to fill the
     // share.
-    let mut rings = Vec::new();
+    let ask_for_rings = |_| send("GET /v1/rings?limit=1001&", 0);
+    let mut rings = Vec::from_iter((0..300).map(ask_for_rings));
     loop {
-        rings.extend((0..50).map(|_| send("GET /v1/rings?limit=1001&", 0)));
         let answer = tenants.ask(&tenants.greedy, "/v1/status?min_cutoff=999999&wait_ms=500", None).await;
-        if answer.status() == 429 && answer.text().await.unwrap().contains("reads that wait") {
+        if answer.status() == 429
+            && answer.text().await.is_ok_and(|it| it.contains("this token") && it.contains("reads that wait"))
+        {
             break;
         }
         assert!(rings.len() < 1_000, "there is no end to its reads that wait");
+        rings.extend((0..50).map(ask_for_rings));
     }
 
     tenants.assert_served("/v1/lookup", Some(&json!({ "ids": vec![u64::MAX; 10_000] }))).await;
