@@ -94,6 +94,18 @@ impl Kafka {
         async move || tokio::time::timeout(PATIENCE, consumer.recv()).await.unwrap().unwrap().detach()
     }
 
+    /// Gives the sum of a group's committed offsets. A feed commits only records that it has sent itself.
+    fn progress(&self, group: &str, topic: &str) -> impl Fn() -> u64 + use<> {
+        let consumer: StreamConsumer = self.config().set("group.id", group).create().unwrap();
+        let mut partitions = TopicPartitionList::new();
+        partitions.add_partition_range(topic, 0, PARTITIONS - 1);
+        move || {
+            let committed = consumer.committed_offsets(partitions.clone(), PATIENCE).unwrap();
+            let offsets = committed.elements().into_iter().filter_map(|partition| partition.offset().to_raw());
+            offsets.filter_map(|offset| u64::try_from(offset).ok()).sum()
+        }
+    }
+
     fn feed(&self, cluster: &Cluster, arguments: &str) -> Process {
         let mut command = Command::new(BINARY);
         command.arg("feed").args(arguments.split(' ')).env("TIDEWATER_URL", cluster.gateways().join(","));
@@ -177,9 +189,26 @@ async fn each_call_applies_once(kafka: &Kafka) {
     let mut second = feed("second");
     kafka.send("calls", "gzip", calls(80_000..81_000)).await;
     await_calls(&cluster, 81_000).await;
-    assert!(second.stop().success());
+
+    // A feed skips what the cluster had when it began, so only two that run together send the same records.
+    let (mut twin, mut total) = (feed("twin"), 81_000);
+    let [second_progress, twin_progress] = ["second", "twin"].map(|group| kafka.progress(group, "calls"));
+    let began = Instant::now();
+    while twin_progress() == 0 {
+        assert!(began.elapsed() < PATIENCE, "the twin has sent nothing");
+        kafka.send("calls", "none", calls(total..total + CALLERS)).await;
+        total += CALLERS;
+        await_calls(&cluster, total).await;
+    }
+    kafka.send("calls", "none", calls(total..total + 80_000)).await;
+    total += 80_000;
+    while second_progress() < total || twin_progress() < total {
+        assert!(began.elapsed() < PATIENCE, "the feeds have not both sent every record");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(second.stop().success() && twin.stop().success());
     let weights = Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[2]));
-    assert_eq!(weights, [81; CALLERS as usize]);
+    assert_eq!(weights, [total / CALLERS; CALLERS as usize]);
 }
 
 async fn bad_records_are_set_aside(kafka: &Kafka) {
