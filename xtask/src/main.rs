@@ -6,6 +6,7 @@ mod console;
 mod graphalytics;
 mod install;
 mod licences;
+mod links;
 mod monitoring;
 mod mutants;
 mod python;
@@ -24,11 +25,11 @@ enum Task {
     Test,
     /// Install the tools that the tests need, if they are missing
     Install,
-    /// Check formatting, lints, documentation, the architecture, licences, the planted bugs and the monitoring files
+    /// Check formatting, lints, documentation, the architecture, links, licences, the planted bugs and the monitoring files
     Lint,
     /// Check the web console, and test it in a browser
     Console,
-    /// Lint the Python client, check its types, and test it against real clusters; then test the audit's checker
+    /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
     Python,
     /// Run the acceptance checks in ../shared/acceptance against a release build
     Accept,
@@ -64,6 +65,7 @@ fn main() -> Result<()> {
 fn lint(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
     architecture::check(shell)?;
+    links::check(shell)?;
     licences::check(shell)?;
     mutants::check(shell)?;
     monitoring::check(shell)?;
