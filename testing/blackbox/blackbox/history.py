@@ -14,7 +14,7 @@ end        the load has stopped, and the last reads are done
 Two things that clients cannot see may be put in the folder afterwards:
 
 faults.jsonl     what `harm` and `strike` printed, and such lines for other faults. Times are Unix seconds
-gateway-N.audit  the audit file of each gateway, numbered from 0 in the order of the settings
+gateway-N.audit  the audit log of each gateway, numbered from 0 in the order of the settings
 """
 
 import gzip

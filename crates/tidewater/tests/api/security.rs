@@ -69,7 +69,7 @@ impl Guarded {
         Reply::to(request.body(format!("{CSV_HEADER}{rows}"))).await
     }
 
-    /// The first gateway's audit trail.
+    /// The first gateway's audit log.
     fn trail(&self) -> Vec<Value> {
         let text = fs::read_to_string(self.cluster.dir().join("data/gateway-0.audit")).unwrap();
         text.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(|line| line.parse().unwrap()).collect()
@@ -144,7 +144,7 @@ async fn unknown_clients_get_no_connection_and_a_deleted_token_stops_working() {
 }
 
 #[tokio::test]
-async fn only_the_audit_trail_names_a_subscriber() {
+async fn only_the_audit_log_names_a_subscriber() {
     let guarded = Guarded::start().await;
     let (cluster, [reader, writer, _]) = (&guarded.cluster, &guarded.tokens);
     let authority = guarded.secrets.path().join("authority.pem");

@@ -1,4 +1,4 @@
-"""A gateway's audit file has a line of JSON for every flag, unflag and export that it let through."""
+"""A gateway's audit log has a line of JSON for every flag, unflag and export that it let through."""
 
 import json
 from collections import Counter
