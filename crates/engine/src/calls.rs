@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_host::{Address, Host};
@@ -25,6 +26,16 @@ pub(crate) async fn ask<Response: DeserializeOwned>(
         Err(error) => tracing::warn!(%to, "{error}"),
     }
     None
+}
+
+/// Makes the same call to several nodes at once. The answers are in the order of the addresses.
+pub(crate) async fn ask_all<Response: DeserializeOwned>(
+    host: &Host,
+    addresses: &[Address],
+    request: &(impl Serialize + Sync),
+    limit: Duration,
+) -> Vec<Option<Response>> {
+    join_all(addresses.iter().map(|to| ask(host, to, request, limit))).await
 }
 
 /// Decodes a request and has it answered, or tells the caller what was wrong with it.

@@ -8,7 +8,7 @@ use tidewater_model::{Rank, VertexId};
 use crate::Settings;
 
 /// About how many workers are asked for a second opinion.
-const WITNESSES: usize = 4;
+const SAMPLE_SIZE: usize = 4;
 
 /// One run of a worker's process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,13 +64,18 @@ impl Epoch {
     }
 
     /// A few workers besides the `parties`. Spread over the ranks, they are unlikely to share a machine.
-    pub(crate) fn witnesses(&self, parties: &[Rank]) -> impl Iterator<Item = Rank> {
-        (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / WITNESSES + 1)
+    pub(crate) fn sample(&self, parties: &[Rank]) -> impl Iterator<Item = Rank> {
+        (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / SAMPLE_SIZE + 1)
+    }
+
+    /// Where the workers with these ranks listen.
+    pub(crate) fn addresses(&self, ranks: impl IntoIterator<Item = Rank>) -> Vec<Address> {
+        ranks.into_iter().map(|rank| self.members[rank].address.clone()).collect()
     }
 
     /// The workers that must find what `rank` has stored: the leader, so that all use one store, and one on another
-    /// machine, which may have mounted it differently. The leader has none, and puts its objects to a vote.
-    pub(crate) fn guarantors(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+    /// machine, which may have mounted it differently. The leader has none, and asks for a vote on its objects.
+    pub(crate) fn store_verifiers(&self, rank: Rank) -> impl Iterator<Item = Rank> {
         let remote = self.backup(rank).filter(|&peer| peer != Self::LEADER);
         [Self::LEADER].into_iter().chain(remote).filter(move |_| rank != Self::LEADER)
     }

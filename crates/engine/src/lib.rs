@@ -24,19 +24,19 @@ pub mod peers;
 mod protocol;
 mod publish;
 mod reader;
+mod semaphore;
 mod settings;
 mod shared_store;
 mod sickness;
 mod sources;
 mod tasks;
-mod turns;
 mod watched;
 mod worker;
 
 pub use compute::{Catalog, CatalogError};
 pub use control::{
-    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, Roster,
-    SkipError, WorkerState,
+    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, SkipError,
+    WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Homes, Member};

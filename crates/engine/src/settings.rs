@@ -50,8 +50,8 @@ impl Default for Settings {
 pub struct Limits {
     /// The most updates that the leader reads ahead, and so about the most that one wave routes.
     pub wave_updates_max: u64,
-    /// A superstep that computes afresh goes back to the log for more at most this often, imports aside.
-    pub helpings_max: usize,
+    /// A full run goes back to the log for more at most this often, imports aside.
+    pub full_run_reads_max: usize,
     /// A backlog below this is always applied incrementally.
     pub full_run_updates_min: u64,
     /// About the most that a worker puts into an exchange at once.
@@ -76,7 +76,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             wave_updates_max: 2_000_000,
-            helpings_max: 64,
+            full_run_reads_max: 64,
             full_run_updates_min: 50_000,
             instalment_bytes_max: 8 << 20,
             journal_bytes_min: 32 << 20,

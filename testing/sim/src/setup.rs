@@ -52,7 +52,7 @@ impl Setup {
 fn limits(rng: &mut Rng, shape: Shape) -> Limits {
     let mut limits = Limits::default();
     limits.wave_updates_max = pick(rng, [1, 50, limits.wave_updates_max]);
-    limits.helpings_max = pick(rng, [1, 3, limits.helpings_max]);
+    limits.full_run_reads_max = pick(rng, [1, 3, limits.full_run_reads_max]);
     limits.full_run_updates_min = pick(rng, [10, limits.full_run_updates_min, limits.full_run_updates_min]);
     limits.journal_bytes_min = pick(rng, [0, 1000, limits.journal_bytes_min]);
     limits.deltas_max = pick(rng, [1, 4, limits.deltas_max]);

@@ -49,7 +49,7 @@ fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
 }
 
 /// Objects by which to tell that a store holds a checkpoint: the leader's last delta, if there is one, and its base.
-pub(crate) fn landmarks(Checkpoint { epoch, base, head, .. }: &Checkpoint) -> impl Iterator<Item = String> {
+pub(crate) fn identifying_keys(Checkpoint { epoch, base, head, .. }: &Checkpoint) -> impl Iterator<Item = String> {
     let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(Epoch::LEADER)));
     delta.into_iter().chain([key(epoch, *base, Kind::Base(Epoch::LEADER, 0))])
 }

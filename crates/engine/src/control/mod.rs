@@ -14,7 +14,7 @@ use tidewater_model::format::FormatError;
 pub(crate) use self::assignment::EpochAssignment;
 pub use self::retention::Retention;
 pub use self::state::{
-    Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, Roster, SkipError, WorkerState,
+    Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, SkipError, WorkerStatus, WorkerStatuses,
 };
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;

@@ -45,7 +45,7 @@ pub enum ControlRecord {
     /// How long the update log has waited to be trimmed. The first record of a revision wins.
     Retention(Retention),
     /// What the active coordinator knows of the workers. It is for operators: no decision rests on it.
-    Roster { term: u64, roster: Roster },
+    WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
 }
 
 /// Why an epoch has stopped for good.
@@ -105,11 +105,11 @@ pub struct Orders {
 }
 
 /// By name, every worker that a coordinator knows, but for those that are well and at work.
-pub type Roster = BTreeMap<String, WorkerState>;
+pub type WorkerStatuses = BTreeMap<String, WorkerStatus>;
 
-/// Why a worker is in the [`Roster`].
+/// Why a worker is in the [`WorkerStatuses`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WorkerState {
+pub enum WorkerStatus {
     /// An operator has taken it out.
     Retired,
     /// It is not being heard from.
@@ -122,7 +122,7 @@ pub enum WorkerState {
     Standby,
 }
 
-impl WorkerState {
+impl WorkerStatus {
     /// Its name in the status and the metrics.
     pub fn name(self) -> &'static str {
         match self {
@@ -161,7 +161,7 @@ pub struct ControlState {
     /// How far the update log may be trimmed.
     pub retention: Retention,
     /// The workers that are not at work, or not well.
-    pub roster: Roster,
+    pub worker_statuses: WorkerStatuses,
 }
 
 impl ControlRecord {
@@ -205,13 +205,13 @@ impl ControlState {
     }
 
     /// The roster's workers that are not in the newest epoch.
-    pub fn left_out(&self) -> impl Iterator<Item = (&String, WorkerState)> {
-        self.roster.iter().filter(|(name, _)| !self.is_at_work(name)).map(|(name, state)| (name, *state))
+    pub fn left_out(&self) -> impl Iterator<Item = (&String, WorkerStatus)> {
+        self.worker_statuses.iter().filter(|(name, _)| !self.is_at_work(name)).map(|(name, state)| (name, *state))
     }
 
     /// The members of the newest epoch that are sick.
-    pub fn sick_at_work(&self) -> impl Iterator<Item = (&String, WorkerState)> {
-        let sick = self.roster.iter().filter(|(_, state)| matches!(state, WorkerState::Sick(_)));
+    pub fn sick_at_work(&self) -> impl Iterator<Item = (&String, WorkerStatus)> {
+        let sick = self.worker_statuses.iter().filter(|(_, state)| matches!(state, WorkerStatus::Sick(_)));
         sick.filter(|(name, _)| self.is_at_work(name)).map(|(name, state)| (name, *state))
     }
 
@@ -226,7 +226,7 @@ impl ControlState {
         match record {
             ControlRecord::Claim(epoch) if epoch.number == current + 1 && !epoch.members.is_empty() => {
                 // What was said of a worker before it was taken in no longer holds.
-                self.roster.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
+                self.worker_statuses.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
                 self.epoch = Some(epoch);
                 self.halted = None;
             }
@@ -258,7 +258,9 @@ impl ControlState {
             ControlRecord::Retention(retention) if retention.revision() == self.retention.revision() + 1 => {
                 self.retention = retention;
             }
-            ControlRecord::Roster { term, roster } if term == self.term => self.roster = roster,
+            ControlRecord::WorkerStatuses { term, worker_statuses } if term == self.term => {
+                self.worker_statuses = worker_statuses
+            }
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             _ => {}
         }

@@ -18,7 +18,7 @@ use super::quarantine::{Offence, Quarantine};
 use crate::protocol::{Heartbeat, Trouble};
 use crate::sickness::FAILED;
 use crate::worker::MEMORY_FULL_PERCENT;
-use crate::{ControlState, Halt, Member, Roster, Sickness, WorkerState};
+use crate::{ControlState, Halt, Member, Sickness, WorkerStatus, WorkerStatuses};
 
 /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
 const GATHERING: Duration = Duration::from_secs(1);
@@ -110,17 +110,17 @@ impl Membership {
     }
 
     /// What to tell operators. `None` until this coordinator has listened for long enough to know.
-    pub(super) fn roster(&self, state: &ControlState, now: Duration) -> Option<Roster> {
+    pub(super) fn worker_statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
         let at_work = names(current(state));
         let describe = |Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let worker_state = match self.sickness(member) {
-                _ if state.orders.retired.contains(name) => WorkerState::Retired,
-                _ if self.detector.is_silent(name, now) => WorkerState::Silent,
-                Some(sickness) => WorkerState::Sick(sickness),
+                _ if state.orders.retired.contains(name) => WorkerStatus::Retired,
+                _ if self.detector.is_silent(name, now) => WorkerStatus::Silent,
+                Some(sickness) => WorkerStatus::Sick(sickness),
                 None if at_work.contains(&**name) => return None,
-                None if self.quarantine.holds(name, now) => WorkerState::Quarantined,
-                None => WorkerState::Standby,
+                None if self.quarantine.holds(name, now) => WorkerStatus::Quarantined,
+                None => WorkerStatus::Standby,
             };
             Some((name.clone(), worker_state))
         };

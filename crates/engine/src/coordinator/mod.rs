@@ -223,8 +223,9 @@ impl Shared {
         loop {
             self.host.runtime.sleep(ROSTER_INTERVAL).await;
             let change = control.read(|state| {
-                let roster = self.membership.lock().roster(state, self.host.runtime.now())?;
-                (roster != state.roster).then_some(ControlRecord::Roster { term: state.term, roster })
+                let worker_statuses = self.membership.lock().worker_statuses(state, self.host.runtime.now())?;
+                (worker_statuses != state.worker_statuses)
+                    .then_some(ControlRecord::WorkerStatuses { term: state.term, worker_statuses })
             });
             if let Some(record) = change.filter(|_| self.is_active(control)) {
                 control.propose(&record).await?;

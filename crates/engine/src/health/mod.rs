@@ -10,12 +10,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join4};
+use futures::future::{join, join4};
 use parking_lot::Mutex;
 use tidewater_host::{Host, Log};
 
 use self::evidence::{Evidence, Known, Reach, RollCall};
-use crate::calls::ask;
+use crate::calls::ask_all;
 use crate::protocol::ToWorker;
 use crate::tasks::Task;
 use crate::{Epoch, Reader};
@@ -163,17 +163,16 @@ impl Shared {
     }
 
     async fn does_any_worker_reach_logs(&self, epoch: &Epoch) -> bool {
-        let question = |rank: usize| ask(&self.host, &epoch.members[rank].address, &ToWorker::ReachesLogs, PROBE_LIMIT);
-        join_all(epoch.witnesses(&[]).map(question)).await.contains(&Some(true))
+        let sample = epoch.addresses(epoch.sample(&[]));
+        ask_all(&self.host, &sample, &ToWorker::ReachesLogs, PROBE_LIMIT).await.contains(&Some(true))
     }
 
     async fn call_roll(&self) {
         loop {
             let Known { claimed, completed_epoch, .. } = self.known();
             if let Some(epoch) = claimed {
-                let members = epoch.members.iter();
-                let asking = members.map(|member| ask(&self.host, &member.address, &ToWorker::IsAtWork, PROBE_LIMIT));
-                let answers = join_all(asking).await;
+                let everyone = epoch.addresses(0..epoch.members.len());
+                let answers = ask_all(&self.host, &everyone, &ToWorker::IsAtWork, PROBE_LIMIT).await;
                 self.evidence.lock().note_roll_call(RollCall::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;

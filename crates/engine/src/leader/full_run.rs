@@ -69,7 +69,7 @@ impl FullRun {
         }
         // Each helping is what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
         self.helpings += 1;
-        (updates > limits.full_run_updates_min && self.helpings < limits.helpings_max && now < held_until)
+        (updates > limits.full_run_updates_min && self.helpings < limits.full_run_reads_max && now < held_until)
             .then_some(now)
     }
 }

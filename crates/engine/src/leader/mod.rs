@@ -4,8 +4,8 @@ mod catch_up;
 mod full_run;
 mod intake;
 mod pacing;
-mod pin_requests;
 mod plan;
+mod requests;
 mod sequencer;
 mod waves;
 
@@ -21,9 +21,9 @@ use self::full_run::FullRun;
 use self::intake::{Intake, Logged};
 use self::pacing::Pacing;
 pub(crate) use self::pacing::Placing;
-use self::pin_requests::PinRequest;
-pub(crate) use self::pin_requests::PinRequests;
 pub(crate) use self::plan::{SuperstepPlan, Wave};
+pub(crate) use self::requests::LeaderRequests;
+use self::requests::PinRequest;
 pub(crate) use self::sequencer::{AdmittedChunk, Sequencer};
 use self::waves::NextWave;
 pub(crate) use self::waves::address;
@@ -41,7 +41,7 @@ pub(crate) struct Leader {
     host: Host,
     epoch: Arc<Epoch>,
     control: Control,
-    pin_queue: Arc<PinRequests>,
+    pin_queue: Arc<LeaderRequests>,
     intake: Intake,
     /// Records that have been taken from the intake for the present superstep.
     backlog: VecDeque<Logged>,
@@ -73,7 +73,7 @@ impl Leader {
         state: ControlState,
         sequencer: Sequencer,
         edges: u64,
-        pin_queue: &Arc<PinRequests>,
+        pin_queue: &Arc<LeaderRequests>,
     ) -> Self {
         pin_queue.open_for(Some(epoch.number));
         Self {

@@ -243,7 +243,7 @@ impl Peers {
 
     /// Whether others are as silent as `peer`, so that the fault is more likely here than there.
     async fn is_cut_off(&self, peer: Rank) -> bool {
-        let answers = join_all(self.epoch.witnesses(&[peer, self.rank]).map(|other| self.probe(other))).await;
+        let answers = join_all(self.epoch.sample(&[peer, self.rank]).map(|other| self.probe(other))).await;
         !answers.is_empty() && answers.iter().all(Option::is_none)
     }
 

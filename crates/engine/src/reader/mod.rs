@@ -28,9 +28,9 @@ pub use self::time::Present;
 use crate::calls::ask;
 use crate::protocol::ToWorker;
 use crate::publish::{News, Proof, Stamped};
+use crate::semaphore::Semaphore;
 use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
-use crate::turns::Turns;
 use crate::watched::Watched;
 use crate::{Control, ControlError, Epoch, Layout, Stamp, Summary, VertexResult};
 
@@ -95,7 +95,7 @@ struct Shared {
     first_floor: Superstep,
     store: SharedStore,
     view: Watched<View>,
-    pin_requests: Turns,
+    pin_requests: Semaphore,
     clocks: Watched<Clocks>,
     advance: Mutex<Advance>,
 }
@@ -130,7 +130,7 @@ impl Reader {
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
         let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
-        let (first_floor, pin_requests) = (view.with(|view| view.floor), Turns::new(PIN_REQUESTS_MAX));
+        let (first_floor, pin_requests) = (view.with(|view| view.floor), Semaphore::new(PIN_REQUESTS_MAX));
         let (clocks, advance) = Default::default();
         let store = SharedStore::following(&host, &control);
         let shared = Arc::new(Shared { host, control, store, first_floor, view, pin_requests, clocks, advance });

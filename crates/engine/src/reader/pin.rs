@@ -70,7 +70,7 @@ impl Reader {
         loop {
             let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
             // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
-            let (turn, (sender, outcome)) = (shared.pin_requests.take().await, oneshot::channel());
+            let (turn, (sender, outcome)) = (shared.pin_requests.acquire().await, oneshot::channel());
             let asking = Arc::clone(shared).ask_leader_to_pin(layout, is_full_run);
             runtime.spawn(asking.map(move |pin| drop((sender.send(pin), turn))).boxed());
             if let Ok(Some(pin)) = outcome.await {

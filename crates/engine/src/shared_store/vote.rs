@@ -8,7 +8,7 @@ use tidewater_host::{Address, Store};
 use tidewater_model::Position;
 
 use crate::ControlState;
-use crate::checkpoint::landmarks;
+use crate::checkpoint::identifying_keys;
 
 /// Whom to ask, and what about, as of some position of the control log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,13 +25,13 @@ pub(crate) struct Panel {
 
 impl Panel {
     pub(crate) fn of(state: &ControlState) -> Self {
-        let witnesses = state.epoch.iter().flat_map(|epoch| epoch.witnesses(&[]).map(|rank| &epoch.members[rank]));
+        let witnesses = state.epoch.iter().flat_map(|epoch| epoch.sample(&[]).map(|rank| &epoch.members[rank]));
         let is_trimming = state.epoch.as_ref().is_some_and(|epoch| epoch.settings.trim_after.is_some());
         Self {
             position: state.position,
             workers: witnesses.map(|member| member.address.clone()).collect(),
             coordinator: state.coordinator.clone(),
-            landmarks: state.checkpoints.iter().flat_map(landmarks).collect(),
+            landmarks: state.checkpoints.iter().flat_map(identifying_keys).collect(),
             is_only_copy: is_trimming && state.checkpoints.len() > 1,
         }
     }

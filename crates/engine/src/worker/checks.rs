@@ -136,7 +136,7 @@ impl Shared {
 
     async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
         let question = |peer: usize| ask(&self.host, &epoch.members[peer].address, &ToWorker::ReachesLogs, LIMIT);
-        join_all(epoch.witnesses(&[Epoch::LEADER]).map(question)).await.contains(&Some(true))
+        join_all(epoch.sample(&[Epoch::LEADER]).map(question)).await.contains(&Some(true))
     }
 }
 

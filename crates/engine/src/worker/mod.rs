@@ -29,14 +29,14 @@ use self::timing::Pace;
 use crate::calls::ask;
 use crate::control::EpochAssignment;
 use crate::error::EpochError;
-use crate::leader::PinRequests;
+use crate::leader::LeaderRequests;
 use crate::peers::Mailbox;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator, Trouble};
 use crate::publish::{Pinned, Pins, ResultVersions};
+use crate::semaphore::Semaphore;
 use crate::shared_store::SharedStore;
 use crate::sickness::CheckResults;
 use crate::tasks::{RETRY_PAUSE, Task, race};
-use crate::turns::Turns;
 use crate::watched::Watched;
 use crate::{Catalog, ControlState, Epoch, Member};
 
@@ -77,13 +77,13 @@ struct Shared {
     config: WorkerConfig,
     status: Watched<Status>,
     mailbox: Arc<Mailbox>,
-    pin_queue: Arc<PinRequests>,
+    pin_queue: Arc<LeaderRequests>,
     versions: ResultVersions,
     pins: Pins,
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
     /// for the other, and checkpoints wait for neither.
-    scans: Turns,
-    alert_searches: Turns,
+    scans: Semaphore,
+    alert_searches: Semaphore,
 }
 
 #[derive(Default)]
@@ -102,7 +102,7 @@ impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let (status, mailbox, pin_queue, versions, pins) = Default::default();
-        let (scans, alert_searches) = (Turns::new(1), Turns::new(1));
+        let (scans, alert_searches) = (Semaphore::new(1), Semaphore::new(1));
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let host = Host { store: store.clone(), ..host };
         Self(Arc::new(Shared {
@@ -153,7 +153,7 @@ impl Shared {
         let Some(epoch) = control.epoch.clone() else { return };
         let Some(rank) = epoch.members.iter().position(|member| *member == self.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
-        self.store.rely_on(epoch.guarantors(rank).map(|peer| epoch.members[peer].address.clone()).collect());
+        self.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
         let Err(error) = self.run_epoch(&epoch, rank, control).await;
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
         self.pin_queue.open_for(None);

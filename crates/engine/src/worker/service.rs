@@ -13,7 +13,7 @@ use super::checks::{call_back, reaches_logs};
 use crate::calls::{respond, serve};
 use crate::protocol::ToWorker;
 use crate::publish::{News, PinId, PinnedQuery, Proof};
-use crate::turns::Turn;
+use crate::semaphore::SemaphorePermit;
 
 /// How long a watch is held before the reader is told that there is nothing new.
 const WATCH_HOLD: Duration = Duration::from_millis(500);
@@ -54,7 +54,7 @@ impl Shared {
                 &self.versions.at_least(proof).map(|published| (published.summary.stamp, published.table.get(id))),
             ),
             ToWorker::Ranking { proof, program, limit } => {
-                let turn = if limit > INLINE_RANKING_MAX { Some(self.scans.take().await) } else { None };
+                let turn = if limit > INLINE_RANKING_MAX { Some(self.scans.acquire().await) } else { None };
                 let published = self.versions.at_least(proof);
                 let list = move || respond(&published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
                 match turn {
@@ -63,7 +63,7 @@ impl Shared {
                 }
             }
             ToWorker::Crossings { proof, threshold, after } => {
-                let turn = self.alert_searches.take().await;
+                let turn = self.alert_searches.acquire().await;
                 let history = self.versions.at_least(proof).map(|published| published.table.history.clone());
                 let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.in_background(turn, search).await
@@ -101,7 +101,7 @@ impl Shared {
             }
             query => {
                 // The pin is looked up afterwards, so that a question in the queue does not keep it from giving way.
-                let turn = self.scans.take().await;
+                let turn = self.scans.acquire().await;
                 let Some(pinned) = renew() else { return respond(&None::<()>) };
                 self.in_background(turn, move || pinned.answer(&query)).await
             }
@@ -109,7 +109,7 @@ impl Shared {
     }
 
     /// The turn lasts as long as the work, even if the caller gives up meanwhile.
-    async fn in_background(&self, turn: Turn, work: impl FnOnce() -> Bytes + Send + 'static) -> Bytes {
+    async fn in_background(&self, turn: SemaphorePermit, work: impl FnOnce() -> Bytes + Send + 'static) -> Bytes {
         let work = move || {
             let _turn = turn;
             work()

@@ -13,7 +13,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidewater_engine::{Answer, ControlState, Summary, Traffic, WorkerState};
+use tidewater_engine::{Answer, ControlState, Summary, Traffic, WorkerStatus};
 
 use crate::health;
 use crate::refusal::Refusal;
@@ -110,7 +110,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
 }
 
 fn describe_roster(registry: &mut Registry, state: &ControlState) {
-    let sick = state.roster.values().filter(|worker| matches!(worker, WorkerState::Sick(_))).count();
+    let sick = state.worker_statuses.values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
     registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
     for (name, help, workers) in [
         ("worker_left_out", "1 for each worker that is not at work", Vec::from_iter(state.left_out())),

@@ -259,8 +259,8 @@ fn a_sick_worker_is_replaced_and_the_roster_says_why() {
         harm(&mut scene.worker('a').checks);
         assert!(scene.run("abcST", 9).is_empty());
         assert_eq!(scene.run("abcST", 600), ["Sbc"]);
-        let roster = [("T".into(), WorkerState::Standby), ("a".into(), WorkerState::Sick(sickness))];
-        assert_eq!(scene.membership.roster(&scene.state, scene.now), Some(roster.into()));
+        let worker_statuses = [("T".into(), WorkerStatus::Standby), ("a".into(), WorkerStatus::Sick(sickness))];
+        assert_eq!(scene.membership.worker_statuses(&scene.state, scene.now), Some(worker_statuses.into()));
     }
 }
 

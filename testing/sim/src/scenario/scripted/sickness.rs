@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use tidewater_engine::{Epoch, Sickness, WorkerState};
+use tidewater_engine::{Epoch, Sickness, WorkerStatus};
 
 use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
@@ -43,12 +43,12 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         }
         load.during(world.sleep(A_WHILE * 8)).await;
         let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
-        let (members, roster) = (names(&after), cluster.control().roster);
+        let (members, roster) = (names(&after), cluster.control().worker_statuses);
         let is_fair = workers.iter().all(|node| members.contains(&name(*node)) != sick.contains(node));
         require!("replaced", is_fair, "{sick:?} were sick ({sickness:?}), and {members:?} went on");
         let due = workers.len() - sick.len().saturating_sub(spares);
         require!("spares", members.len() == due, "{} workers went on, not {due}", members.len());
-        let is_told = sick.iter().all(|&node| roster.get(&name(node)) == Some(&WorkerState::Sick(sickness)));
+        let is_told = sick.iter().all(|&node| roster.get(&name(node)) == Some(&WorkerStatus::Sick(sickness)));
         require!("roster", is_told, "{sick:?} were sick ({sickness:?}), and it says {roster:?}");
         require!("one epoch", after.number <= epoch, "epoch {} was followed by {}", before.number, after.number);
         undisturbed(load, after.number).await
@@ -74,8 +74,8 @@ pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
         cluster.set_misaddressed(newcomer, condition.to == Parties::NONE);
         cluster.boot(newcomer);
         load.during(cluster.world.sleep(A_WHILE * 4)).await;
-        let state = cluster.control().roster.get(&name(newcomer)).copied();
-        require!("roster", state == Some(WorkerState::Sick(sickness)), "it says {state:?}, not {sickness:?}");
+        let state = cluster.control().worker_statuses.get(&name(newcomer)).copied();
+        require!("roster", state == Some(WorkerStatus::Sick(sickness)), "it says {state:?}, not {sickness:?}");
         undisturbed(load, epoch).await
     };
     Fault::Network(vec![condition]).during(cluster, knocking).await?;

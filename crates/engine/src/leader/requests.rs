@@ -17,13 +17,13 @@ pub(super) struct PinRequest {
 
 /// It outlives epochs, but takes requests only for the one that this worker leads.
 #[derive(Default)]
-pub(crate) struct PinRequests {
+pub(crate) struct LeaderRequests {
     pins: Watched<(Option<u64>, Vec<PinRequest>)>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,
 }
 
-impl PinRequests {
+impl LeaderRequests {
     /// Refuses whatever is waiting, and from now on takes requests for `epoch`.
     pub(crate) fn open_for(&self, epoch: Option<u64>) {
         self.pins.with(|pins| *pins = (epoch, Vec::new()));
