@@ -35,8 +35,8 @@ mod worker;
 
 pub use compute::{Catalog, CatalogError};
 pub use control::{
-    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, Retention, SkipError,
-    WorkerStatus, WorkerStatuses,
+    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, ReplicaState, Retention,
+    SkipError, WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Homes, Member};

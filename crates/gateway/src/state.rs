@@ -165,7 +165,7 @@ impl Shared {
         if self.latest().is_none() {
             self.figures().await?;
         }
-        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.epoch.clone());
+        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.replica.epoch.clone());
         epoch.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
     }
 

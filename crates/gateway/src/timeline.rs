@@ -74,7 +74,7 @@ impl Timeline {
     async fn follow_epochs(&self, reader: &Reader) -> Result<Infallible, ControlError> {
         let mut known = 0;
         loop {
-            let newer = |state: &ControlState| state.epoch.clone().filter(|epoch| epoch.number > known);
+            let newer = |state: &ControlState| state.replica.epoch.clone().filter(|epoch| epoch.number > known);
             let epoch = reader.control().until(newer).await?;
             known = epoch.number;
             let (reason, worker_count) = (epoch.reason.clone(), epoch.members.len());

@@ -226,7 +226,7 @@ impl Fault {
 /// One node, favouring those with a special job; or a machine, or everything.
 fn victims(cluster: &Cluster, rng: &mut Rng) -> Vec<usize> {
     let (all, control) = (cluster.nodes_where(|_| true), cluster.control());
-    let leader = control.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
+    let leader = control.replica.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
     let machine = cluster.node(any(&all, rng)).machine;
     match rng.u8(..12) {
         0..3 => vec![any(&cluster.workers(), rng)],

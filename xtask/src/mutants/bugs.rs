@@ -42,9 +42,9 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A stale epoch's declaration is accepted",
-        file: "crates/engine/src/control/state.rs",
-        find: "if epoch == current\n",
-        replace: "if epoch <= current\n",
+        file: "crates/engine/src/control/replica.rs",
+        find: "is_later && epoch == self",
+        replace: "is_later && epoch <= self",
     },
     Bug {
         name: "A stale epoch's frame is accepted",
@@ -61,7 +61,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A restarted gateway forgets its floor",
         file: "crates/engine/src/reader/mod.rs",
-        find: "floor: control.read(|state| state.declared.superstep)",
+        find: "floor: control.read(|state| state.replica.declared.superstep)",
         replace: "floor: 0",
     },
     Bug {
@@ -206,7 +206,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A newcomer is let in before its checks are done",
         file: "crates/engine/src/coordinator/membership.rs",
-        find: "fault.is_some() || state.epoch.is_none()",
+        find: "fault.is_some() || state.replica.epoch.is_none()",
         replace: "true",
     },
     Bug {

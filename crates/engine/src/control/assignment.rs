@@ -37,7 +37,7 @@ mod tests {
     use tidewater_model::hash::mix;
 
     use super::*;
-    use crate::{Checkpoint, Epoch, Member, Settings};
+    use crate::{Checkpoint, Epoch, Member, ReplicaState, Settings};
 
     #[test]
     fn a_thousand_workers_take_twenty_bytes_each() {
@@ -61,7 +61,10 @@ mod tests {
             reason: String::new(),
         });
         let checkpoints = vec![Checkpoint { epoch: Arc::clone(&epoch), base: 1, head: 1, cutoff: 0 }; 3];
-        let state = ControlState { epoch: Some(epoch), checkpoints, ..ControlState::default() };
+        let state = ControlState {
+            replica: ReplicaState { epoch: Some(epoch), checkpoints, ..ReplicaState::default() },
+            ..ControlState::default()
+        };
         let assignment = EpochAssignment::new(&state);
         assert!(assignment.0.len() < 20_000, "{}", assignment.0.len());
         assert_eq!(assignment.open(), Ok(state));

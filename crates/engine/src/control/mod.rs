@@ -1,6 +1,7 @@
 //! Following the control log, and writing to it.
 
 mod assignment;
+mod replica;
 mod retention;
 mod state;
 
@@ -12,10 +13,9 @@ use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub(crate) use self::assignment::EpochAssignment;
+pub use self::replica::{Checkpoint, Declaration, Halt, ReplicaState};
 pub use self::retention::Retention;
-pub use self::state::{
-    Checkpoint, ControlRecord, ControlState, Declaration, Halt, Orders, SkipError, WorkerStatus, WorkerStatuses,
-};
+pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
 

@@ -11,14 +11,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
-use tidewater_model::{Omission, Position, Superstep};
+use tidewater_model::{Omission, Position};
 
-use crate::{Epoch, Retention, Sickness};
+use crate::{Declaration, Epoch, Halt, ReplicaState, Retention, Sickness};
 
 const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 3 };
-
-/// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
-const CHECKPOINTS_KEPT: usize = 3;
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,15 +45,6 @@ pub enum ControlRecord {
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
 }
 
-/// Why an epoch has stopped for good.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Halt {
-    /// For people to read.
-    pub reason: String,
-    /// The position of the update log that could not be read, if that is why.
-    pub unreadable: Option<(Position, Omission)>,
-}
-
 /// Why a position may not be skipped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -67,30 +55,6 @@ pub enum SkipError {
     Checkpointed(Position),
     #[error("position {0} may hold acknowledged updates: {1}. Put it back, or accept their loss explicitly")]
     WouldLose(Position, String),
-}
-
-/// A superstep and its cutoff.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Declaration {
-    /// Its number.
-    pub superstep: Superstep,
-    /// The last record of the update log that it reflects.
-    pub cutoff: Position,
-    /// A running checksum of the update log up to there, by which a changed log is noticed.
-    pub log_checksum: u64,
-}
-
-/// A graph in the store: for each worker of an epoch, a base and the deltas after it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    /// The epoch that wrote it.
-    pub epoch: Arc<Epoch>,
-    /// The number of the cut at which the bases were taken.
-    pub base: u64,
-    /// The number of the last cut; there is a delta for each one after the base.
-    pub head: u64,
-    /// The cutoff of the last cut.
-    pub cutoff: Position,
 }
 
 /// What operators have asked for.
@@ -107,7 +71,7 @@ pub struct Orders {
 /// By name, every worker that a coordinator knows, but for those that are well and at work.
 pub type WorkerStatuses = BTreeMap<String, WorkerStatus>;
 
-/// Why a worker is in the [`WorkerStatuses`].
+/// Why a worker is not at work, or what is wrong with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerStatus {
     /// An operator has taken it out.
@@ -136,20 +100,24 @@ impl WorkerStatus {
 }
 
 /// Everything that the control log says, up to a position.
+///
+/// ```
+/// use tidewater_engine::{ControlRecord, ControlState};
+///
+/// // Two coordinators try to take over at once. Everyone who reads the log agrees that the first has won.
+/// let mut state = ControlState::default();
+/// state.apply(1, ControlRecord::TakeOver { term: 1, coordinator: "a:7400".into() });
+/// state.apply(2, ControlRecord::TakeOver { term: 1, coordinator: "b:7400".into() });
+/// assert_eq!((state.position, state.coordinator.as_deref()), (2, Some("a:7400")));
+/// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
     /// The last record that was taken into account.
     pub position: Position,
     /// The position of the newest snapshot's state.
     pub snapshot_position: Position,
-    /// The newest epoch.
-    pub epoch: Option<Arc<Epoch>>,
-    /// The newest superstep. It may never complete.
-    pub declared: Declaration,
-    /// Newest first.
-    pub checkpoints: Vec<Checkpoint>,
-    /// Why the newest epoch has stopped for good, if it has.
-    pub halted: Option<Halt>,
+    /// The workers that run supersteps, and how far they have come.
+    pub replica: ReplicaState,
     /// The positions of the update log that operators have skipped.
     pub skipped: BTreeMap<Position, Omission>,
     /// Counts the changes of the active coordinator.
@@ -179,7 +147,7 @@ impl ControlRecord {
 impl ControlState {
     /// The number of the newest epoch, or 0.
     pub fn epoch_number(&self) -> u64 {
-        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+        self.replica.epoch_number()
     }
 
     /// What would be left out by skipping this position, if that is allowed.
@@ -187,9 +155,9 @@ impl ControlState {
     /// The epoch that halted on it applies nothing more, and every later one starts from a state that has the decision
     /// and a checkpoint from before the position. So no two recoveries can differ over it.
     pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
-        let unreadable = self.halted.as_ref().and_then(|halt| halt.unreadable.as_ref());
+        let unreadable = self.replica.halted.as_ref().and_then(|halt| halt.unreadable.as_ref());
         let (_, omission) = unreadable.filter(|(at, _)| *at == position).ok_or(SkipError::NotHaltedOn(position))?;
-        if self.checkpoints.iter().any(|checkpoint| checkpoint.cutoff >= position) {
+        if self.replica.checkpoints.iter().any(|checkpoint| checkpoint.cutoff >= position) {
             Err(SkipError::Checkpointed(position))
         } else if omission.may_lose_updates && !accepts_loss {
             Err(SkipError::WouldLose(position, omission.reason.clone()))
@@ -201,48 +169,35 @@ impl ControlState {
     /// Why the cluster has halted, unless what it halted on has since been skipped.
     pub fn halt_in_force(&self) -> Option<&Halt> {
         let is_skipped = |(position, _): &(Position, Omission)| self.skipped.contains_key(position);
-        self.halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped))
+        self.replica.halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped))
     }
 
-    /// The roster's workers that are not in the newest epoch.
+    /// The workers with a status that are not in the newest epoch.
     pub fn left_out(&self) -> impl Iterator<Item = (&String, WorkerStatus)> {
-        self.worker_statuses.iter().filter(|(name, _)| !self.is_at_work(name)).map(|(name, state)| (name, *state))
+        self.worker_statuses
+            .iter()
+            .filter(|(name, _)| !self.replica.has_member(name))
+            .map(|(name, state)| (name, *state))
     }
 
     /// The members of the newest epoch that are sick.
     pub fn sick_at_work(&self) -> impl Iterator<Item = (&String, WorkerStatus)> {
         let sick = self.worker_statuses.iter().filter(|(_, state)| matches!(state, WorkerStatus::Sick(_)));
-        sick.filter(|(name, _)| self.is_at_work(name)).map(|(name, state)| (name, *state))
-    }
-
-    fn is_at_work(&self, name: &str) -> bool {
-        self.epoch.iter().flat_map(|epoch| &epoch.members).any(|member| member.name == name)
+        sick.filter(|(name, _)| self.replica.has_member(name)).map(|(name, state)| (name, *state))
     }
 
     /// Takes the next record into account.
     pub fn apply(&mut self, position: Position, record: ControlRecord) {
         self.position = position;
-        let current = self.epoch_number();
         match record {
-            ControlRecord::Claim(epoch) if epoch.number == current + 1 && !epoch.members.is_empty() => {
+            ControlRecord::Claim(epoch) if epoch.number == self.epoch_number() + 1 && !epoch.members.is_empty() => {
                 // What was said of a worker before it was taken in no longer holds.
                 self.worker_statuses.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
-                self.epoch = Some(epoch);
-                self.halted = None;
+                self.replica.begin(epoch);
             }
-            ControlRecord::Declare { epoch, declaration }
-                if epoch == current
-                    && declaration.superstep > self.declared.superstep
-                    && declaration.cutoff >= self.declared.cutoff =>
-            {
-                self.declared = declaration;
-            }
-            ControlRecord::Checkpoint { epoch, base, head, cutoff } if epoch == current => {
-                if let Some(epoch) = self.epoch.clone() {
-                    self.commit(Checkpoint { epoch, base, head, cutoff });
-                }
-            }
-            ControlRecord::Halt { epoch, halt } if epoch == current => self.halted = Some(halt),
+            ControlRecord::Declare { epoch, declaration } => self.replica.declare(epoch, declaration),
+            ControlRecord::Checkpoint { epoch, base, head, cutoff } => self.replica.commit(epoch, base, head, cutoff),
+            ControlRecord::Halt { epoch, halt } => self.replica.halt(epoch, halt),
             ControlRecord::Skip { position, accepts_loss } => {
                 if let Ok(omission) = self.may_skip(position, accepts_loss) {
                     self.skipped.insert(position, Omission { is_accepted: true, ..omission.clone() });
@@ -265,20 +220,12 @@ impl ControlState {
             _ => {}
         }
     }
-
-    fn commit(&mut self, checkpoint: Checkpoint) {
-        let generation = |checkpoint: &Checkpoint| (checkpoint.epoch.number, checkpoint.base);
-        let age = |checkpoint: &Checkpoint| (generation(checkpoint), checkpoint.head);
-        if self.checkpoints.first().is_none_or(|newest| age(newest) < age(&checkpoint)) {
-            self.checkpoints.retain(|kept| generation(kept) != generation(&checkpoint));
-            self.checkpoints.insert(0, checkpoint);
-            self.checkpoints.truncate(CHECKPOINTS_KEPT);
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_model::Superstep;
+
     use super::*;
 
     fn claim(number: u64, nonce: u64) -> ControlRecord {
@@ -297,14 +244,14 @@ mod tests {
 
     #[test]
     fn the_first_claim_of_an_epoch_wins() {
-        assert_eq!(fold([claim(1, 7), claim(1, 8), claim(3, 9)]).epoch.unwrap().nonce, 7);
+        assert_eq!(fold([claim(1, 7), claim(1, 8), claim(3, 9)]).replica.epoch.unwrap().nonce, 7);
     }
 
     #[test]
-    fn a_deposed_lead_declares_nothing_and_a_late_duplicate_undoes_nothing() {
+    fn a_deposed_leader_declares_nothing_and_a_late_duplicate_undoes_nothing() {
         let state =
             fold([claim(1, 0), declare(1, 1, 5), declare(1, 2, 6), declare(1, 1, 5), claim(2, 0), declare(1, 3, 9)]);
-        assert_eq!((state.declared.superstep, state.declared.cutoff), (2, 6));
+        assert_eq!((state.replica.declared.superstep, state.replica.declared.cutoff), (2, 6));
     }
 
     #[test]
@@ -327,13 +274,5 @@ mod tests {
             let state = fold([claim(1, 0)].into_iter().chain(records.clone()));
             assert_eq!(state.skipped.len(), usize::from(is_skipped), "{records:?}");
         }
-    }
-
-    #[test]
-    fn the_newest_checkpoint_of_each_recent_base_is_kept() {
-        let cuts = [(1, 1), (2, 2), (2, 3), (4, 4), (2, 3), (5, 6), (5, 7), (5, 6)];
-        let commits = cuts.map(|(base, head)| ControlRecord::Checkpoint { epoch: 1, base, head, cutoff: 0 });
-        let kept = fold([claim(1, 0)].into_iter().chain(commits)).checkpoints;
-        assert_eq!(kept.iter().map(|kept| (kept.base, kept.head)).collect::<Vec<_>>(), [(5, 7), (4, 4), (2, 3)]);
     }
 }

@@ -76,12 +76,12 @@ impl Membership {
             self.waiting_since = now;
         }
         // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
-        let is_recovering = state.declared.superstep < self.recovery.superstep && now < self.recovery.deadline;
+        let is_recovering = state.replica.declared.superstep < self.recovery.superstep && now < self.recovery.deadline;
         if is_recovering {
             self.quarantine.disregard(elapsed);
         }
         self.examine(state, is_recovering, if was_paused { Duration::ZERO } else { elapsed }, now);
-        if state.halted.is_none()
+        if state.replica.halted.is_none()
             && let Some(halt) = self.troubles(state).find_map(|(_, trouble)| trouble.halt.clone())
         {
             return Decision::Halt(*halt);
@@ -95,12 +95,13 @@ impl Membership {
             self.quarantine.pardon_absences();
         }
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
-        let members = self.choose(state, fault.is_some() || state.epoch.is_none(), now);
+        let members = self.choose(state, fault.is_some() || state.replica.epoch.is_none(), now);
         let decision = match fault.or_else(|| self.improvement(state, &members, is_recovering)).filter(|_| !is_held) {
             Some(_) if self.should_wait(state, &members, now) => return Decision::Wait,
             Some(reason) => {
                 // An epoch's second declaration is the log's first sign that it has completed a superstep.
-                self.recovery = Recovery { superstep: state.declared.superstep + 2, deadline: now + RECOVERY_MAX };
+                self.recovery =
+                    Recovery { superstep: state.replica.declared.superstep + 2, deadline: now + RECOVERY_MAX };
                 Decision::Claim { members, reason }
             }
             None => Decision::Wait,
@@ -154,7 +155,7 @@ impl Membership {
         let lacks_store = |member: &Member| {
             self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
         };
-        let can_load = || state.checkpoints.is_empty() || !chosen.iter().any(lacks_store);
+        let can_load = || state.replica.checkpoints.is_empty() || !chosen.iter().any(lacks_store);
         let is_safe = || is_recovering || (can_load() && self.has_memory(state, chosen.len()));
         let mut sick = current(state).iter().filter_map(|member| Some((member, self.sickness(member)?)));
         match sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_safe())) {
@@ -276,5 +277,5 @@ fn names(members: &[Member]) -> BTreeSet<&str> {
 }
 
 fn current(state: &ControlState) -> &[Member] {
-    state.epoch.as_ref().map_or(&[], |epoch| &epoch.members)
+    state.replica.epoch.as_ref().map_or(&[], |epoch| &epoch.members)
 }

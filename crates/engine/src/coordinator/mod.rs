@@ -134,7 +134,7 @@ impl Shared {
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
         let configured = self.config.settings.window;
-        match control.read(|state| state.epoch.as_ref().map(|epoch| epoch.settings.window)) {
+        match control.read(|state| state.replica.epoch.as_ref().map(|epoch| epoch.settings.window)) {
             Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
             _ => Ok(()),
         }
@@ -168,7 +168,8 @@ impl Shared {
     fn claim(&self, control: &Control, number: u64, members: Vec<Member>, reason: String) -> ControlRecord {
         let (nonce, settings) = (mix_all([self.config.seed, number]), self.config.settings.clone());
         // It is kept, so that vertices which were placed at their homes are still there after a recovery.
-        let home_key = control.read(|state| state.epoch.as_ref().map_or(self.config.seed, |epoch| epoch.home_key));
+        let home_key =
+            control.read(|state| state.replica.epoch.as_ref().map_or(self.config.seed, |epoch| epoch.home_key));
         ControlRecord::Claim(Arc::new(Epoch { number, nonce, home_key, members, settings, reason }))
     }
 

@@ -137,7 +137,7 @@ impl Shared {
         self.reader.control().read(|state| Known {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
-            claimed: state.epoch.clone(),
+            claimed: state.replica.epoch.clone(),
             halted: state.halt_in_force().map(|halt| halt.reason.clone()),
             control_position: state.position,
         })

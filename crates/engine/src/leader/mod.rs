@@ -79,7 +79,7 @@ impl Leader {
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
-            declared: state.declared,
+            declared: state.replica.declared,
             intake: Intake::start(host, &sequencer, &state, epoch.settings.limits.wave_updates_max),
             control: Control::resume(host, state),
             pin_queue: Arc::clone(pin_queue),
@@ -120,7 +120,7 @@ impl Leader {
     pub(crate) async fn confirm(&mut self) -> Result<(), EpochError> {
         let verdict = |state: &ControlState| match state.epoch_number() {
             number if number > self.epoch.number => Some(Err(EpochError::Superseded)),
-            _ => (state.declared == self.declared).then_some(Ok(())),
+            _ => (state.replica.declared == self.declared).then_some(Ok(())),
         };
         let began = self.host.runtime.now();
         let outcome = self.control.until(verdict).await?;
@@ -174,8 +174,9 @@ impl Leader {
         let may_cut = !is_behind || self.planner.is_urgent() || (self.full_run.is_some() && self.previous.is_some());
         self.declared = Declaration { superstep, cutoff, log_checksum };
         self.declaring = Some(self.propose_in_background(ControlRecord::Declare { epoch, declaration: self.declared }));
-        let newest =
-            self.control.read(|state| state.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
+        let newest = self
+            .control
+            .read(|state| state.replica.checkpoints.first().map(|newest| (newest.epoch.number, newest.base)));
         SuperstepPlan {
             superstep,
             cutoff,

@@ -129,7 +129,7 @@ impl Reader {
     /// Waits, through any outage, until it has caught up with the control log.
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
-        let view = Watched::new(View { floor: control.read(|state| state.declared.superstep), newest: None });
+        let view = Watched::new(View { floor: control.read(|state| state.replica.declared.superstep), newest: None });
         let (first_floor, pin_requests) = (view.with(|view| view.floor), Semaphore::new(PIN_REQUESTS_MAX));
         let (clocks, advance) = Default::default();
         let store = SharedStore::following(&host, &control);
@@ -269,7 +269,7 @@ impl Shared {
         let mut attempt = 0;
         loop {
             let known = self.view.with(|view| view.newest.clone());
-            let claimed = self.control.read(|state| state.epoch.clone());
+            let claimed = self.control.read(|state| state.replica.epoch.clone());
             let superseded = self.control.epoch_after(claimed.as_ref().map_or(0, |epoch| epoch.number));
             let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout.epoch)));
             let Some(epoch) = epochs.max_by_key(|epoch| epoch.number) else {
@@ -286,7 +286,9 @@ impl Shared {
             match race(asking, interrupted).await {
                 Some(Some(news)) => self.learn(news, known),
                 // Another worker may have completed a superstep that this one, cut off or restarted, knows nothing of.
-                Some(None) => attempt += usize::from(self.control.read(|state| state.declared.superstep) > after),
+                Some(None) => {
+                    attempt += usize::from(self.control.read(|state| state.replica.declared.superstep) > after)
+                }
                 None => {
                     attempt += 1;
                     self.host.runtime.sleep(READ_RETRY_PAUSE).await;

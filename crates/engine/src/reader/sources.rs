@@ -40,7 +40,7 @@ impl Reader {
         let host = &self.shared.host;
         let deadline = host.runtime.now() + wait;
         loop {
-            if let Some(epoch) = self.control().read(|state| state.epoch.clone())
+            if let Some(epoch) = self.control().read(|state| state.replica.epoch.clone())
                 && let Some(Some(answer)) =
                     ask(host, &epoch.members[Epoch::LEADER].address, &request, WATCH_LIMIT).await
             {

@@ -37,7 +37,8 @@ impl Reader {
     pub async fn present(&self, wait: Duration) -> Option<Present> {
         let shared = &self.shared;
         let present = async {
-            let window = shared.control.until(|state| Some(state.epoch.as_ref()?.settings.window)).await.ok()?;
+            let window =
+                shared.control.until(|state| Some(state.replica.epoch.as_ref()?.settings.window)).await.ok()?;
             let Some(window) = window else {
                 // Without a window a wrong time harms nothing else, so no write need wait.
                 let own = || shared.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
@@ -89,7 +90,7 @@ impl Shared {
     }
 
     async fn read_some_clocks(&self, round: usize) {
-        let (epoch, coordinator) = self.control.read(|state| (state.epoch.clone(), state.coordinator.clone()));
+        let (epoch, coordinator) = self.control.read(|state| (state.replica.epoch.clone(), state.coordinator.clone()));
         let workers = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
         let worker = |member: &Member| Node::Worker { machine: member.machine.clone(), name: member.name.clone() };
         let coordinator = coordinator.map(|address| (Node::Coordinator(address.to_string()), address));

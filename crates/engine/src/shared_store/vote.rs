@@ -25,14 +25,14 @@ pub(crate) struct Panel {
 
 impl Panel {
     pub(crate) fn of(state: &ControlState) -> Self {
-        let witnesses = state.epoch.iter().flat_map(|epoch| epoch.sample(&[]).map(|rank| &epoch.members[rank]));
-        let is_trimming = state.epoch.as_ref().is_some_and(|epoch| epoch.settings.trim_after.is_some());
+        let witnesses = state.replica.epoch.iter().flat_map(|epoch| epoch.sample(&[]).map(|rank| &epoch.members[rank]));
+        let is_trimming = state.replica.epoch.as_ref().is_some_and(|epoch| epoch.settings.trim_after.is_some());
         Self {
             position: state.position,
             workers: witnesses.map(|member| member.address.clone()).collect(),
             coordinator: state.coordinator.clone(),
-            landmarks: state.checkpoints.iter().flat_map(identifying_keys).collect(),
-            is_only_copy: is_trimming && state.checkpoints.len() > 1,
+            landmarks: state.replica.checkpoints.iter().flat_map(identifying_keys).collect(),
+            is_only_copy: is_trimming && state.replica.checkpoints.len() > 1,
         }
     }
 }

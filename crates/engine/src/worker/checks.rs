@@ -59,8 +59,9 @@ impl Shared {
                 runtime.sleep(nap).await;
                 late += runtime.now().saturating_sub(due);
             }
-            let (epoch, is_asked) =
-                self.status.with(|status| (status.control.epoch.clone(), std::mem::take(&mut status.is_trial_wanted)));
+            let (epoch, is_asked) = self
+                .status
+                .with(|status| (status.control.replica.epoch.clone(), std::mem::take(&mut status.is_trial_wanted)));
             let members = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
             // One that has been left out has no supersteps to go by, and tries until it does well.
             let is_due = if members.contains(me) { is_asked } else { waited >= SLOW_CHECK / 2 };
@@ -79,7 +80,7 @@ impl Shared {
     /// Only the quickest peer counts, so a fault at the other end is not taken for one here.
     async fn check_network(&self) -> Infallible {
         loop {
-            let epoch = self.status.until(|status| status.control.epoch.clone()).await;
+            let epoch = self.status.until(|status| status.control.replica.epoch.clone()).await;
             let peers = peers_to_ask(&self.config.member, &epoch.members);
             let timings: FuturesUnordered<_> = peers.iter().map(|peer| self.time_calls(&peer.address)).collect();
             let quickest = timings.filter_map(std::future::ready).next().await;
@@ -116,7 +117,12 @@ impl Shared {
     async fn check_logs(&self) -> Infallible {
         let mut has_failed = false;
         let led = |status: &mut Status| {
-            status.control.epoch.clone().filter(|epoch| epoch.members.get(Epoch::LEADER) == Some(&self.config.member))
+            status
+                .control
+                .replica
+                .epoch
+                .clone()
+                .filter(|epoch| epoch.members.get(Epoch::LEADER) == Some(&self.config.member))
         };
         loop {
             self.note_check(|checks| checks.logs = Some(result(has_failed)));

@@ -150,7 +150,7 @@ impl Worker {
 impl Shared {
     /// Runs an epoch, if it names this worker, until something goes wrong.
     async fn take_part(self: &Arc<Self>, control: ControlState) {
-        let Some(epoch) = control.epoch.clone() else { return };
+        let Some(epoch) = control.replica.epoch.clone() else { return };
         let Some(rank) = epoch.members.iter().position(|member| *member == self.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         self.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());

@@ -116,13 +116,13 @@ async fn inherit(
         let leader = || Leader::new(&shared.host, epoch, control.clone(), sequencer, edges, &shared.pin_queue);
         (partition, (rank == Epoch::LEADER).then(leader))
     };
-    let loader = Loader::new(&shared.host, &control.checkpoints);
+    let loader = Loader::new(&shared.host, &control.replica.checkpoints);
     // The newest checkpoint that may well be sound, and what this worker lacked of it.
     let mut passed_over = None;
     let fall_back = |from, passed_over: Option<_>| {
         passed_over.map(|(to, awaited)| Fallback::begin(&shared.host, from, to, awaited))
     };
-    for checkpoint in &control.checkpoints {
+    for checkpoint in &control.replica.checkpoints {
         let (mut outbox, mut prepared) = (Outbox::default(), None);
         match read_share(&loader, checkpoint, epoch, rank, timer).await {
             Ok(Inheritance { graph, parcels, sequencer }) => {

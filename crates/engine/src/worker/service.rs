@@ -84,7 +84,7 @@ impl Shared {
     }
 
     fn is_at_work(&self) -> Result<(), String> {
-        self.status.with(|status| match (&status.control.epoch, &status.trouble) {
+        self.status.with(|status| match (&status.control.replica.epoch, &status.trouble) {
             (_, Some(trouble)) => Err(format!("has given up ({})", trouble.reason)),
             (Some(epoch), None) if epoch.members.contains(&self.config.member) => Ok(()),
             _ => Err("has restarted or been left out".into()),

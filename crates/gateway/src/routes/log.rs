@@ -57,7 +57,7 @@ pub async fn log(
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     let control = caught_up(&shared).await?;
-    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > shared.host.updates.end().await? {
+    if cutoff > control.read(|state| state.replica.declared.cutoff) && cutoff > shared.host.updates.end().await? {
         shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let exported = control.read(ExportedLog::new);
@@ -80,7 +80,8 @@ pub async fn log(
     responses((status = OK, description = "Its last position", body = LogEnd)),
 )]
 pub async fn end(State(shared): State<Arc<Shared>>) -> Result<Json<LogEnd>, Refusal> {
-    let known = caught_up(&shared).await?.read(|state| Some((state.epoch.clone()?, state.declared.cutoff)));
+    let known =
+        caught_up(&shared).await?.read(|state| Some((state.replica.epoch.clone()?, state.replica.declared.cutoff)));
     let (epoch, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
     Ok(Json(LogEnd { position: shared.host.updates.end().await?.max(declared), window_s: epoch.settings.window }))
 }

@@ -65,13 +65,14 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
 /// that is outside the kept ones.
 fn litter(cluster: &Cluster) -> Option<String> {
     let control = cluster.control();
-    if control.checkpoints.first().is_none_or(|newest| newest.epoch.number < control.epoch_number()) {
+    if control.replica.checkpoints.first().is_none_or(|newest| newest.epoch.number < control.epoch_number()) {
         return Some("this epoch has no checkpoint".into());
     }
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> = control.checkpoints.into_iter().flat_map(prefixes).chain(["imports/".into()]).collect();
+    let kept: Vec<String> =
+        control.replica.checkpoints.into_iter().flat_map(prefixes).chain(["imports/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
     objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
 }

@@ -184,7 +184,7 @@ impl Scenario {
 fn count_work(cluster: &Cluster) {
     let (observer, control, mut moves) = (&cluster.world.observer, cluster.control(), BTreeMap::new());
     observer.count("epochs", control.epoch_number());
-    observer.count("supersteps", control.declared.superstep);
+    observer.count("supersteps", control.replica.declared.superstep);
     observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {
         observer.count("reads checked", 1_u64);

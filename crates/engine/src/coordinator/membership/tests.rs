@@ -60,7 +60,7 @@ impl Scene {
 
     fn tick(&mut self, names: &str) -> Option<String> {
         self.now += TICK;
-        self.state.declared.superstep += u64::from(self.is_serving);
+        self.state.replica.declared.superstep += u64::from(self.is_serving);
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
             self.membership.detector.hear(heartbeat, self.now);
@@ -82,6 +82,7 @@ impl Scene {
             }
         }
         self.state
+            .replica
             .halted
             .clone()
             .map(|halt| halt.reason)

@@ -152,7 +152,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
 /// and an operator needs the gateways for a backup and for a way on.
 async fn report_halts(control: &Control, mut reported_epoch: u64) -> Result<Infallible> {
     loop {
-        let halt = |state: &ControlState| Some((state.epoch_number(), state.halted.clone()?));
+        let halt = |state: &ControlState| Some((state.epoch_number(), state.replica.halted.clone()?));
         let (epoch, halt) = control.until(|state| halt(state).filter(|(epoch, _)| *epoch > reported_epoch)).await?;
         tracing::error!("the cluster has halted: {}", halt.reason);
         reported_epoch = epoch;

@@ -24,7 +24,12 @@ pub(crate) async fn misfit(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     let (halted, words) =
         (cluster.control(), "\"narrow\" is at fault: a value does not fit its 1-byte column \"small\"");
-    require!("halts", halted.halted.as_ref().is_some_and(|halt| halt.reason.contains(words)), "{:?}", halted.halted);
+    require!(
+        "halts",
+        halted.replica.halted.as_ref().is_some_and(|halt| halt.reason.contains(words)),
+        "{:?}",
+        halted.replica.halted
+    );
     load.during(world.sleep(A_WHILE * 4)).await;
     require!("one epoch", cluster.control().epoch_number() == halted.epoch_number(), "it tries again and again");
 

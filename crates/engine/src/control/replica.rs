@@ -1,0 +1,132 @@
+//! What the control log says of one replica: a whole set of workers, through all its epochs. A cluster has one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Omission, Position, Superstep};
+
+use crate::{Epoch, Member};
+
+/// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
+const CHECKPOINTS_KEPT: usize = 3;
+
+/// Why an epoch has stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    /// For people to read.
+    pub reason: String,
+    /// The position of the update log that could not be read, if that is why.
+    pub unreadable: Option<(Position, Omission)>,
+}
+
+/// A superstep and its cutoff.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// Its number.
+    pub superstep: Superstep,
+    /// The last record of the update log that it reflects.
+    pub cutoff: Position,
+    /// A running checksum of the update log up to there, by which a changed log is noticed.
+    pub log_checksum: u64,
+}
+
+/// A graph in the store: for each worker of an epoch, a base and the deltas after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The epoch that wrote it.
+    pub epoch: Arc<Epoch>,
+    /// The number of the barrier at which the bases were taken.
+    pub base: u64,
+    /// The number of the last barrier; there is a delta for each one after the base.
+    pub head: u64,
+    /// The cutoff of the last barrier.
+    pub cutoff: Position,
+}
+
+/// A replica's newest epoch, and what its epochs have logged. A record from any but the newest epoch changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaState {
+    /// The newest epoch.
+    pub epoch: Option<Arc<Epoch>>,
+    /// The newest superstep. It may never complete.
+    pub declared: Declaration,
+    /// Newest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Why the newest epoch has stopped for good, if it has.
+    pub halted: Option<Halt>,
+}
+
+impl ReplicaState {
+    /// The number of the newest epoch, or 0.
+    pub fn epoch_number(&self) -> u64 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+    }
+
+    /// The workers of the newest epoch, by rank.
+    pub fn members(&self) -> &[Member] {
+        self.epoch.as_ref().map_or(&[], |epoch| &epoch.members)
+    }
+
+    pub(super) fn has_member(&self, name: &str) -> bool {
+        self.members().iter().any(|member| member.name == name)
+    }
+
+    pub(super) fn begin(&mut self, epoch: Arc<Epoch>) {
+        (self.epoch, self.halted) = (Some(epoch), None);
+    }
+
+    pub(super) fn declare(&mut self, epoch: u64, declaration: Declaration) {
+        let is_later = declaration.superstep > self.declared.superstep && declaration.cutoff >= self.declared.cutoff;
+        if is_later && epoch == self.epoch_number() {
+            self.declared = declaration;
+        }
+    }
+
+    pub(super) fn halt(&mut self, epoch: u64, halt: Halt) {
+        if epoch == self.epoch_number() {
+            self.halted = Some(halt);
+        }
+    }
+
+    pub(super) fn commit(&mut self, epoch: u64, base: u64, head: u64, cutoff: Position) {
+        let Some(epoch) = self.epoch.clone().filter(|newest| newest.number == epoch) else { return };
+        let checkpoint = Checkpoint { epoch, base, head, cutoff };
+        let generation = |checkpoint: &Checkpoint| (checkpoint.epoch.number, checkpoint.base);
+        let age = |checkpoint: &Checkpoint| (generation(checkpoint), checkpoint.head);
+        if self.checkpoints.first().is_none_or(|newest| age(newest) < age(&checkpoint)) {
+            self.checkpoints.retain(|kept| generation(kept) != generation(&checkpoint));
+            self.checkpoints.insert(0, checkpoint);
+            self.checkpoints.truncate(CHECKPOINTS_KEPT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn in_epoch(number: u64) -> ReplicaState {
+        let mut replica = ReplicaState::default();
+        replica.begin(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        replica
+    }
+
+    #[test]
+    fn an_earlier_epoch_changes_nothing() {
+        let mut replica = in_epoch(2);
+        replica.declare(1, Declaration { superstep: 1, cutoff: 1, log_checksum: 0 });
+        replica.commit(1, 1, 1, 1);
+        replica.halt(1, Halt { reason: String::new(), unreadable: None });
+        assert_eq!(replica, in_epoch(2));
+    }
+
+    #[test]
+    fn the_newest_checkpoint_of_each_recent_base_is_kept() {
+        let mut replica = in_epoch(1);
+        for (base, head) in [(1, 1), (2, 2), (2, 3), (4, 4), (2, 3), (5, 6), (5, 7), (5, 6)] {
+            replica.commit(1, base, head, 0);
+        }
+        let kept = replica.checkpoints.iter().map(|kept| (kept.base, kept.head));
+        assert_eq!(kept.collect::<Vec<_>>(), [(5, 7), (4, 4), (2, 3)]);
+    }
+}
