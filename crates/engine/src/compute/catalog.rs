@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tidewater_programs::{Program, ROW_COLUMNS_MAX, Schema};
 
-use super::{Computation, Incremental};
+use super::Computation;
+use super::incremental::Incremental;
 use crate::epoch::Homes;
 
 const ROUNDS_MAX: usize = u8::MAX as usize;

@@ -1,130 +1,95 @@
-//! Aggregates by key. A group lives at the home of its key, which keeps every member's outcome.
+//! Summaries by key. A group lives at the home of its key, which keeps every member's outcome.
 //!
 //! That home can therefore finish its members' rows by itself. Sending sums there and summaries back would take one
 //! more exchange, and would make groups something that migration has to carry.
 
-use serde::{Deserialize, Serialize};
 use tidewater_graph::{PREFETCH_BATCH, prefetch_all};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_programs::{Misfit, Program, Row, Schema};
+use tidewater_programs::Program;
 
-use super::Keyed;
-use crate::epoch::Homes;
+use super::publication::{PublicationWriter, RankChange};
+use super::wire::Keyed;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, SendBuffers};
-
-/// The results that one program changed on one worker.
-#[derive(Debug, Default)]
-pub(crate) struct Publication {
-    /// For each home: an id, then a packed row.
-    pub rows: SendBuffers,
-    pub ranks: Vec<RankChange>,
-    /// If this is set, the rows are unfit to send.
-    pub misfit: Option<Misfit>,
-}
-
-/// A group's move into, within or out of the ranking.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RankChange {
-    pub key: u64,
-    pub old_rank: u64,
-    pub new_rank: u64,
-    pub summary: Row,
-}
-
-pub(super) struct Writer<'a> {
-    publication: &'a mut Publication,
-    schema: &'a Schema,
-    homes: Homes,
-}
-
-impl Publication {
-    pub(super) fn writer<'a>(&'a mut self, schema: &'a Schema, homes: Homes) -> Writer<'a> {
-        Writer { publication: self, schema, homes }
-    }
-}
-
-impl Writer<'_> {
-    pub(super) fn row(&mut self, id: VertexId, row: &Row) {
-        let buffer = self.publication.rows.to(self.homes.of(id));
-        buffer.extend_from_slice(&id.to_le_bytes());
-        if let Err(misfit) = self.schema.pack(row, buffer) {
-            self.publication.misfit = Some(misfit);
-        }
-    }
-}
+use crate::peers::{Channel, Inbox};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
 pub(super) struct Groups<P: Program>(Map<u64, Box<[Keyed<P::Outcome>]>>);
 
 /// A member's new outcome, or its leaving.
-struct News<Outcome> {
+struct MemberChange<Outcome> {
     key: u64,
     id: VertexId,
     outcome: Option<Outcome>,
 }
 
-impl<P: Program> Default for Groups<P> {
-    fn default() -> Self {
-        Self(Map::default())
-    }
-}
+/// A member, and the outcome that it had if it was a member before.
+type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
 
 impl<P: Program> Groups<P> {
+    pub(super) fn new() -> Self {
+        Self(Map::default())
+    }
+
+    /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
     pub(super) fn absorb(
         &mut self,
         program: &P,
         number: u8,
         inbox: &Inbox,
-        writer: &mut Writer,
+        writer: &mut PublicationWriter,
     ) -> Result<(), EpochError> {
-        let mut news = Vec::new();
+        let mut changes = Vec::new();
         for message in inbox.plain_items::<Keyed<u64>>(Channel::Leavers(number)) {
-            news.extend(message?.iter().map(|&Keyed { id, data: key }| News { key, id, outcome: None }));
+            changes.extend(message?.iter().map(|&Keyed { id, data: key }| MemberChange { key, id, outcome: None }));
         }
         for message in inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)) {
             for &Keyed { id, data } in message? {
-                let key = program.group(data).ok_or(EpochError::Inconsistent("a member of no group"))?;
-                news.push(News { key, id, outcome: Some(data) });
+                let Some(key) = program.group(data) else {
+                    return Err(EpochError::Inconsistent("a member of no group"));
+                };
+                changes.push(MemberChange { key, id, outcome: Some(data) });
             }
         }
-        news.sort_unstable_by_key(|news| (news.key, news.id));
+        self.apply(program, changes, writer);
+        Ok(())
+    }
 
-        let (groups, mut merged): (Vec<_>, _) =
-            (news.chunk_by(|first, second| first.key == second.key).collect(), Vec::new());
-        for (index, &news) in groups.iter().enumerate() {
-            if index % PREFETCH_BATCH == 0 {
-                let batch = groups[index..].iter().take(PREFETCH_BATCH);
-                batch.filter_map(|news| self.0.get(&news[0].key)).for_each(|members| prefetch_all(members));
-            }
-            let key = news[0].key;
-            let members = self.0.entry(key).or_default();
-            merge(members, news, &mut merged);
-            publish(program, key, members, &merged, writer);
-            if merged.is_empty() {
-                self.0.remove(&key);
-            } else if merged.len() == members.len() {
-                members.iter_mut().zip(&merged).for_each(|(member, (new, _))| *member = *new);
-            } else {
-                *members = merged.iter().map(|(member, _)| *member).collect();
+    fn apply(&mut self, program: &P, mut changes: Vec<MemberChange<P::Outcome>>, writer: &mut PublicationWriter) {
+        changes.sort_unstable_by_key(|change| (change.key, change.id));
+        let by_group: Vec<_> = changes.chunk_by(|first, second| first.key == second.key).collect();
+        let mut merged = Vec::new();
+        for batch in by_group.chunks(PREFETCH_BATCH) {
+            batch.iter().filter_map(|changes| self.0.get(&changes[0].key)).for_each(|members| prefetch_all(members));
+            for &changes in batch {
+                let key = changes[0].key;
+                let members = self.0.entry(key).or_default();
+                merge(members, changes, &mut merged);
+                publish(program, key, members, &merged, writer);
+                if merged.is_empty() {
+                    self.0.remove(&key);
+                } else if merged.len() == members.len() {
+                    members.iter_mut().zip(&merged).for_each(|(member, (new, _))| *member = *new);
+                } else {
+                    *members = merged.iter().map(|(member, _)| *member).collect();
+                }
             }
         }
         if self.0.len() < self.0.capacity() / 4 {
             self.0.shrink_to_fit();
         }
-        Ok(())
     }
 }
 
-/// A member, and the outcome that it had if it was a member before.
-type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
-
-fn merge<Outcome: Copy>(members: &[Keyed<Outcome>], news: &[News<Outcome>], merged: &mut Vec<Merged<Outcome>>) {
+fn merge<Outcome: Copy>(
+    members: &[Keyed<Outcome>],
+    changes: &[MemberChange<Outcome>],
+    merged: &mut Vec<Merged<Outcome>>,
+) {
     let mut members = members.iter().copied().peekable();
     let unchanged = |member: Keyed<Outcome>| (member, Some(member.data));
     merged.clear();
-    for &News { id, outcome, .. } in news {
+    for &MemberChange { id, outcome, .. } in changes {
         merged.extend(std::iter::from_fn(|| members.next_if(|member| { member.id } < id)).map(unchanged));
         let old = members.next_if(|member| { member.id } == id).map(|member| member.data);
         merged.extend(outcome.map(|data| (Keyed { id, data }, old)));
@@ -137,19 +102,43 @@ fn publish<P: Program>(
     key: u64,
     old: &[Keyed<P::Outcome>],
     new: &[Merged<P::Outcome>],
-    writer: &mut Writer,
+    writer: &mut PublicationWriter,
 ) {
     let before = (!old.is_empty()).then(|| program.summarise(key, old.iter().map(|member| member.data)));
     let after = (!new.is_empty()).then(|| program.summarise(key, new.iter().map(|(member, _)| member.data)));
     let [old_rank, new_rank] = [before, after].map(|summary| summary.map_or(0, |summary| program.rank(&summary)));
     let (before, summary) = (before.unwrap_or_default(), after.unwrap_or_default());
     if (old_rank > 0 || new_rank > 0) && (old_rank, before) != (new_rank, summary) {
-        writer.publication.ranks.push(RankChange { key, old_rank, new_rank, summary });
+        writer.rank(RankChange { key, old_rank, new_rank, summary });
     }
     for &(Keyed { id, data }, old) in new {
         let row = program.row(data, &summary);
         if old.is_none_or(|old| program.row(old, &before) != row) {
             writer.row(id, &row);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compute::fixture::{ByDegree, rows};
+    use crate::epoch::Homes;
+
+    #[test]
+    fn only_the_rows_and_ranks_that_change_are_written() {
+        let (mut groups, mut writer) = (Groups::new(), PublicationWriter::new(ByDegree.schema(), Homes::SINGLE));
+        let mut apply = |changes: &[(VertexId, Option<u64>)]| {
+            let changes = changes.iter().map(|&(id, outcome)| MemberChange { key: 5, id, outcome }).collect();
+            groups.apply(&ByDegree, changes, &mut writer);
+            let mut publication = writer.take().unwrap();
+            let ranks: Vec<_> = publication.ranks.iter().map(|change| (change.old_rank, change.new_rank)).collect();
+            (rows(publication.rows.to(0)), ranks)
+        };
+        assert_eq!(apply(&[(3, Some(5)), (1, Some(5))]), (vec![(1, 2), (3, 2)], vec![(0, 2)]));
+        assert_eq!(apply(&[(3, None), (2, Some(5))]), (vec![(2, 2)], vec![]), "the size is what it was");
+        assert_eq!(apply(&[(1, None)]), (vec![(2, 1)], vec![(2, 1)]));
+        assert_eq!(apply(&[(2, None)]), (vec![], vec![(1, 0)]));
+        assert!(groups.0.is_empty());
     }
 }

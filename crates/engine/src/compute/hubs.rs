@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Place, Slot, VertexRef};
-use tidewater_programs::HUB_DEGREE;
+use tidewater_programs::{HUB_DEGREE, Hubs};
 
 use crate::peers::{Aggregate, Channel, Outbox, SendBuffers};
 
@@ -24,9 +24,15 @@ impl Aggregate for Demotions {
     const TAG: [u8; 4] = *b"demo";
 }
 
+/// Whether the vertex in this place reads its neighbours' values, so that its owner needs their mirrors.
+#[inline]
+pub(super) fn reads_neighbours(hubs: Hubs, place: Place) -> bool {
+    !place.is_hub() || hubs.are_scanned()
+}
+
 /// Announces the hubs that this superstep has shrunk, and counts them.
 pub(super) fn demotions(partition: &Partition, workers: usize) -> Outbox {
-    let shrunk = touched_where(partition, |is_hub, degree| is_hub && degree <= HUB_DEGREE);
+    let shrunk = shrunk(partition);
     let mut outbox = announce(&shrunk, false, partition, workers);
     outbox.add(Demotions { count: shrunk.len() as u64 });
     outbox
@@ -34,8 +40,15 @@ pub(super) fn demotions(partition: &Partition, workers: usize) -> Outbox {
 
 /// Announces the vertices that this superstep has grown into hubs.
 pub(super) fn promotions(partition: &Partition, workers: usize) -> Outbox {
-    let grown = touched_where(partition, |is_hub, degree| !is_hub && degree > PROMOTION_DEGREE);
-    announce(&grown, true, partition, workers)
+    announce(&grown(partition), true, partition, workers)
+}
+
+fn shrunk(partition: &Partition) -> Vec<Slot> {
+    touched_where(partition, |is_hub, degree| is_hub && degree <= HUB_DEGREE)
+}
+
+fn grown(partition: &Partition) -> Vec<Slot> {
+    touched_where(partition, |is_hub, degree| !is_hub && degree > PROMOTION_DEGREE)
 }
 
 fn touched_where(partition: &Partition, test: impl Fn(bool, usize) -> bool) -> Vec<Slot> {
@@ -51,4 +64,26 @@ fn announce(slots: &[Slot], is_hub: bool, partition: &Partition, workers: usize)
         (0..workers).for_each(|rank| buffers.write(rank, &vertex));
     }
     Outbox::of(Channel::Places, buffers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compute::fixture::Fixture;
+
+    #[test]
+    fn a_vertex_between_the_two_degrees_stays_what_it_is() {
+        let is_promoted_and_demoted = |degree: usize, is_hub: bool| {
+            let mut graph = Fixture::settled([]);
+            (0..degree as u64).for_each(|other| graph.add(1, 100 + other));
+            if is_hub {
+                graph.make_hub(1);
+            }
+            [grown(&graph), shrunk(&graph)].map(|slots| graph.ids(slots) == [1])
+        };
+        assert_eq!(is_promoted_and_demoted(PROMOTION_DEGREE + 1, false), [true, false]);
+        assert_eq!(is_promoted_and_demoted(PROMOTION_DEGREE, false), [false, false]);
+        assert_eq!(is_promoted_and_demoted(HUB_DEGREE + 1, true), [false, false]);
+        assert_eq!(is_promoted_and_demoted(HUB_DEGREE, true), [false, true]);
+    }
 }

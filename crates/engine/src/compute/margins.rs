@@ -1,112 +1,93 @@
-//! Deciding which of the vertices whose neighbourhoods changed must be recomputed.
-//!
-//! Each change that a vertex sees is a *nudge*, which wears down its margin for the next round. The nudges must lead,
-//! one neighbour at a time, from what the vertex saw when it was last computed to what it sees now.
+//! Deciding which of the vertices whose neighbourhoods have changed must be computed again.
 
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange, prefetch};
-use tidewater_model::hash::Map;
-use tidewater_programs::{Margin, NeighbourChange, Program};
+use tidewater_graph::{Graph, PREFETCH_BATCH, Slot};
+use tidewater_programs::Margin;
 
-use super::{Incremental, Work};
+use super::active::ActiveSet;
+use super::slot_vec::{SlotVec, SlotView};
 
-impl<P: Program> Incremental<P> {
-    /// Nudges the vertices that are tied to mirrors whose values have changed, given the old values.
-    pub(super) fn nudge_watchers(&mut self, round: usize, mirrors: &[Slot], olds: &[P::Value], partition: &Partition) {
-        let (mut watchers, mut causes) = (Vec::new(), Vec::new());
-        partition.for_each_mirror_neighbour(mirrors, |index, watcher| {
-            watchers.push(watcher);
-            causes.push(index);
-        });
-        for (watcher, cause) in partition.prefetching(&watchers, |_| {}).zip(causes) {
-            let (calls, new) =
-                (partition.weights(watcher, mirrors[cause]), self.values[round][mirrors[cause] as usize]);
-            self.work.nudges.push((watcher, NeighbourChange { before: (calls, olds[cause]), after: (calls, new) }));
-        }
+/// Each owned vertex's margin in round 1 and each later one.
+pub(super) struct Margins(Vec<SlotVec<Margin>>);
+
+impl Margins {
+    pub(super) fn new(rounds: usize) -> Self {
+        Self(vec![SlotVec::new(); rounds])
     }
 
-    /// Nudges the vertices whose ties have changed, as they see that in `round`.
-    pub(super) fn nudge_along_ties(&mut self, round: usize) {
-        let (values, work) = (&self.values[round - 1], &mut self.work);
-        if work.is_sweep {
-            work.nudges.clear();
-            work.changed.clear();
-            return;
-        }
-        for batch in work.ties.chunks(PREFETCH_BATCH) {
-            batch.iter().for_each(|change| prefetch(&values[change.other as usize]));
-            for &WeightChange { slot, other, before, after } in batch {
-                if work.changed.contains(other) {
-                    // The value that the old tie led to is gone.
-                    work.due.insert(slot);
-                } else {
-                    let value = values[other as usize];
-                    work.nudges.push((slot, NeighbourChange { before: (before, value), after: (after, value) }));
-                }
-            }
-        }
-        work.changed.clear();
-    }
-
-    /// Applies the nudges, and makes due whoever has no margin left for `round`.
-    pub(super) fn wear_values(&mut self, round: usize) {
-        let Self { program, values, margins, work, .. } = self;
-        let values = &values[round];
-        work.wear(&mut margins[round - 1], values, |slot, margin, nudge| {
-            program.update_margin(round, values[slot as usize], margin, nudge)
-        });
-    }
-
-    /// The same for the last round. Returns the outcomes that the program has brought up to date by itself.
-    pub(super) fn wear_outcomes(&mut self) -> Map<Slot, P::Outcome> {
-        let Self { program, schema, outcomes, margins, work, .. } = self;
-        let mut amended = Map::default();
-        work.wear(&mut margins[schema.rounds - 1], outcomes, |slot, margin, nudge| {
-            let before = amended.get(&slot).copied().unwrap_or(outcomes[slot as usize]);
-            let mut outcome = before;
-            let margin = program.update_outcome(&mut outcome, margin, nudge);
-            if outcome != before {
-                amended.insert(slot, outcome);
-            }
-            margin
-        });
-        amended
+    pub(super) fn make_room(&mut self, slot_count: Slot) {
+        self.0.iter_mut().for_each(|margins| margins.make_room(slot_count));
     }
 
     /// Keeps the margins with which some vertices have just been computed.
-    pub(super) fn set_margins(&mut self, round: usize, slots: &[Slot], margins: Vec<Margin>) {
-        slots.iter().zip(margins).for_each(|(&slot, margin)| self.margins[round - 1][slot as usize] = margin);
+    pub(super) fn set(&mut self, round: usize, slots: &[Slot], new: &[Margin]) {
+        let margins = &mut self.0[round - 1];
+        slots.iter().zip(new).for_each(|(&slot, &margin)| _ = margins.set(slot, margin));
     }
 
     /// For a vertex whose margins were not kept up here: one that has moved in, or that is or was a hub.
-    pub(super) fn forget_margins(&mut self, slot: Slot) {
-        self.margins.iter_mut().for_each(|margins| margins[slot as usize] = 0);
+    pub(super) fn forget(&mut self, slot: Slot) {
+        self.0.iter_mut().for_each(|margins| _ = margins.set(slot, 0));
     }
-}
 
-impl<Value: Copy> Work<Value> {
-    /// Uses up the nudges. `wear` will look at the vertex's entry in `results`.
+    /// Lets `update` say what each change leaves of a vertex's margin, given its result, and activates the vertices that
+    /// have none left.
     #[inline]
-    fn wear<T>(
+    pub(super) fn update<Change: Copy, T: Copy>(
         &mut self,
-        margins: &mut [Margin],
-        results: &[T],
-        mut wear: impl FnMut(Slot, Margin, NeighbourChange<Value>) -> Margin,
+        round: usize,
+        changes: &[(Slot, Change)],
+        results: SlotView<T>,
+        active: &mut ActiveSet,
+        mut update: impl FnMut(Slot, T, Margin, Change) -> Margin,
     ) {
-        for batch in self.nudges.chunks(PREFETCH_BATCH) {
+        let margins = &mut self.0[round - 1];
+        for batch in changes.chunks(PREFETCH_BATCH) {
             for &(slot, _) in batch {
-                prefetch(&margins[slot as usize]);
-                prefetch(&results[slot as usize]);
+                margins.view().prefetch(slot);
+                results.prefetch(slot);
             }
-            for &(slot, nudge) in batch {
-                let margin = &mut margins[slot as usize];
-                if *margin > 0 {
-                    *margin = wear(slot, *margin, nudge);
+            for &(slot, change) in batch {
+                let mut margin = margins.view().get(slot);
+                if margin > 0 {
+                    margin = update(slot, results.get(slot), margin, change);
+                    margins.set(slot, margin);
                 }
-                if *margin == 0 {
-                    self.due.insert(slot);
+                if margin == 0 {
+                    active.insert(slot);
                 }
             }
         }
-        self.nudges.clear();
+    }
+
+    /// Follows a compaction, given the old slot for each new one.
+    pub(super) fn compact(&mut self, old_slots: &[Slot], graph: &Graph) {
+        self.0.iter_mut().for_each(|margins| margins.compact(old_slots, graph.owned()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compute::fixture::Fixture;
+
+    #[test]
+    fn a_vertex_is_activated_once_its_margin_for_the_round_is_used_up_or_forgotten() {
+        let graph = Fixture::settled([(1, 2), (2, 3)]);
+        let (slots, values) = ([1, 2, 3].map(|id| graph.slot(id)), graph.ids_as_values(1));
+        let mut margins = Margins::new(2);
+        margins.make_room(3);
+        margins.set(1, &slots, &[9, 9, 9]);
+        margins.set(2, &slots, &[1, 3, 9]);
+        margins.forget(slots[2]);
+
+        let mut activated_by_two_changes_each = |round| {
+            let (changes, mut active) = (slots.map(|slot| (slot, 1)).repeat(2), ActiveSet::default());
+            // This would overflow if it were asked about a margin of 0.
+            margins.update(round, &changes, values.round(0), &mut active, |_, _, margin, cost| margin - cost);
+            graph.ids(active.take(&graph))
+        };
+        assert_eq!(activated_by_two_changes_each(1), [3]);
+        assert_eq!(activated_by_two_changes_each(2), [1, 3]);
+        assert_eq!(activated_by_two_changes_each(2), [1, 2, 3]);
     }
 }

@@ -31,7 +31,7 @@ impl Programs {
         let demotions = hubs::demotions(partition, peers.size());
         let (inbox, demoted) = self.round(0, demotions, peers, partition, directory).await?;
         if inbox.sum::<Demotions>().count > 0 {
-            self.introduce_neighbours(&demoted, peers, partition).await?;
+            self.backfill(&demoted, peers, partition).await?;
         }
         drop(inbox);
 
@@ -95,7 +95,8 @@ impl Programs {
         Ok((inbox, reclassified))
     }
 
-    async fn introduce_neighbours(
+    /// Sends former hubs the values of their neighbours, which they have not been getting.
+    async fn backfill(
         &mut self,
         former_hubs: &[Slot],
         peers: &mut Peers,
@@ -103,10 +104,10 @@ impl Programs {
     ) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
         for computation in &mut self.computations {
-            computation.introduce_to(former_hubs, partition, &mut outbox);
+            computation.backfill(former_hubs, partition, &mut outbox);
         }
         let inbox = peers.exchange(outbox).await?;
-        self.computations.iter_mut().try_for_each(|computation| computation.absorb_introductions(partition, &inbox))
+        self.computations.iter_mut().try_for_each(|computation| computation.absorb_backfill(partition, &inbox))
     }
 }
 

@@ -2,54 +2,127 @@
 
 use std::cmp::Reverse;
 
+use serde::{Deserialize, Serialize};
 use tidewater_graph::{Graph, Slot};
+use tidewater_model::VertexId;
+use tidewater_model::format::FormatError;
 use tidewater_model::hash::Map;
 use tidewater_programs::Vote;
 
+use super::wire::known_slot;
+use crate::error::EpochError;
 use crate::peers::SendBuffers;
+
+/// Each owned hub's tally in each round.
+pub(super) struct Tallies {
+    rounds: usize,
+    by_hub: Map<Slot, Vec<Tally>>,
+}
+
+/// One hub's tallies as they travel: by round, each key and amount. It is empty for any other vertex.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PackedTallies(Vec<Vec<(u64, u64)>>);
+
+/// A hub, a key, and the change in its votes.
+pub(super) type VoteChange = (VertexId, u64, i64);
+
+impl Tallies {
+    pub(super) fn new(rounds: usize) -> Self {
+        Self { rounds, by_hub: Map::default() }
+    }
+
+    pub(super) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
+        self.by_hub.get(&hub).map(|tallies| &tallies[round])
+    }
+
+    /// Starts a hub's tallies, given all its votes in each round.
+    pub(super) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
+        self.by_hub.insert(hub, (0..self.rounds).map(|round| votes(round).into_iter().collect()).collect());
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) {
+        self.by_hub.remove(&slot);
+    }
+
+    /// Takes in a round's changes of votes. Returns the hubs that they were for.
+    pub(super) fn absorb(
+        &mut self,
+        round: usize,
+        changes: impl Iterator<Item = Result<VoteChange, FormatError>>,
+        graph: &Graph,
+    ) -> Result<Vec<Slot>, EpochError> {
+        let mut hubs = Vec::new();
+        for item in changes {
+            let (id, key, change) = item?;
+            let slot = known_slot(graph.index(), id)?;
+            // Votes may have been sent before the news that their hub is no longer one.
+            if graph.place(slot).is_hub() {
+                self.by_hub.entry(slot).or_insert_with(|| vec![Tally::default(); self.rounds])[round].add(key, change);
+                hubs.push(slot);
+            }
+        }
+        for &hub in &hubs {
+            self.by_hub.entry(hub).and_modify(|tallies| tallies[round].settle());
+        }
+        Ok(hubs)
+    }
+
+    /// Gives up the tallies of a vertex that is leaving.
+    pub(super) fn pack(&mut self, slot: Slot) -> PackedTallies {
+        let tallies = self.by_hub.remove(&slot).unwrap_or_default();
+        PackedTallies(tallies.into_iter().map(|tally| tally.amounts.into_iter().collect()).collect())
+    }
+
+    pub(super) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {
+        if rounds.len() == self.rounds {
+            self.count(slot, |round| rounds[round].iter().map(|&(key, amount)| Vote { key, amount }));
+        }
+    }
+
+    /// Follows a compaction, given the old slot for each new one.
+    pub(super) fn compact(&mut self, old_slots: &[Slot], graph: &Graph) {
+        let mut old = std::mem::take(&mut self.by_hub);
+        let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
+        self.by_hub.extend(hubs.filter_map(|hub| Some((hub, old.remove(&old_slots[hub as usize])?))));
+    }
+}
 
 /// The votes that a hub gets in one round.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
     amounts: Map<u64, u64>,
     total: u64,
-    leader: Option<(u64, Reverse<u64>)>,
-    /// The leader has lost votes, so another key may be ahead.
-    /// It holds a small share of a hub's votes, so this is rare.
-    is_leader_in_doubt: bool,
+    /// The greatest amount, and the least key that has it.
+    winner: Option<(u64, Reverse<u64>)>,
+    /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is rare.
+    is_winner_in_doubt: bool,
 }
 
 impl Tally {
-    pub(super) fn add(&mut self, key: u64, change: i64) {
-        self.total = self.total.wrapping_add_signed(change);
-        let amount = self.amounts.entry(key).or_default();
-        *amount = amount.wrapping_add_signed(change);
-        let standing = (*amount, Reverse(key));
-        self.is_leader_in_doubt |= change < 0 && self.leader.is_some_and(|(_, leader)| leader.0 == key);
-        if standing.0 == 0 {
-            self.amounts.remove(&key);
-        } else {
-            self.leader = self.leader.max(Some(standing));
-        }
-    }
-
-    /// Must follow a run of [`Tally::add`].
-    pub(super) fn settle(&mut self) {
-        if std::mem::take(&mut self.is_leader_in_doubt) {
-            self.leader = self.amounts.iter().map(|(&key, &amount)| (amount, Reverse(key))).max();
-        }
-    }
-
     pub(super) fn winner(&self) -> Option<u64> {
-        self.leader.map(|(_, Reverse(key))| key)
+        self.winner.map(|(_, Reverse(key))| key)
     }
 
     pub(super) fn total(&self) -> u64 {
         self.total
     }
 
-    pub(super) fn votes(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.amounts.iter().map(|(&key, &amount)| (key, amount))
+    fn add(&mut self, key: u64, change: i64) {
+        self.total = self.total.wrapping_add_signed(change);
+        self.is_winner_in_doubt |= change < 0 && self.winner() == Some(key);
+        let amount = self.amounts.entry(key).or_default();
+        *amount = amount.wrapping_add_signed(change);
+        match *amount {
+            0 => _ = self.amounts.remove(&key),
+            amount => self.winner = self.winner.max(Some((amount, Reverse(key)))),
+        }
+    }
+
+    /// Must follow a run of [`Tally::add`].
+    fn settle(&mut self) {
+        if std::mem::take(&mut self.is_winner_in_doubt) {
+            self.winner = self.amounts.iter().map(|(&key, &amount)| (amount, Reverse(key))).max();
+        }
     }
 }
 
@@ -78,12 +151,63 @@ impl VoteChanges {
         }
     }
 
-    /// One item for each hub and key, however many vertices had a say.
+    /// One [`VoteChange`] for each hub and key, however many vertices had a say.
     pub(super) fn combined(self, graph: &Graph) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         for ((hub, key), change) in self.0.into_iter().filter(|(_, change)| *change != 0) {
             buffers.write(graph.place(hub).owner(), &(graph.id(hub), key, change));
         }
         buffers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidewater_model::format::take;
+    use tidewater_programs::plurality;
+
+    use super::*;
+    use crate::compute::fixture::Fixture;
+
+    /// Sends the changes as a worker would to itself.
+    fn deliver(changes: VoteChanges, tallies: &mut Tallies, graph: &Graph) -> Vec<Slot> {
+        let mut buffers = changes.combined(graph);
+        let mut body = buffers.to(0).as_slice();
+        tallies.absorb(1, std::iter::from_fn(|| (!body.is_empty()).then(|| take(&mut body))), graph).unwrap()
+    }
+
+    #[test]
+    fn votes_for_a_former_hub_are_dropped() {
+        let (graph, mut changes, mut tallies) = (Fixture::settled([(1, 2)]), VoteChanges::default(), Tallies::new(2));
+        changes.replace(graph.slot(1), None, Some(Vote { key: 7, amount: 1 }));
+        assert_eq!(deliver(changes, &mut tallies, &graph), []);
+        assert!(tallies.get(graph.slot(1), 1).is_none());
+    }
+
+    proptest! {
+        #[test]
+        fn a_tally_agrees_with_a_recount_also_after_a_move(
+            supersteps in prop::collection::vec(prop::collection::vec((0..6_usize, 0..4_u64, 0..3_u64), 1..5), 1..20),
+        ) {
+            let mut graph = Fixture::settled([(1, 2)]);
+            graph.make_hub(1);
+            let (hub, mut votes, mut tallies) = (graph.slot(1), [Vote::default(); 6], Tallies::new(2));
+            for (number, superstep) in supersteps.into_iter().enumerate() {
+                let mut changes = VoteChanges::default();
+                for (voter, key, amount) in superstep {
+                    let old = std::mem::replace(&mut votes[voter], Vote { key, amount });
+                    changes.replace(hub, Some(old), Some(votes[voter]));
+                }
+                deliver(changes, &mut tallies, &graph);
+                if number % 4 == 3 {
+                    let packed = tallies.pack(hub);
+                    tallies.unpack(hub, &packed);
+                }
+                let tally = tallies.get(hub, 1).cloned().unwrap_or_default();
+                prop_assert_eq!(tally.winner(), plurality(votes.into_iter()).map(|winner| winner.key));
+                prop_assert_eq!(tally.total(), votes.iter().map(|vote| vote.amount).sum::<u64>());
+            }
+        }
     }
 }

@@ -24,7 +24,7 @@ pub enum Channel {
     /// Vertices that have ceased to exist.
     Vanished,
     /// Every round's values, for new mirrors.
-    Introductions(u8),
+    Backfill(u8),
     /// One round's changed values, for mirrors.
     Values(u8),
     /// Changes to hubs' tallies.
@@ -85,7 +85,7 @@ impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
             Self::Updates | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
-            Self::Introductions(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
+            Self::Backfill(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
             Self::Offers
             | Self::Grants

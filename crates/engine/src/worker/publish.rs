@@ -14,7 +14,7 @@ impl Run {
     /// The changed results, addressed to their homes and those homes' backups.
     pub(super) fn address_results(&mut self, publications: Vec<Publication>) -> Outbox {
         let mut outbox = Outbox::of(Channel::Owners, self.holdings().with_copies(&self.backups));
-        for (Publication { rows, ranks, .. }, number) in publications.into_iter().zip(0..) {
+        for (Publication { rows, ranks }, number) in publications.into_iter().zip(0..) {
             let mut ranking = SendBuffers::default();
             ranks.iter().for_each(|change| ranking.write(self.epoch.ranking_home(), change));
             outbox.post(Channel::Rows(number), rows.with_copies(&self.backups));

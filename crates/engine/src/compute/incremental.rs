@@ -1,0 +1,316 @@
+//! One program on one worker: the order of a round's steps, over parts that each keep their own state.
+
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
+use tidewater_programs::{Hubs, Program, Schema, Totals};
+
+use super::Computation;
+use super::active::ActiveSet;
+use super::gather::{Changed, Gather};
+use super::groups::Groups;
+use super::hubs::reads_neighbours;
+use super::margins::Margins;
+use super::neighbour_changes::NeighbourChanges;
+use super::outcomes::Outcomes;
+use super::publication::{Publication, PublicationWriter};
+use super::routing::{Router, RoutingTable};
+use super::scatter::{Scatter, TotalsChange, assumes_repeats};
+use super::tally::{PackedTallies, Tallies};
+use super::values::RoundValues;
+use super::visible::VisibleChanges;
+use super::wire::{known_slot, take_plain};
+use crate::epoch::Homes;
+use crate::error::EpochError;
+use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
+
+pub(super) struct Incremental<P: Program> {
+    program: P,
+    /// The program's position in the settings.
+    number: u8,
+    rounds: usize,
+    workers: usize,
+
+    // What lasts from one superstep to the next.
+    values: RoundValues<P::Value>,
+    /// By round, over the whole graph.
+    totals: Vec<Totals>,
+    tallies: Tallies,
+    margins: Margins,
+    outcomes: Outcomes<P>,
+    groups: Groups<P>,
+
+    // What is empty between supersteps.
+    visible: VisibleChanges,
+    active: ActiveSet,
+    neighbour_changes: NeighbourChanges<P::Value>,
+    routes: Option<RoutingTable>,
+    writer: PublicationWriter,
+}
+
+/// What only a vertex's owner has, as it travels with the vertex.
+#[derive(Serialize, Deserialize)]
+struct MigratedState {
+    id: VertexId,
+    outcome: Vec<u8>,
+    tallies: PackedTallies,
+}
+
+impl<P: Program> Incremental<P> {
+    pub(super) fn new(program: P, number: u8, homes: Homes) -> Self {
+        let schema = program.schema();
+        Self {
+            program,
+            number,
+            rounds: schema.rounds,
+            workers: homes.count(),
+            values: RoundValues::new(schema.rounds),
+            totals: vec![Totals::default(); schema.rounds],
+            tallies: Tallies::new(schema.rounds),
+            margins: Margins::new(schema.rounds),
+            outcomes: Outcomes::new(homes),
+            groups: Groups::new(),
+            visible: VisibleChanges::default(),
+            active: ActiveSet::default(),
+            neighbour_changes: NeighbourChanges::new(),
+            routes: None,
+            writer: PublicationWriter::new(schema, homes),
+        }
+    }
+
+    /// Round 0: sees what the updates did, backfills new mirrors, and computes starting values.
+    fn start(&mut self, partition: &Partition, outbox: &mut Outbox) {
+        self.make_room(partition);
+        let new_mirrors;
+        (self.visible, new_mirrors) =
+            VisibleChanges::of(partition, P::HUBS, |before, after| self.program.distinguishes(before, after));
+        outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
+
+        self.active.begin_superstep(partition);
+        self.active.extend(self.visible.slots());
+        let active = self.active.take(partition);
+        let changed = self.gather(0, partition).start(&active);
+        drop(active);
+        self.scatter(0, &changed, partition, outbox);
+    }
+
+    /// A round in the middle: computes the vertices whose margins the last round's changes have used up.
+    fn step(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
+        if assumes_repeats(round, partition) {
+            self.values.repeat_previous(round, partition.index().slot_count());
+        }
+        let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
+        let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
+        self.margins.update(round, changes.as_slice(), current, &mut self.active, |_, value, margin, change| {
+            program.update_margin(round, value, margin, change)
+        });
+        drop(changes);
+
+        let active = self.active.take(partition);
+        let (changed, margins) =
+            self.gather(round - 1, partition).compute(&active, current, |vertex| program.step(round, vertex));
+        self.margins.set(round, &active, &margins);
+        drop((active, margins));
+        self.scatter(round, &changed, partition, outbox);
+    }
+
+    /// The last round: the same for outcomes, except that the program may amend those without a recomputation.
+    fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
+        let (round, mut amended) = (self.rounds, Map::default());
+        let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
+        let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
+        self.margins.update(round, changes.as_slice(), current, &mut self.active, |slot, stored, margin, change| {
+            let before = amended.get(&slot).copied().unwrap_or(stored);
+            let mut outcome = before;
+            let margin = program.update_outcome(&mut outcome, margin, change);
+            if outcome != before {
+                amended.insert(slot, outcome);
+            }
+            margin
+        });
+        drop(changes);
+
+        let active = self.active.take(partition);
+        let (mut changed, margins) =
+            self.gather(round - 1, partition).compute(&active, current, |vertex| program.finish(vertex));
+        self.margins.set(round, &active, &margins);
+        if !amended.is_empty() {
+            active.iter().for_each(|slot| _ = amended.remove(slot));
+            changed.extend(amended.into_iter().filter_map(|(slot, new)| Changed::of(slot, new, current, partition)));
+        }
+        changed
+    }
+
+    /// Sends the changed outcomes on their way, and lets go of what only this superstep needed.
+    fn end(&mut self, changed: Vec<Changed<P::Outcome>>, partition: &Partition, outbox: &mut Outbox) {
+        let messages =
+            self.outcomes.update(&self.program, changed, &self.visible.vanished, partition, &mut self.writer);
+        outbox.post(Channel::Members(self.number), messages.members);
+        outbox.post(Channel::Leavers(self.number), messages.leavers);
+        (self.visible, self.routes) = Default::default();
+        self.active.end_superstep();
+        self.neighbour_changes.end_superstep();
+    }
+
+    fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
+        Gather::new(&self.program, round, self.values.round(round), self.totals[round], &self.tallies, partition)
+    }
+
+    fn scatter(&mut self, round: usize, changed: &[Changed<P::Value>], partition: &Partition, outbox: &mut Outbox) {
+        let mut scatter = Scatter::new(&self.program, round, &mut self.values, &self.visible.vanished, partition);
+        self.active.note_changes(changed.len(), partition.counts().vertices as usize);
+        if self.active.is_dense() {
+            scatter
+                .dense(changed, self.routes.get_or_insert_with(|| RoutingTable::new(P::HUBS, partition, self.workers)));
+        } else {
+            scatter.sparse(changed, Router::new(self.workers), &mut self.neighbour_changes, &mut self.active);
+        }
+        scatter.post(self.number, outbox);
+    }
+
+    /// Takes in what every worker scattered: the change in the totals, mirrors' values, and votes for hubs.
+    fn absorb_values(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        let TotalsChange(change) = inbox.sum_for(self.number);
+        if change != Totals::default() {
+            self.totals[round] = std::array::from_fn(|index| self.totals[round][index].wrapping_add(change[index]));
+            self.active.insert_all();
+        }
+
+        let messages = inbox.plain_items(Channel::Values(self.number)).collect::<Result<Vec<_>, _>>()?;
+        self.active.note_changes(messages.iter().map(|message| message.len()).sum(), partition.index().used_count());
+        let (is_dense, mut mirrors, mut olds) = (self.active.is_dense(), Vec::new(), Vec::new());
+        for message in messages {
+            self.values.update_mirrors(round, message, partition.index(), |mirror, old| {
+                if !is_dense {
+                    mirrors.push(mirror);
+                    olds.push(old);
+                }
+            })?;
+        }
+        self.neighbour_changes.add_mirrors(&mirrors, &olds, self.values.round(round), partition);
+
+        let votes = inbox.items(Channel::Votes(self.number)).map(|item| item.map(|(_, change)| change));
+        self.active.extend(self.tallies.absorb(round, votes, partition)?);
+        Ok(())
+    }
+
+    fn read_all_rounds(&mut self, channel: Channel, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        inbox.messages(channel).try_for_each(|(_, message)| self.values.read_all_rounds(message, partition.index()))
+    }
+
+    fn make_room(&mut self, partition: &Partition) {
+        let slot_count = partition.index().slot_count();
+        self.values.make_room(slot_count);
+        self.margins.make_room(slot_count);
+        self.outcomes.make_room(slot_count);
+    }
+}
+
+impl<P: Program> Computation for Incremental<P> {
+    fn schema(&self) -> &Schema {
+        self.writer.schema()
+    }
+
+    fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
+        if round == 0 {
+            self.start(partition, outbox);
+        } else if round < self.rounds {
+            self.step(round, partition, outbox);
+        } else if round == self.rounds {
+            let changed = self.finish(partition);
+            self.end(changed, partition, outbox);
+        }
+    }
+
+    fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        if round < self.rounds {
+            self.absorb_backfill(partition, inbox)?;
+            self.absorb_values(round, partition, inbox)?;
+        } else if round == self.rounds {
+            self.groups.absorb(&self.program, self.number, inbox, &mut self.writer)?;
+        }
+        Ok(())
+    }
+
+    fn take_publication(&mut self) -> Result<Publication, EpochError> {
+        self.writer.take()
+    }
+
+    fn backfill(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        if P::HUBS.are_scanned() {
+            return;
+        }
+        self.routes = None;
+        // A backfill replaces a mirror's starting value unnoticed, and the old one is what went with the old weights.
+        self.active.extend(self.visible.slots());
+        let neighbours =
+            |&hub: &Slot| partition.mirror_neighbours(hub).map(move |slot| (slot, partition.place(hub).owner()));
+        let wanted = former_hubs.iter().flat_map(neighbours).collect();
+        outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(wanted, partition.index()));
+    }
+
+    fn absorb_backfill(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.read_all_rounds(Channel::Backfill(self.number), partition, inbox)
+    }
+
+    fn reclassify(&mut self, vertex: Slot, partition: &Partition) {
+        self.tallies.remove(vertex);
+        self.margins.forget(vertex);
+        if P::HUBS == Hubs::Tallied && partition.place(vertex).is_hub() {
+            let (program, values) = (&self.program, &self.values);
+            self.tallies.count(vertex, |round| {
+                let values = values.round(round);
+                partition.neighbours(vertex).map(move |(other, weights)| program.vote(weights, values.get(other)))
+            });
+        }
+    }
+
+    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        let wanted = needed_after_moving(departing, P::HUBS, partition);
+        outbox.post(Channel::MigratedValues(self.number), self.values.write_all_rounds(wanted, partition.index()));
+        let mut states = SendBuffers::default();
+        for &slot in departing {
+            let outcome = bytemuck::bytes_of(&self.outcomes.view().get(slot)).to_vec();
+            let state = MigratedState { id: partition.id(slot), outcome, tallies: self.tallies.pack(slot) };
+            states.write(partition.place(slot).owner(), &state);
+        }
+        outbox.post(Channel::MigratedState(self.number), states);
+    }
+
+    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.make_room(partition);
+        self.read_all_rounds(Channel::MigratedValues(self.number), partition, inbox)?;
+        for item in inbox.items(Channel::MigratedState(self.number)) {
+            let (_, MigratedState { id, outcome, tallies }) = item?;
+            let slot = known_slot(partition.index(), id)?;
+            self.outcomes.adopt(slot, take_plain(&mut outcome.as_slice())?);
+            self.margins.forget(slot);
+            self.tallies.unpack(slot, &tallies);
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self, old_slots: &[Slot], partition: &Partition) {
+        self.values.compact(old_slots);
+        self.outcomes.compact(old_slots, partition);
+        self.margins.compact(old_slots, partition);
+        self.tallies.compact(old_slots, partition);
+    }
+}
+
+/// The vertices whose values some departing ones will read, themselves included, each with the worker that needs them.
+fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &Partition) -> Vec<(Slot, Rank)> {
+    let mut needed = Vec::new();
+    for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
+        let place = partition.place(slot);
+        needed.push((slot, place.owner()));
+        if reads_neighbours(hubs, place) {
+            // Neighbours that are there already, or on their way there, have their own values.
+            let elsewhere =
+                partition.neighbours(slot).filter(|&(other, _)| partition.place(other).owner() != place.owner());
+            needed.extend(elsewhere.map(|(other, _)| (other, place.owner())));
+        }
+    }
+    needed
+}

@@ -1,0 +1,168 @@
+//! Storing a round's changed values, and passing them on to those who need them.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::Weights;
+use tidewater_programs::{Hubs, Program, Totals};
+
+use super::active::ActiveSet;
+use super::gather::Changed;
+use super::neighbour_changes::NeighbourChanges;
+use super::routing::{Recipient, Router, RoutingTable};
+use super::tally::VoteChanges;
+use super::values::RoundValues;
+use super::wire::Keyed;
+use crate::peers::{Aggregate, Channel, Outbox, SendBuffers};
+
+/// How one round has changed a program's totals.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct TotalsChange(pub Totals);
+
+impl Aggregate for TotalsChange {
+    const TAG: [u8; 4] = *b"totl";
+}
+
+/// In a full run every value is new, yet most are what they were a round before. Everyone assumes so, and only the
+/// others are sent.
+pub(super) fn assumes_repeats(round: usize, partition: &Partition) -> bool {
+    round > 0 && partition.changes().is_everything()
+}
+
+/// What one round of one program sends: values to mirrors, votes to hubs, and the change in the totals to everyone.
+pub(super) struct Scatter<'a, P: Program> {
+    program: &'a P,
+    partition: &'a Partition,
+    round: usize,
+    values: &'a mut RoundValues<P::Value>,
+    assumes_repeats: bool,
+    to_mirrors: SendBuffers,
+    votes: VoteChanges,
+    totals: Totals,
+}
+
+impl<'a, P: Program> Scatter<'a, P> {
+    /// Starts by taking back what the round's old values counted for, where vertices are gone or weights have changed.
+    pub(super) fn new(
+        program: &'a P,
+        round: usize,
+        values: &'a mut RoundValues<P::Value>,
+        vanished: &[Slot],
+        partition: &'a Partition,
+    ) -> Self {
+        let (changes, old) = (partition.changes(), values.round(round));
+        let (mut votes, mut totals) = (VoteChanges::default(), [0; 2]);
+        for &slot in vanished {
+            totals = replace(totals, program.totals(old.get(slot)), [0; 2]);
+        }
+        if P::HUBS == Hubs::Tallied {
+            for change in &changes.weights {
+                if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
+                    let value = old.get(change.slot);
+                    let vote = |weights: Weights| {
+                        (weights != Weights::default()).then(|| program.vote(weights.reversed(), value))
+                    };
+                    votes.replace(change.other, vote(change.before), vote(change.after));
+                }
+            }
+        }
+        let (assumes_repeats, to_mirrors) = (assumes_repeats(round, partition), SendBuffers::default());
+        Self { program, partition, round, values, assumes_repeats, to_mirrors, votes, totals }
+    }
+
+    /// Passes on changes before a round in dense mode, for which nobody here needs to be told.
+    pub(super) fn dense(&mut self, changed: &[Changed<P::Value>], routes: &RoutingTable) {
+        for change in changed {
+            let is_news = self.store(change);
+            routes.recipients(change.slot).iter().for_each(|&recipient| self.send(recipient, change, is_news));
+        }
+    }
+
+    /// Passes on changes, also to the neighbours here. The changed vertices themselves are active in the next round.
+    pub(super) fn sparse(
+        &mut self,
+        changed: &[Changed<P::Value>],
+        mut router: Router,
+        neighbour_changes: &mut NeighbourChanges<P::Value>,
+        active: &mut ActiveSet,
+    ) {
+        let (partition, slots) = (self.partition, changed.iter().map(|change| change.slot).collect::<Vec<_>>());
+        for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
+            let is_news = self.store(change);
+            let local = |neighbour, weights| match change.old {
+                Some(old) => neighbour_changes.push(neighbour, weights, old, change.new),
+                None => active.insert(neighbour),
+            };
+            router.route(slot, P::HUBS, partition, local, |recipient| self.send(recipient, change, is_news));
+        }
+        neighbour_changes.note_changed(&slots);
+        active.extend(slots);
+    }
+
+    pub(super) fn post(self, number: u8, outbox: &mut Outbox) {
+        outbox.post(Channel::Values(number), self.to_mirrors);
+        outbox.post(Channel::Votes(number), self.votes.combined(self.partition));
+        outbox.add_for(number, TotalsChange(self.totals));
+    }
+
+    /// Returns whether mirrors have to be told.
+    #[inline(always)]
+    fn store(&mut self, &Changed { slot, old, new }: &Changed<P::Value>) -> bool {
+        self.totals =
+            replace(self.totals, old.map_or([0; 2], |old| self.program.totals(old)), self.program.totals(new));
+        self.values.set(self.round, slot, new) != new || !self.assumes_repeats
+    }
+
+    #[inline(always)]
+    fn send(&mut self, recipient: Recipient, change: &Changed<P::Value>, is_news: bool) {
+        match recipient {
+            Recipient::Worker(rank) if is_news => {
+                self.to_mirrors
+                    .write_plain(rank.into(), &Keyed { id: self.partition.id(change.slot), data: change.new });
+            }
+            Recipient::Worker(_) => {}
+            Recipient::Hub(hub, weights) => {
+                let vote = |value| self.program.vote(weights, value);
+                self.votes.replace(hub, change.old.map(vote), Some(vote(change.new)));
+            }
+        }
+    }
+}
+
+#[inline]
+fn replace(totals: Totals, old: Totals, new: Totals) -> Totals {
+    std::array::from_fn(|index| totals[index].wrapping_sub(old[index]).wrapping_add(new[index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_programs::{Cdlp, PageRank};
+
+    use super::*;
+    use crate::compute::fixture::Fixture;
+
+    #[test]
+    fn a_full_run_sends_only_the_values_that_do_not_repeat() {
+        let mut graph = Fixture::settled([(1, 100), (2, 100)]);
+        graph.regard_all_as_created();
+        let (mut values, routes) = (graph.ids_as_values(2), RoutingTable::new(Hubs::Tallied, &graph, 2));
+        let changed = [1, 2].map(|id| Changed { slot: graph.slot(id), old: None, new: 1 });
+        let mut values_sent = |round| {
+            let mut scatter = Scatter::new(&Cdlp { rounds: 2 }, round, &mut values, &[], &graph);
+            scatter.dense(&changed, &routes);
+            scatter.to_mirrors.to(1).len() / size_of::<Keyed<u64>>()
+        };
+        assert_eq!([values_sent(0), values_sent(1)], [2, 1]);
+    }
+
+    #[test]
+    fn a_vanished_vertex_leaves_the_totals_and_a_created_one_joins_them() {
+        let graph = Fixture::settled([(1, 2), (3, 4)]);
+        let (program, mut values) = (PageRank { rounds: 1 }, graph.ids_as_values(1));
+        let mut scatter = Scatter::new(&program, 0, &mut values, &[graph.slot(3), graph.slot(4)], &graph);
+        let (created, mut active) = (Changed { slot: graph.slot(1), old: None, new: 5 }, ActiveSet::default());
+        scatter.sparse(&[created], Router::new(1), &mut NeighbourChanges::new(), &mut active);
+        assert_eq!(scatter.totals[0] as i64, -1);
+        assert_eq!(graph.ids(active.take(&graph)), [1, 2]);
+    }
+}
