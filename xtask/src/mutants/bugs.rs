@@ -24,8 +24,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Seen ids are left out of the checkpoint",
         file: "crates/engine/src/leader/sequencer.rs",
-        find: "    pub sources: Arc<",
-        replace: "    #[serde(skip)] pub sources: Arc<",
+        find: "    sources: Arc<",
+        replace: "    #[serde(skip)] sources: Arc<",
     },
     Bug {
         name: "A record is acknowledged before it is durable (in the simulator's own gateway)",

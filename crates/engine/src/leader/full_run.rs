@@ -1,6 +1,6 @@
-//! When to compute afresh, and how much to let in first.
+//! When to compute everything from scratch, and how much to take in first.
 //!
-//! Computing afresh costs the same however much was applied before it. So such a superstep takes in whatever arrives
+//! A full run costs the same however much was applied before it. So it takes in whatever arrives
 //! while it is applying, and waits a little for the rest of an import, rather than pay that cost again and again.
 
 use std::time::Duration;
@@ -24,7 +24,7 @@ pub(super) fn is_large_backlog(updates: u64, edges: u64, epoch: &Epoch) -> bool 
     updates > epoch.settings.limits.full_run_updates_min.max(edges / FULL_RUN_EDGES_PER_UPDATE)
 }
 
-/// What a superstep that computes afresh has let in so far.
+/// What a full run has taken in so far.
 #[derive(Debug)]
 pub(super) struct FullRun {
     began: Duration,
@@ -33,12 +33,12 @@ pub(super) struct FullRun {
     imported_rows: u64,
     last_import_time: Duration,
     /// How often it has gone back for more with no import to wait for.
-    helpings: usize,
+    reads: usize,
 }
 
 impl FullRun {
     pub(super) fn new(edges_before: u64, now: Duration) -> Self {
-        Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: now, helpings: 0 }
+        Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: now, reads: 0 }
     }
 
     pub(super) fn has_import(&self) -> bool {
@@ -58,7 +58,7 @@ impl FullRun {
         (self.imported_rows, self.last_import_time) = (self.imported_rows + rows, now);
     }
 
-    /// Having sequenced a helping of so many updates: `None` to compute, or else until when to wait for another.
+    /// Having sequenced so many updates at once: `None` to compute, or else until when to wait for more.
     pub(super) fn ask_for_more(&mut self, updates: u64, epoch: &Epoch, now: Duration) -> Option<Duration> {
         let limits = epoch.settings.limits;
         let held_until = self.began + if self.imported_rows > self.edges_before { FIRST_HOLD_MAX } else { HOLD_MAX };
@@ -67,9 +67,9 @@ impl FullRun {
         if self.has_import() && now < over_at {
             return Some(over_at);
         }
-        // Each helping is what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
-        self.helpings += 1;
-        (updates > limits.full_run_updates_min && self.helpings < limits.full_run_reads_max && now < held_until)
+        // Each read brings what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
+        self.reads += 1;
+        (updates > limits.full_run_updates_min && self.reads < limits.full_run_reads_max && now < held_until)
             .then_some(now)
     }
 }
@@ -77,21 +77,12 @@ impl FullRun {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Member, Settings};
 
     const SECOND: Duration = Duration::from_secs(1);
     const ROWS: u64 = 1_000_000;
 
     fn epoch() -> Epoch {
-        let member = Member { name: String::new(), machine: String::new(), address: "".into(), incarnation: 0 };
-        Epoch {
-            number: 1,
-            nonce: 0,
-            home_key: 0,
-            members: vec![member],
-            settings: Settings::default(),
-            reason: String::new(),
-        }
+        Epoch::on_machines(["m"])
     }
 
     #[test]

@@ -7,35 +7,35 @@ use super::IDLE_TICK;
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
 /// An update waits for up to two supersteps. While they are shorter than this it can be fresh within a second, and a
-/// larger round would only make the next superstep longer, and so the next round larger again.
-const BRISK_SUPERSTEP: Duration = Duration::from_millis(500);
-/// A superstep that is longer by this much earns an effort of 1: a round of a tenth to a third of a second.
+/// larger migration step would only make the next superstep longer, and so the next step larger again.
+const SHORT_SUPERSTEP: Duration = Duration::from_millis(500);
+/// A superstep that is longer by this much earns an effort of 1: a migration step of a tenth to a third of a second.
 const EFFORT_UNIT: Duration = Duration::from_secs(1);
-/// A lull earns effort this many times more slowly, since the update that ends it will wait for the whole round.
-const LULL_DISCOUNT: u32 = 4;
-/// With less, a round would be all exchanges and no work.
+/// Idle time earns effort this many times more slowly, since the update that ends it will wait for the whole step.
+const IDLE_DISCOUNT: u32 = 4;
+/// With less, a step would be all exchanges and no work.
 const EFFORT_MIN: f32 = 0.1;
-/// With more, rounds would be no fewer, for want of room at the destinations.
+/// With more, steps would be no fewer, for want of room at the destinations.
 const EFFORT_MAX: f32 = 8.0;
-/// Building moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
+/// The first placement moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
 /// So moves alone call for one only when they stop, or have gone on for this long.
 const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 
 /// What became of placement after a superstep.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Placing {
-    /// The policy was asked, and there was a round if it wanted one.
+    /// The policy was asked, and there was a migration step if it wanted one.
     Asked { is_at_work: bool, has_moved: bool },
     /// It was not asked, for want of allowance.
     PutOff,
-    /// It was not asked, because the workers are compaction.
+    /// It was not asked, because the workers are compacting their slots.
     Compaction,
 }
 
 #[derive(Debug)]
 pub(super) struct Pacing {
     last: Placing,
-    last_round_time: Duration,
+    last_step_time: Duration,
     /// When the last superstep with updates ended, or if it has not, when it was declared.
     last_news_time: Duration,
     has_news: bool,
@@ -45,7 +45,7 @@ pub(super) struct Pacing {
 impl Pacing {
     pub(super) fn new(now: Duration) -> Self {
         let last = Placing::Asked { is_at_work: false, has_moved: false };
-        Self { last, last_round_time: now, last_news_time: now, has_news: false, first_unsaved_move_time: None }
+        Self { last, last_step_time: now, last_news_time: now, has_news: false, first_unsaved_move_time: None }
     }
 
     pub(super) fn note_news(&mut self, now: Duration) {
@@ -55,12 +55,12 @@ impl Pacing {
     /// Returns whether there are moves that should now be checkpointed.
     pub(super) fn note(&mut self, placing: Placing, now: Duration) -> bool {
         self.last = placing;
-        // A full run takes long, and is no lull.
+        // A full run takes long, and is not idle time.
         if std::mem::take(&mut self.has_news) {
             self.last_news_time = now;
         }
         if let Placing::Asked { has_moved, .. } = placing {
-            self.last_round_time = now;
+            self.last_step_time = now;
             self.first_unsaved_move_time = self.first_unsaved_move_time.or(has_moved.then_some(now));
         }
         let has_stopped = matches!(placing, Placing::Asked { is_at_work: false, .. } | Placing::PutOff);
@@ -78,9 +78,9 @@ impl Pacing {
         matches!(self.last, Placing::Compaction)
     }
 
-    /// Under an operator's cap, in bytes a second, allowance builds up between rounds, for at most a second.
+    /// Under an operator's cap, in bytes a second, allowance builds up between steps, for at most a second.
     pub(super) fn load_allowance(&self, cap: Option<u64>, now: Duration) -> u64 {
-        let elapsed = now - self.last_round_time;
+        let elapsed = now - self.last_step_time;
         match cap {
             None => u64::MAX,
             Some(_) if elapsed < IDLE_TICK => 0,
@@ -88,12 +88,12 @@ impl Pacing {
         }
     }
 
-    /// Freshness pays for a round. So it is kept to a fraction of a superstep while updates come, and to a fraction of
-    /// the lull when they do not.
+    /// Freshness pays for a migration step. So it is kept to a fraction of a superstep while updates come, and to a fraction of
+    /// the idle time when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
         superstep
-            .saturating_sub(BRISK_SUPERSTEP)
-            .max((now - self.last_news_time) / LULL_DISCOUNT)
+            .saturating_sub(SHORT_SUPERSTEP)
+            .max((now - self.last_news_time) / IDLE_DISCOUNT)
             .div_duration_f32(EFFORT_UNIT)
             .clamp(EFFORT_MIN, EFFORT_MAX)
     }
@@ -104,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lull_begins_when_a_long_superstep_ends() {
+    fn idle_time_begins_when_a_long_superstep_ends() {
         let (mut pacing, ended) = (Pacing::new(Duration::ZERO), Duration::from_secs(60));
         pacing.note_news(Duration::ZERO);
         pacing.note(Placing::PutOff, ended);

@@ -13,7 +13,7 @@ use crate::publish::{PinId, StreamTime};
 /// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Wave {
-    /// Whether this superstep computes everything anew, as it must after a recovery and had better after an import.
+    /// Whether this superstep computes everything from scratch, as it must after a recovery and had better after an import.
     pub is_full_run: bool,
     /// By rank, the chunk that each worker is to read.
     pub chunks: Vec<AdmittedChunk>,
@@ -32,14 +32,14 @@ pub(crate) struct SuperstepPlan {
     pub stream_time: StreamTime,
     /// Whether there is anything to apply or compute. If not, the exchanges for that are left out.
     pub has_news: bool,
-    /// Whether it brings an import large enough to compute afresh, beside which a stall of seconds would go unnoticed.
+    /// Whether it brings an import large enough for a full run, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
     pub pins: Vec<PinId>,
     pub cut: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.
     pub committed_base: u64,
-    /// The most load that a worker may offer to move after this superstep. At 0 there is no round of placement.
+    /// The most load that a worker may offer to move after this superstep. At 0 there is no migration step.
     pub load_allowance: u64,
-    /// How much work that round may be.
+    /// How much work that step may be.
     pub effort: f32,
 }

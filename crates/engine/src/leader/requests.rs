@@ -15,7 +15,8 @@ pub(super) struct PinRequest {
     pub reply: oneshot::Sender<(PinId, Arc<Summary>)>,
 }
 
-/// It outlives epochs, but takes requests only for the one that this worker leads.
+/// What a worker's service shares with its leader. It outlives epochs, but takes requests only for the one that this
+/// worker leads.
 #[derive(Default)]
 pub(crate) struct LeaderRequests {
     pins: Watched<(Option<u64>, Vec<PinRequest>)>,

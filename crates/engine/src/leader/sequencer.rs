@@ -35,19 +35,35 @@ fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sequencer {
-    pub position: Position,
+    position: Position,
     /// Of the record at `position`, and of all records up to it.
-    pub last_checksum: u64,
-    pub log_checksum: u64,
+    last_checksum: u64,
+    log_checksum: u64,
     /// The greatest time of any insert so far.
     stream_time: Time,
     /// Where a logged advance last took it.
     advanced_to: Option<Time>,
-    /// Copied on write, so that a cut costs the superstep only a pointer.
-    pub sources: Arc<Sources>,
+    /// Copied on write, so that a checkpoint costs the superstep only a pointer.
+    sources: Arc<Sources>,
 }
 
 impl Sequencer {
+    pub(crate) fn position(&self) -> Position {
+        self.position
+    }
+
+    pub(super) fn last_checksum(&self) -> u64 {
+        self.last_checksum
+    }
+
+    pub(super) fn log_checksum(&self) -> u64 {
+        self.log_checksum
+    }
+
+    pub(super) fn sources(&self) -> &Arc<Sources> {
+        &self.sources
+    }
+
     pub(crate) fn stream_time(&self) -> Time {
         self.stream_time
     }

@@ -23,7 +23,7 @@ pub(super) struct Logged {
 }
 
 /// A bounded queue of records, and the task that fills it.
-pub(super) struct Intake {
+pub(super) struct ReadAhead {
     queue: Arc<Watched<Queue>>,
     _reader: Task,
 }
@@ -37,12 +37,12 @@ struct Queue {
     failure: Option<EpochError>,
 }
 
-impl Intake {
+impl ReadAhead {
     pub(super) fn start(host: &Host, sequencer: &Sequencer, control: &ControlState, weight_max: u64) -> Self {
         let decoder = Decoder { skipped: control.skipped.clone(), declared: control.replica.declared.cutoff };
         let queue = Arc::<Watched<Queue>>::default();
-        let (shared, resume) = (Arc::clone(&queue), (sequencer.position, sequencer.last_checksum));
-        let reader = host.updates.read_after(sequencer.position.saturating_sub(1));
+        let (shared, resume) = (Arc::clone(&queue), (sequencer.position(), sequencer.last_checksum()));
+        let reader = host.updates.read_after(sequencer.position().saturating_sub(1));
         let reader = Task::spawn(&*host.runtime, async move {
             let Err(failure) = fill(&shared, reader, &decoder, resume, weight_max).await;
             shared.update(|queue| queue.failure = Some(failure));

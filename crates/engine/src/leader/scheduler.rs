@@ -1,0 +1,192 @@
+//! What each superstep does besides applying updates, and when one is needed without any. It does no I/O.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::applier::Applied;
+use super::catch_up::CatchUp;
+use super::pacing::{Pacing, Placing};
+use super::plan::SuperstepPlan;
+use super::requests::PinRequest;
+use crate::checkpoint::{Planner, SaveProgress};
+use crate::publish::PinId;
+use crate::{ControlRecord, ControlState, Declaration, Epoch, Summary};
+
+/// Numbers an epoch's supersteps, and gives each its pins, its checkpoint barrier and its allowance for migration.
+pub(super) struct Scheduler {
+    epoch: u64,
+    /// The last superstep that this epoch or an earlier one declared.
+    declared: Declaration,
+    /// The last superstep that this epoch completed.
+    previous: Option<Arc<Summary>>,
+    /// About how many edges the graph had when the epoch began.
+    inherited_edges: u64,
+    /// The requests that the present superstep will answer.
+    pin_requests: Vec<PinRequest>,
+    pins_granted: u64,
+    checkpoints: Planner,
+    pacing: Pacing,
+    catch_up: CatchUp,
+}
+
+impl Scheduler {
+    pub(super) fn new(epoch: &Epoch, declared: Declaration, inherited_edges: u64, now: Duration) -> Self {
+        Self {
+            epoch: epoch.number,
+            declared,
+            previous: None,
+            inherited_edges,
+            pin_requests: Vec::new(),
+            pins_granted: 0,
+            checkpoints: Planner::new(epoch),
+            pacing: Pacing::new(now),
+            catch_up: CatchUp::default(),
+        }
+    }
+
+    pub(super) fn declared(&self) -> Declaration {
+        self.declared
+    }
+
+    /// Whether this epoch has yet to complete a superstep.
+    pub(super) fn is_first(&self) -> bool {
+        self.previous.is_none()
+    }
+
+    pub(super) fn edges(&self) -> u64 {
+        self.previous.as_ref().map_or(self.inherited_edges, |previous| previous.edges())
+    }
+
+    /// Whether migration wants a superstep at once, even with no updates.
+    pub(super) fn is_due(&self, control: &ControlState, now: Duration) -> bool {
+        self.pacing.wants_superstep(control.orders.migration_bytes_per_s, now)
+    }
+
+    /// Whether something that only a superstep can begin, or find finished, calls for one after an idle pause.
+    pub(super) fn is_due_when_idle(&self, now: Duration) -> bool {
+        self.checkpoints.is_due(self.declared.cutoff, now)
+            || self.checkpoints.is_waiting()
+            || self.pacing.is_waiting()
+            || self.previous.as_ref().is_some_and(|previous| previous.is_memory_full)
+    }
+
+    /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
+    pub(super) fn begin(&mut self, pin_requests: Vec<PinRequest>) -> bool {
+        self.pin_requests = pin_requests;
+        self.is_first() || self.pin_requests.iter().any(|request| request.is_full_run)
+    }
+
+    /// Fixes the superstep's number and cutoff, and everything that it is to do.
+    pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
+        let Applied { cutoff, log_checksum, sources, stream_time, is_full_run, has_import, is_large } = applied;
+        let has_news = is_full_run || cutoff > self.declared.cutoff;
+        self.declared = Declaration { superstep: self.declared.superstep + 1, cutoff, log_checksum };
+        if has_news {
+            self.pacing.note_news(now);
+        }
+        if is_full_run {
+            self.catch_up = CatchUp::BEGUN;
+        }
+        if is_large {
+            self.checkpoints.note_import();
+        }
+        // Migration and checkpoints wait until the cluster has caught up. An import's checkpoint does not, and one full
+        // run after another must not put a checkpoint off for ever.
+        let is_behind = self.catch_up.is_under_way();
+        let may_checkpoint = !is_behind || self.checkpoints.is_urgent() || (is_full_run && !self.is_first());
+        let committed = control.replica.checkpoints.first().filter(|newest| newest.epoch.number == self.epoch);
+        let last_duration = self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration);
+        SuperstepPlan {
+            superstep: self.declared.superstep,
+            cutoff,
+            sources,
+            stream_time,
+            has_news,
+            has_import,
+            pins: self.next_pins().take(self.pin_requests.len()).collect(),
+            cut: if may_checkpoint { self.checkpoints.cut(cutoff, now) } else { None },
+            committed_base: committed.map_or(0, |newest| newest.base),
+            load_allowance: if is_behind {
+                0
+            } else {
+                self.pacing.load_allowance(control.orders.migration_bytes_per_s, now)
+            },
+            effort: self.pacing.effort(last_duration, now),
+        }
+    }
+
+    /// Grants a completed superstep's pins. Returns the record that commits a checkpoint, if a new one is whole.
+    pub(super) fn conclude(&mut self, summary: &Arc<Summary>, saved: SaveProgress) -> Option<ControlRecord> {
+        for (pin, request) in self.next_pins().zip(std::mem::take(&mut self.pin_requests)) {
+            self.pins_granted = pin.number;
+            // A gateway that has died or been cut off leaves its pin to lapse.
+            drop(request.reply.send((pin, Arc::clone(summary))));
+        }
+        self.catch_up.note_superstep(summary.duration);
+        self.previous = Some(Arc::clone(summary));
+        self.checkpoints.observe(saved)
+    }
+
+    pub(super) fn note_placement(&mut self, placing: Placing, now: Duration) {
+        if self.pacing.note(placing, now) {
+            self.checkpoints.note_moves();
+        }
+    }
+
+    fn next_pins(&self) -> impl Iterator<Item = PinId> + use<> {
+        let epoch = self.epoch;
+        (self.pins_granted + 1..).map(move |number| PinId { epoch, number })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::oneshot;
+    use tidewater_model::Position;
+
+    use super::*;
+
+    /// An epoch whose predecessor declared superstep 7 at position 10.
+    fn scheduler() -> Scheduler {
+        let declared = Declaration { superstep: 7, cutoff: 10, log_checksum: 0 };
+        Scheduler::new(&Epoch::on_machines(["m"]), declared, 0, Duration::ZERO)
+    }
+
+    /// Plans and completes a superstep that takes so many milliseconds.
+    fn superstep(scheduler: &mut Scheduler, cutoff: Position, pins: Vec<PinRequest>, took: u64) -> SuperstepPlan {
+        let applied = Applied { cutoff, is_full_run: scheduler.begin(pins), ..Applied::default() };
+        let plan = scheduler.plan(applied, &ControlState::default(), Duration::ZERO);
+        scheduler.conclude(
+            &Arc::new(Summary { duration: Duration::from_millis(took), ..Summary::default() }),
+            SaveProgress::default(),
+        );
+        plan
+    }
+
+    #[test]
+    fn numbers_go_on_from_the_last_epoch_and_only_a_full_run_or_a_later_cutoff_is_news() {
+        let scheduler = &mut scheduler();
+        let plans = [10, 10, 11].map(|cutoff| superstep(scheduler, cutoff, Vec::new(), 0));
+        assert_eq!(plans.map(|plan| (plan.superstep, plan.has_news)), [(8, true), (9, false), (10, true)]);
+    }
+
+    #[test]
+    fn checkpoints_and_migration_wait_until_a_recovery_has_caught_up() {
+        let scheduler = &mut scheduler();
+        let plans = [900, 300, 300, 300].map(|took| superstep(scheduler, 11, Vec::new(), took));
+        assert_eq!(plans.each_ref().map(|plan| plan.cut.is_some()), [false, false, false, true]);
+        assert_eq!(plans.map(|plan| plan.load_allowance > 0), [false, false, false, true]);
+    }
+
+    #[test]
+    fn each_request_is_granted_the_pin_that_the_workers_were_told_to_keep() {
+        let scheduler = &mut scheduler();
+        superstep(scheduler, 10, Vec::new(), 0);
+        for (number, is_full_run) in [(1, false), (2, true)] {
+            let (reply, mut granted) = oneshot::channel();
+            let plan = superstep(scheduler, 10, vec![PinRequest { is_full_run, reply }], 0);
+            assert_eq!((plan.pins, plan.has_news), (vec![PinId { epoch: 1, number }], is_full_run));
+            assert_eq!(granted.try_recv().unwrap().unwrap().0, PinId { epoch: 1, number });
+        }
+    }
+}
