@@ -61,8 +61,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A restarted gateway forgets its floor",
         file: "crates/engine/src/reader/mod.rs",
-        find: "floor: control.read(|state| state.replica.declared.superstep)",
-        replace: "floor: 0",
+        find: "first_floor = control.read(|state| state.replica.declared.superstep)",
+        replace: "first_floor = 0",
     },
     Bug {
         name: "A home answers from before the reader's superstep",

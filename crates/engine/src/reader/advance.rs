@@ -32,11 +32,11 @@ impl Advance {
 mod tests {
     use super::*;
 
-    /// Stream time after 100 s, from 1000, if gateways take turns to refuse a write every 70 ms.
+    /// Stream time after 100 s, from 1000, if gateways refuse a write in rotation, every 70 ms.
     fn reached(gateways: usize, limit: Time) -> Time {
         let (mut advances, mut time) = (Vec::from_iter((0..gateways).map(|_| Advance::default())), 1000);
-        for turn in 0..=100_000 / 70 {
-            let due = advances[turn % gateways].due(time, limit, Duration::from_millis(70 * turn as u64));
+        for write in 0..=100_000 / 70 {
+            let due = advances[write % gateways].due(time, limit, Duration::from_millis(70 * write as u64));
             time = due.unwrap_or(time);
         }
         time

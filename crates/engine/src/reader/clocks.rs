@@ -56,7 +56,7 @@ pub(super) struct Clocks {
 }
 
 impl Clocks {
-    /// Takes in a round of readings, and forgets the nodes that have left.
+    /// Takes in the readings of one poll, and forgets the nodes that have left.
     pub(super) fn note(
         &mut self,
         own: Reading,
@@ -69,7 +69,7 @@ impl Clocks {
         self.median = self.find_median();
     }
 
-    /// `None` unless at least two clocks vouch for it.
+    /// `None` unless at least two clocks agree on it.
     pub(super) fn present(&self, own: Reading, now: Duration) -> Option<Time> {
         let median = self.median.filter(|_| !self.has_jumped(own))?;
         Some(((median.0 + milliseconds(now)) / 1000).clamp(0, Time::MAX.into()) as Time)

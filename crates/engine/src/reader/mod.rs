@@ -5,38 +5,35 @@
 
 mod advance;
 mod clocks;
-mod crossings;
+mod cluster_clock;
 mod pin;
-mod sources;
-mod time;
+mod replica;
+mod view;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
-use parking_lot::Mutex;
+use futures::FutureExt;
+use futures::channel::oneshot;
 use serde::de::DeserializeOwned;
-use tidewater_host::Host;
-use tidewater_model::{Position, Rank, Superstep, VertexId};
+use tidewater_host::{Host, LogError};
+use tidewater_model::{Position, Rank, Record, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 
-use self::advance::Advance;
-use self::clocks::Clocks;
 pub use self::clocks::WrongClock;
+use self::cluster_clock::ClusterClock;
+pub use self::cluster_clock::Present;
 pub use self::pin::{Pages, Pin};
-pub use self::time::Present;
-use crate::calls::ask;
+use self::view::{ReplicaView, View};
+use crate::calls::ask_all;
 use crate::protocol::ToWorker;
-use crate::publish::{News, Proof, Stamped};
 use crate::semaphore::Semaphore;
-use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
-use crate::watched::Watched;
-use crate::{Control, ControlError, Epoch, Layout, Stamp, Summary, VertexResult};
+use crate::{
+    Control, ControlError, Crossings, Intent, Layout, SharedStore, SourceBudgets, SourcePage, SourceReport, Stamp,
+    Summary, Threshold, Verdict, VertexResult,
+};
 
-const WATCH_LIMIT: Duration = Duration::from_millis(1200);
-/// A home that has not answered by now may be frozen, so its backup is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(25);
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Requests for pins that the leader has yet to answer, whether or not anyone still wants them.
@@ -51,6 +48,12 @@ pub struct Wanted {
     pub min_cutoff: Position,
     /// How long to wait for such a superstep, or for the workers that have it.
     pub wait: Duration,
+}
+
+impl Wanted {
+    fn is_met_by(&self, stamp: Stamp) -> bool {
+        stamp.superstep >= self.min_superstep && stamp.cutoff >= self.min_cutoff
+    }
 }
 
 /// Something read from one completed superstep.
@@ -83,228 +86,221 @@ pub enum ReadError {
 
 /// One gateway's way of reading. Clones share its floor.
 #[derive(Clone)]
-pub struct Reader {
-    shared: Arc<Shared>,
-    _watcher: Arc<Task>,
-    _clock_reader: Arc<Task>,
-}
+pub struct Reader(Arc<ReaderState>);
 
-struct Shared {
+struct ReaderState {
     host: Host,
     control: Control,
-    first_floor: Superstep,
     store: SharedStore,
-    view: Watched<View>,
+    first_floor: Superstep,
+    view: Arc<View>,
+    clock: Arc<ClusterClock>,
     pin_requests: Semaphore,
-    clocks: Watched<Clocks>,
-    advance: Mutex<Advance>,
-}
-
-struct View {
-    /// No answer may come from before this.
-    floor: Superstep,
-    newest: Option<Newest>,
-}
-
-/// The newest superstep that is known to be complete.
-#[derive(Clone)]
-struct Newest {
-    layout: Arc<Layout>,
-    stamp: Stamp,
-    /// It can lag `stamp`, since a home may answer from a superstep before word of it has come.
-    summary: Arc<Summary>,
-}
-
-impl Newest {
-    fn proof(&self) -> Proof {
-        Proof { epoch: self.layout.epoch.number, superstep: self.stamp.superstep }
-    }
-
-    fn answer<T>(self, stamp: Stamp, value: T) -> Answer<T> {
-        Answer { stamp, layout: self.layout, value }
-    }
+    /// They keep `view` and `clock` up to date.
+    _tasks: [Task; 2],
 }
 
 impl Reader {
     /// Waits, through any outage, until it has caught up with the control log.
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
-        let view = Watched::new(View { floor: control.read(|state| state.replica.declared.superstep), newest: None });
-        let (first_floor, pin_requests) = (view.with(|view| view.floor), Semaphore::new(PIN_REQUESTS_MAX));
-        let (clocks, advance) = Default::default();
-        let store = SharedStore::following(&host, &control);
-        let shared = Arc::new(Shared { host, control, store, first_floor, view, pin_requests, clocks, advance });
-        let watcher = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).watch());
-        let clock_reader = Task::spawn(&*shared.host.runtime, Arc::clone(&shared).read_clocks());
-        Ok(Self { shared, _watcher: Arc::new(watcher), _clock_reader: Arc::new(clock_reader) })
+        let first_floor = control.read(|state| state.replica.declared.superstep);
+        let (view, clock) = (Arc::new(View::new(first_floor)), Arc::new(ClusterClock::new(&host, &control)));
+        let _tasks = [
+            Task::spawn(&*host.runtime, replica::watch(host.clone(), control.clone(), Arc::clone(&view))),
+            Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading()),
+        ];
+        let (store, pin_requests) = (SharedStore::following(&host, &control), Semaphore::new(PIN_REQUESTS_MAX));
+        Ok(Self(Arc::new(ReaderState { host, control, store, first_floor, view, clock, pin_requests, _tasks })))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
     pub fn control(&self) -> &Control {
-        &self.shared.control
+        &self.0.control
     }
 
     /// The store, for imports. What is put there is in the store that the workers read.
     pub fn store(&self) -> &SharedStore {
-        &self.shared.store
+        &self.0.store
     }
 
     /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may
     /// be older than something already read.
     pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
-        let newest = self.shared.view.with(|view| view.newest.clone())?;
-        Some(Answer { stamp: newest.summary.stamp, layout: newest.layout, value: newest.summary })
+        self.0.view.latest().map(ReplicaView::into_summary)
     }
 
     /// It has nothing to answer from until this superstep or a later one has completed.
     pub(crate) fn first_floor(&self) -> Superstep {
-        self.shared.first_floor
+        self.0.first_floor
     }
 
     /// A superstep's figures.
     pub async fn summary(&self, wanted: Wanted) -> Result<Answer<Arc<Summary>>, ReadError> {
-        let wanted =
-            self.shared.view.with(|view| Wanted { min_superstep: wanted.min_superstep.max(view.floor), ..wanted });
-        let recent = |view: &mut View| view.newest.clone().filter(|newest| wanted.is_met_by(newest.summary.stamp));
-        let newest = self.shared.host.runtime.within(wanted.wait, self.shared.view.until(recent)).await;
-        let Newest { layout, summary, .. } = newest.ok_or(ReadError::NotYet)?;
-        Ok(Answer { stamp: summary.stamp, layout, value: summary })
+        self.0.host.runtime.within(wanted.wait, self.0.view.recent_summary(wanted)).await.ok_or(ReadError::NotYet)
     }
 
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
-        let question =
-            |newest: &Newest| Ok((newest.layout.epoch.homes().of(id), ToWorker::Vertex { proof: newest.proof(), id }));
-        self.shared.read(wanted, question).await
+        let question = |replica: &ReplicaView| {
+            Ok((replica.layout().epoch.homes().of(id), ToWorker::Vertex { proof: replica.proof(), id }))
+        };
+        self.read(wanted, question).await
     }
 
     /// The summaries of a program's highest-ranked groups. This too works through the loss of any one machine.
     pub async fn ranking(&self, program: &str, limit: usize, wanted: Wanted) -> Result<Answer<Vec<Row>>, ReadError> {
-        let question = |newest: &Newest| {
-            let program = newest.layout.program(program).ok_or_else(|| ReadError::UnknownProgram(program.into()))?;
-            Ok((newest.layout.epoch.ranking_home(), ToWorker::Ranking { proof: newest.proof(), program, limit }))
+        let question = |replica: &ReplicaView| {
+            let program = replica.layout().program(program).ok_or_else(|| ReadError::UnknownProgram(program.into()))?;
+            Ok((replica.layout().epoch.ranking_home(), ToWorker::Ranking { proof: replica.proof(), program, limit }))
         };
-        self.shared.read(wanted, question).await
+        self.read(wanted, question).await
     }
-}
 
-impl Wanted {
-    fn is_met_by(&self, stamp: Stamp) -> bool {
-        stamp.superstep >= self.min_superstep && stamp.cutoff >= self.min_cutoff
+    /// Waits for a superstep later than `after`, and gives the crossings since, as far as the homes still know them.
+    /// This needs every home, so it fails in a recovery.
+    ///
+    /// The threshold is chosen by layout, since a program's number can change with the epoch.
+    pub async fn crossings(
+        &self,
+        after: Superstep,
+        wanted: Wanted,
+        threshold: impl FnOnce(&Layout) -> Result<Threshold, ReadError>,
+    ) -> Result<Crossings, ReadError> {
+        let (host, min_superstep) = (&self.0.host, wanted.min_superstep.max(after.saturating_add(1)));
+        let replica = self.recent(Wanted { min_superstep, ..wanted }, host.runtime.now()).await?;
+        let request = ToWorker::Crossings { proof: replica.proof(), threshold: threshold(replica.layout())?, after };
+        let epoch = &replica.layout().epoch;
+        let answers = ask_all(host, &epoch.addresses(0..epoch.members.len()), &request, READ_LIMIT * 5).await;
+        let answers: Option<_> = answers.into_iter().map(Option::flatten).collect();
+        let crossings = answers.and_then(Crossings::merge).ok_or(ReadError::Unavailable)?;
+        // A gap may end beyond the newest superstep that this reader has heard of, and nothing later may seem earlier.
+        self.0.view.raise_floor(crossings.through);
+        Ok(crossings)
     }
-}
 
-impl Shared {
-    /// Waits for a superstep that is recent enough for both the client and the floor.
-    async fn recent(&self, wanted: Wanted, deadline: Duration) -> Result<Newest, ReadError> {
-        let recent = |view: &mut View| {
-            view.newest.clone().filter(|newest| newest.stamp.superstep >= view.floor && wanted.is_met_by(newest.stamp))
-        };
-        let limit = deadline.saturating_sub(self.host.runtime.now());
-        self.host.runtime.within(limit, self.view.until(recent)).await.ok_or(ReadError::NotYet)
+    /// Has the workers run a superstep, and keep it.
+    pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.request_pin(wanted, false).await
+    }
+
+    /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
+    pub async fn pin_full_run(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.request_pin(wanted, true).await
+    }
+
+    /// Whether a write may be made, as of `position` or later. The leader answers as soon as it has read that far,
+    /// without waiting for the superstep.
+    pub async fn judge(
+        &self,
+        intent: Intent,
+        budgets: SourceBudgets,
+        position: Position,
+        wait: Duration,
+    ) -> Result<Verdict, ReadError> {
+        Ok(self.ask_leader(ToWorker::Judge { position, intent, budgets }, wait).await?.1)
+    }
+
+    /// A page of the list of sources, and the position that it is as of: this one or a later one.
+    pub async fn sources(
+        &self,
+        page: SourcePage,
+        position: Position,
+        wait: Duration,
+    ) -> Result<(Position, Vec<SourceReport>), ReadError> {
+        self.ask_leader(ToWorker::Sources { position, page }, wait).await
+    }
+
+    /// `None` if the cluster has not started, or has a window and too few clocks that agree, even after `wait`.
+    pub async fn present(&self, wait: Duration) -> Option<Present> {
+        self.0.host.runtime.within(wait, self.0.clock.present()).await?
+    }
+
+    /// The time that the cluster's clocks agree on, if they do.
+    pub fn agreed_time(&self) -> Option<Time> {
+        self.0.clock.agreed_time()
+    }
+
+    /// Which of the workers, the active coordinator and this node differ from it.
+    pub fn wrong_clocks(&self) -> Vec<WrongClock> {
+        self.0.clock.wrong_clocks()
+    }
+
+    /// To be called when an insert is refused for want of memory. It moves the window on in the insert's stead, no
+    /// faster than real time and never past the present.
+    pub async fn advance_window(&self) -> Result<(), LogError> {
+        let due = self.latest().filter(|latest| latest.value.is_memory_full).and_then(|latest| {
+            self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
+        });
+        match due {
+            Some(time) => self.0.host.updates.append(Record::Advance(time).encode()).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits for a recent enough superstep, for what is left of the wait of a request that `began` then.
+    async fn recent(&self, wanted: Wanted, began: Duration) -> Result<ReplicaView, ReadError> {
+        let runtime = &self.0.host.runtime;
+        let limit = (began + wanted.wait).saturating_sub(runtime.now());
+        runtime.within(limit, self.0.view.recent(wanted)).await.ok_or(ReadError::NotYet)
+    }
+
+    /// Pauses before another attempt, unless a request that `began` then has had its time.
+    async fn back_off(&self, wanted: Wanted, began: Duration, pause: Duration) -> Result<(), ReadError> {
+        if self.0.host.runtime.now() >= began + wanted.wait.max(READ_LIMIT) {
+            return Err(ReadError::Unavailable);
+        }
+        self.0.host.runtime.sleep(pause).await;
+        Ok(())
     }
 
     /// Puts a question to a home or its backup, until one of them answers.
     async fn read<T: DeserializeOwned + Send>(
         &self,
         wanted: Wanted,
-        question: impl Fn(&Newest) -> Result<(Rank, ToWorker), ReadError>,
+        question: impl Fn(&ReplicaView) -> Result<(Rank, ToWorker), ReadError>,
     ) -> Result<Answer<T>, ReadError> {
-        let runtime = &self.host.runtime;
-        let began = runtime.now();
+        let ReaderState { host, view, .. } = &*self.0;
+        let began = host.runtime.now();
         loop {
-            let newest = self.recent(wanted, began + wanted.wait).await?;
-            let (home, request) = question(&newest)?;
+            let replica = self.recent(wanted, began).await?;
+            let ((home, request), epoch) = (question(&replica)?, &replica.layout().epoch);
             // A backup that has moved on to a later epoch refuses, and a home that is cut off would use up all the time.
-            let epoch = &newest.layout.epoch;
-            let is_later =
-                |view: &mut View| view.newest.as_ref().is_some_and(|it| it.layout.epoch.number > epoch.number);
-            let moved_on = self.view.until(|view| is_later(view).then_some(None));
-            if let Some((stamp, value)) = race(self.ask_either(epoch, home, &request), moved_on).await {
-                self.raise_floor(&newest.layout, stamp);
-                return Ok(newest.answer(stamp, value));
+            let moved_on = view.epoch_after(epoch.number).map(|()| None);
+            if let Some((stamp, value)) = race(replica::ask_home(host, epoch, home, &request), moved_on).await {
+                view.note_answer(epoch.number, stamp);
+                return Ok(replica.into_answer(stamp, value));
             }
-            if runtime.now() >= began + wanted.wait.max(READ_LIMIT) {
-                return Err(ReadError::Unavailable);
-            }
-            runtime.sleep(READ_RETRY_PAUSE).await;
+            self.back_off(wanted, began, READ_RETRY_PAUSE).await?;
         }
     }
 
-    async fn ask_either<T: DeserializeOwned + Send>(
-        &self,
-        epoch: &Epoch,
-        home: Rank,
-        request: &ToWorker,
-    ) -> Option<Stamped<T>> {
-        let ask = |rank: Rank| {
-            let address = &epoch.members[rank].address;
-            Box::pin(
-                async move { ask::<Option<_>>(&self.host, address, request, READ_LIMIT).await.flatten().ok_or(()) },
-            )
-        };
-        let mut primary = ask(home);
-        let still_asking = match self.host.runtime.within(HEDGE_DELAY, &mut primary).await {
-            Some(Ok(answer)) => return Some(answer),
-            Some(Err(())) => None,
-            None => Some(primary),
-        };
-        let asking: Vec<_> = still_asking.into_iter().chain(epoch.backup(home).map(ask)).collect();
-        if asking.is_empty() { None } else { select_ok(asking).await.ok().map(|(answer, _)| answer) }
-    }
-
-    fn raise_floor(&self, layout: &Layout, stamp: Stamp) {
-        self.view.update_if(|view| {
-            view.floor = view.floor.max(stamp.superstep);
-            let same_epoch = view.newest.as_mut().filter(|newest| newest.layout.epoch.number == layout.epoch.number);
-            same_epoch
-                .filter(|newest| newest.stamp.superstep < stamp.superstep)
-                .map(|newest| newest.stamp = stamp)
-                .is_some()
-        });
-    }
-
-    /// Hears of each completed superstep from one worker of the newest epoch, and moves on to the next if that fails.
-    async fn watch(self: Arc<Self>) {
-        let mut attempt = 0;
+    async fn request_pin(&self, wanted: Wanted, is_full_run: bool) -> Result<Pin, ReadError> {
+        let began = self.0.host.runtime.now();
         loop {
-            let known = self.view.with(|view| view.newest.clone());
-            let claimed = self.control.read(|state| state.replica.epoch.clone());
-            let superseded = self.control.epoch_after(claimed.as_ref().map_or(0, |epoch| epoch.number));
-            let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout.epoch)));
-            let Some(epoch) = epochs.max_by_key(|epoch| epoch.number) else {
-                superseded.await;
-                continue;
-            };
-            let after = known.as_ref().map_or(0, |known| known.summary.stamp.superstep);
-            let request = ToWorker::Watch { after, proof: known.as_ref().map(Newest::proof) };
-            let asking = ask(&self.host, &epoch.members[attempt % epoch.members.len()].address, &request, WATCH_LIMIT);
-            let interrupted = async {
-                superseded.await;
-                Some(None)
-            };
-            match race(asking, interrupted).await {
-                Some(Some(news)) => self.learn(news, known),
-                // Another worker may have completed a superstep that this one, cut off or restarted, knows nothing of.
-                Some(None) => {
-                    attempt += usize::from(self.control.read(|state| state.replica.declared.superstep) > after)
+            let layout = Arc::clone(self.recent(wanted, began).await?.layout());
+            let (permit, (sender, outcome)) = (self.0.pin_requests.acquire().await, oneshot::channel());
+            // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
+            let state = Arc::clone(&self.0);
+            self.0.host.runtime.spawn(Box::pin(async move {
+                let pin = Pin::request(&state.host, &state.control, layout, is_full_run).await;
+                if let Some(pin) = &pin {
+                    state.view.note_answer(pin.layout().epoch.number, pin.stamp());
                 }
-                None => {
-                    attempt += 1;
-                    self.host.runtime.sleep(READ_RETRY_PAUSE).await;
-                }
+                drop((sender.send(pin), permit));
+            }));
+            if let Ok(Some(pin)) = outcome.await {
+                return Ok(pin);
             }
+            self.back_off(wanted, began, READ_RETRY_PAUSE * 5).await?;
         }
     }
 
-    fn learn(&self, News { summary, layout }: News, known: Option<Newest>) {
-        let layout = layout.or(known.map(|known| known.layout));
-        let Some(layout) = layout.filter(|layout| !layout.epoch.members.is_empty()) else { return };
-        self.view.update(|view| {
-            let seen =
-                view.newest.as_ref().map(|newest| newest.stamp).filter(|seen| seen.superstep > summary.stamp.superstep);
-            view.floor = view.floor.max(summary.stamp.superstep);
-            view.newest = Some(Newest { layout, stamp: seen.unwrap_or(summary.stamp), summary });
-        });
+    async fn ask_leader<T: DeserializeOwned>(
+        &self,
+        request: ToWorker,
+        wait: Duration,
+    ) -> Result<(Position, T), ReadError> {
+        replica::ask_leader(&self.0.host, &self.0.control, &request, wait).await.ok_or(ReadError::Unavailable)
     }
 }

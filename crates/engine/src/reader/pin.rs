@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -13,16 +12,16 @@ use tidewater_host::Host;
 use tidewater_model::{Edge, Rank, Time, VertexId};
 use tidewater_programs::Row;
 
-use super::{READ_LIMIT, READ_RETRY_PAUSE, ReadError, Reader, Shared, Wanted};
+use super::ReadError;
 use crate::calls::ask;
 use crate::protocol::ToWorker;
 use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
 use crate::tasks::{Task, race};
-use crate::{Contacts, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
+use crate::{Contacts, Control, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 
 /// The leader answers when the next superstep completes, and that may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(120);
-/// On billions of edges, a superstep from scratch takes minutes.
+/// On billions of edges, a full run takes minutes.
 const FULL_RUN_LIMIT: Duration = Duration::from_secs(900);
 const QUERY_LIMIT: Duration = Duration::from_secs(10);
 /// An export asks at least this many workers at once, so that it does not spend its time on round trips.
@@ -53,52 +52,23 @@ struct Lease {
     _renewal: Task,
 }
 
-impl Reader {
-    /// Has the workers run a superstep, and keep it.
-    pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
-        self.request_pin(wanted, false).await
-    }
-
-    /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
-    pub async fn pin_full_run(&self, wanted: Wanted) -> Result<Pin, ReadError> {
-        self.request_pin(wanted, true).await
-    }
-
-    async fn request_pin(&self, wanted: Wanted, is_full_run: bool) -> Result<Pin, ReadError> {
-        let (shared, runtime) = (&self.shared, &self.shared.host.runtime);
-        let began = runtime.now();
-        loop {
-            let layout = shared.recent(wanted, began + wanted.wait).await?.layout;
-            // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
-            let (turn, (sender, outcome)) = (shared.pin_requests.acquire().await, oneshot::channel());
-            let asking = Arc::clone(shared).ask_leader_to_pin(layout, is_full_run);
-            runtime.spawn(asking.map(move |pin| drop((sender.send(pin), turn))).boxed());
-            if let Ok(Some(pin)) = outcome.await {
-                return Ok(pin);
-            }
-            if runtime.now() >= began + wanted.wait.max(READ_LIMIT) {
-                return Err(ReadError::Unavailable);
-            }
-            runtime.sleep(READ_RETRY_PAUSE * 5).await;
-        }
-    }
-}
-
-impl Shared {
-    async fn ask_leader_to_pin(self: Arc<Self>, layout: Arc<Layout>, is_full_run: bool) -> Option<Pin> {
+impl Pin {
+    /// Asks an epoch's leader for a pinned superstep. `None` if it refuses, is silent, or is deposed meanwhile.
+    pub(super) async fn request(
+        host: &Host,
+        control: &Control,
+        layout: Arc<Layout>,
+        is_full_run: bool,
+    ) -> Option<Self> {
         let (epoch, leader) = (layout.epoch.number, &layout.epoch.members[Epoch::LEADER].address);
         let request = ToWorker::Pin { epoch, is_full_run };
         let limit = if is_full_run { FULL_RUN_LIMIT } else { PINNING_LIMIT };
-        let superseded = self.control.epoch_after(epoch).map(|_| None);
-        let granted: Option<Option<(PinId, Arc<Summary>)>> =
-            race(superseded, ask(&self.host, leader, &request, limit)).await;
+        let superseded = control.epoch_after(epoch).map(|_| None);
+        let granted: Option<Option<(PinId, Arc<Summary>)>> = race(superseded, ask(host, leader, &request, limit)).await;
         let (id, summary) = granted.flatten()?;
-        self.raise_floor(&layout, summary.stamp);
-        Some(Pin::new(Handle { host: self.host.clone(), layout, id }, summary))
+        Some(Self::new(Handle { host: host.clone(), layout, id }, summary))
     }
-}
 
-impl Pin {
     fn new(handle: Handle, summary: Arc<Summary>) -> Self {
         let renewing = handle.clone();
         let renewal = Task::spawn(&*handle.host.runtime, async move {
@@ -193,7 +163,7 @@ impl Pin {
     ) -> Result<Vec<T>, ReadError> {
         let mut by_owner = BTreeMap::<Rank, BTreeSet<VertexId>>::new();
         vertices.iter().for_each(|vertex| _ = by_owner.entry(vertex.owner).or_default().insert(vertex.id));
-        // An owner answers a page at a time, so that others' questions get their turns in between.
+        // An owner answers a page at a time, so that others' questions are answered in between.
         let asking = by_owner.into_iter().map(async |(owner, ids)| {
             let (mut ids, mut found) = (Vec::from_iter(ids), Vec::new());
             while !ids.is_empty() {

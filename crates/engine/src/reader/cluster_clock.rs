@@ -1,0 +1,117 @@
+//! What a gateway asks about time before it logs an insert. Stream time never goes back, so an insert from the future
+//! would empty a windowed graph for good.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_host::{Address, Host};
+use tidewater_model::{Time, clock_lead_max};
+
+use super::advance::Advance;
+use super::clocks::{Clocks, Node, Reading, WrongClock};
+use crate::calls::ask;
+use crate::protocol::{ToCoordinator, ToWorker};
+use crate::tasks::RETRY_PAUSE;
+use crate::watched::Watched;
+use crate::{Control, Member};
+
+const READING_INTERVAL: Duration = Duration::from_secs(1);
+/// A reading is behind by as long as its answer took, so a slower one is of no use.
+const READING_LIMIT: Duration = Duration::from_secs(1);
+/// In a larger cluster, each poll asks a different few.
+const WORKERS_PER_POLL: usize = 8;
+
+/// What the times of a write are held against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Present {
+    /// The time of an insert that brings none.
+    pub now: Time,
+    /// The latest time that an insert may have.
+    pub time_max: Time,
+}
+
+/// The time that the cluster's clocks agree on, as one gateway has read them.
+pub(super) struct ClusterClock {
+    host: Host,
+    control: Control,
+    clocks: Watched<Clocks>,
+    advance: Mutex<Advance>,
+}
+
+impl ClusterClock {
+    /// It knows no time until [`keep_reading`](Self::keep_reading) is run.
+    pub(super) fn new(host: &Host, control: &Control) -> Self {
+        Self { host: host.clone(), control: control.clone(), clocks: Watched::default(), advance: Mutex::default() }
+    }
+
+    /// Waits for the cluster to start and, if it has a window, for clocks to agree. `None` if the control log fails.
+    pub(super) async fn present(&self) -> Option<Present> {
+        let window = self.control.until(|state| Some(state.replica.epoch.as_ref()?.settings.window)).await.ok()?;
+        let Some(window) = window else {
+            // Without a window a wrong time harms nothing else, so no write need wait.
+            let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
+            return Some(Present { now: self.agreed_time().unwrap_or_else(own), time_max: Time::MAX });
+        };
+        let now = self.clocks.until(|clocks| clocks.present(self.own_reading(), self.host.runtime.now())).await;
+        Some(Present { now, time_max: now.saturating_add(clock_lead_max(window)) })
+    }
+
+    pub(super) fn agreed_time(&self) -> Option<Time> {
+        self.clocks.with(|clocks| clocks.present(self.own_reading(), self.host.runtime.now()))
+    }
+
+    pub(super) fn wrong_clocks(&self) -> Vec<WrongClock> {
+        self.clocks.with(|clocks| clocks.wrong())
+    }
+
+    /// Where to move stream time while inserts are refused, if a move is due.
+    pub(super) fn next_stream_time(&self, stream_time: Time, window: Time) -> Option<Time> {
+        // In short steps, so that it stops soon after enough has been freed, or if no news of that comes.
+        let limit = self.agreed_time()?.min(stream_time.saturating_add(clock_lead_max(window).max(1)));
+        self.advance.lock().due(stream_time, limit, self.host.runtime.now())
+    }
+
+    pub(super) async fn keep_reading(self: Arc<Self>) {
+        self.control.epoch_after(0).await;
+        for poll in 0.. {
+            self.read_some_clocks(poll).await;
+            let is_agreed = self.clocks.with(|clocks| clocks.present(self.own_reading(), Duration::ZERO).is_some());
+            self.host.runtime.sleep(if is_agreed { READING_INTERVAL } else { RETRY_PAUSE }).await;
+        }
+    }
+
+    async fn read_some_clocks(&self, poll: usize) {
+        let (epoch, coordinator) = self.control.read(|state| (state.replica.epoch.clone(), state.coordinator.clone()));
+        let workers = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
+        let worker = |member: &Member| Node::Worker { machine: member.machine.clone(), name: member.name.clone() };
+        let coordinator = coordinator.map(|address| (Node::Coordinator(address.to_string()), address));
+        let members: BTreeSet<Node> =
+            workers.iter().map(worker).chain(coordinator.iter().map(|(node, _)| node.clone())).collect();
+
+        // Spread over the ranks, those of one poll are unlikely to share a machine.
+        let stride = workers.len().div_ceil(WORKERS_PER_POLL).max(1);
+        let asked = workers.iter().skip(poll % stride).step_by(stride);
+        let asked = asked.map(|member| self.read_clock(worker(member), member.address.clone(), ToWorker::UnixTime));
+        let coordinator = coordinator.map(|(node, address)| self.read_clock(node, address, ToCoordinator::UnixTime));
+        let before = self.own_reading();
+        let (readings, last) = futures::join!(join_all(asked), join_all(coordinator));
+        let readings = readings.into_iter().chain(last).flatten();
+        self.clocks.update(|clocks| clocks.note(before, readings, |node| members.contains(node)));
+    }
+
+    async fn read_clock(&self, node: Node, at: Address, request: impl Serialize + Sync) -> Option<(Node, Reading)> {
+        let asked = self.host.runtime.now();
+        let unix_time = ask(&self.host, &at, &request, READING_LIMIT).await?;
+        // This process may have been paused with the answer waiting.
+        let now = self.host.runtime.now();
+        (now - asked <= READING_LIMIT).then(|| (node, Reading::new(unix_time, now)))
+    }
+
+    fn own_reading(&self) -> Reading {
+        Reading::new(self.host.runtime.unix_time(), self.host.runtime.now())
+    }
+}

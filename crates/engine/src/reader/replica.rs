@@ -1,0 +1,95 @@
+//! A reader's calls to the workers of one replica. They keep no state of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use serde::de::DeserializeOwned;
+use tidewater_host::Host;
+use tidewater_model::Rank;
+
+use super::view::{ReplicaView, View};
+use super::{READ_LIMIT, READ_RETRY_PAUSE};
+use crate::calls::ask;
+use crate::protocol::ToWorker;
+use crate::publish::Stamped;
+use crate::tasks::race;
+use crate::{Control, Epoch};
+
+/// For the questions that a worker holds back until it has something to say.
+const LONG_POLL_LIMIT: Duration = Duration::from_millis(1200);
+/// A home that has not answered by now may be frozen, so its backup is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
+
+/// Hears of each completed superstep from one worker of the newest epoch, and moves on to the next if that fails.
+pub(super) async fn watch(host: Host, control: Control, view: Arc<View>) {
+    let mut attempt = 0;
+    loop {
+        let known = view.latest();
+        let claimed = control.read(|state| state.replica.epoch.clone());
+        let superseded = control.epoch_after(claimed.as_ref().map_or(0, |epoch| epoch.number));
+        let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout().epoch)));
+        let Some(epoch) = epochs.max_by_key(|epoch| epoch.number) else {
+            superseded.await;
+            continue;
+        };
+        let after = known.as_ref().map_or(0, ReplicaView::summarised);
+        let request = ToWorker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
+        let asking = ask(&host, &epoch.members[attempt % epoch.members.len()].address, &request, LONG_POLL_LIMIT);
+        let interrupted = async {
+            superseded.await;
+            Some(None)
+        };
+        match race(asking, interrupted).await {
+            Some(Some(news)) => view.note_news(news, known),
+            // Another worker may have completed a superstep that this one, cut off or restarted, knows nothing of.
+            Some(None) => attempt += usize::from(control.read(|state| state.replica.declared.superstep) > after),
+            None => {
+                attempt += 1;
+                host.runtime.sleep(READ_RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Asks a home, and its backup too if the home is slow or has no answer.
+pub(super) async fn ask_home<T: DeserializeOwned + Send>(
+    host: &Host,
+    epoch: &Epoch,
+    home: Rank,
+    request: &ToWorker,
+) -> Option<Stamped<T>> {
+    let ask = |rank: Rank| {
+        let address = &epoch.members[rank].address;
+        Box::pin(async move { ask::<Option<_>>(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })
+    };
+    let mut primary = ask(home);
+    let still_asking = match host.runtime.within(HEDGE_DELAY, &mut primary).await {
+        Some(Ok(answer)) => return Some(answer),
+        Some(Err(())) => None,
+        None => Some(primary),
+    };
+    let asking: Vec<_> = still_asking.into_iter().chain(epoch.backup(home).map(ask)).collect();
+    if asking.is_empty() { None } else { select_ok(asking).await.ok().map(|(answer, _)| answer) }
+}
+
+/// Asks the leader of the newest epoch, again and again for as long as `wait`.
+pub(super) async fn ask_leader<T: DeserializeOwned>(
+    host: &Host,
+    control: &Control,
+    request: &ToWorker,
+    wait: Duration,
+) -> Option<T> {
+    let deadline = host.runtime.now() + wait;
+    loop {
+        if let Some(epoch) = control.read(|state| state.replica.epoch.clone())
+            && let Some(Some(answer)) = ask(host, &epoch.members[Epoch::LEADER].address, request, LONG_POLL_LIMIT).await
+        {
+            return Some(answer);
+        }
+        if host.runtime.now() >= deadline {
+            return None;
+        }
+        host.runtime.sleep(READ_RETRY_PAUSE).await;
+    }
+}
