@@ -26,7 +26,7 @@ pub(crate) enum ToCoordinator {
     /// A `HeartbeatReply`, as soon as there is a newer epoch than the worker knows, or else after a short wait.
     Heartbeat(Heartbeat),
     /// How many workers it hears from, as a `usize`.
-    Audience,
+    WorkersHeard,
     /// What its clock says, as a `Duration` since 1970.
     UnixTime,
     /// The `Panel` as of its view of the control log, or `None` if it has none yet.

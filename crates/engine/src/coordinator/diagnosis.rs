@@ -42,7 +42,7 @@ struct Diagnosis {
 }
 
 impl Diagnoses {
-    /// Takes the reports of all lively workers to have held for the time that has `elapsed`.
+    /// Takes the reports of all responsive workers to have held for the time that has `elapsed`.
     ///
     /// A recovery fills some workers' links and not others', and to end it would waste it. So slowness does not count
     /// against a member meanwhile.

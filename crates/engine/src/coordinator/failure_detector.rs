@@ -10,17 +10,17 @@ use crate::protocol::Heartbeat;
 const MEMORY: Duration = Duration::from_secs(600);
 /// The longest grace, in failure timeouts.
 const GRACE_TIMEOUTS_MAX: u32 = 3;
-/// Supersteps count as slow for [`SLOW_SPELL`] after any worker has told of one that took this long.
+/// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
 const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
-const SLOW_SPELL: Duration = Duration::from_secs(5);
+const SLOW_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct FailureDetector {
-    pub failure_timeout: Duration,
+    failure_timeout: Duration,
     /// Silence means nothing from before this, since the coordinator itself was not listening.
-    pub listening_since: Duration,
+    listening_since: Duration,
     /// When a worker last turned up that was new, or had been silent.
-    pub last_arrival: Duration,
+    last_arrival: Duration,
     last_running: Duration,
     slow_until: Duration,
     heard: BTreeMap<String, Heard>,
@@ -48,6 +48,19 @@ impl FailureDetector {
         }
     }
 
+    pub(super) fn failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
+    /// How long this coordinator has been listening without a pause.
+    pub(super) fn listened_for(&self, now: Duration) -> Duration {
+        now - self.listening_since
+    }
+
+    pub(super) fn since_last_arrival(&self, now: Duration) -> Duration {
+        now - self.last_arrival
+    }
+
     pub(super) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         let Member { name, incarnation, .. } = heartbeat.member.clone();
         let predecessor = match self.heard.get(&name).filter(|known| now - known.at < self.failure_timeout) {
@@ -60,7 +73,7 @@ impl FailureDetector {
             }
         };
         if heartbeat.pace >= SLOW_SUPERSTEP {
-            self.slow_until = now + SLOW_SPELL;
+            self.slow_until = now + SLOW_PERIOD;
         }
         let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
         let since = same_run.map_or(now, |known| known.since);
@@ -78,7 +91,7 @@ impl FailureDetector {
 
     /// The workers that were heard well within the timeout, by name. A machine's workers fall silent a heartbeat apart,
     /// and the epoch that the first of them ends should not count on the rest.
-    pub(super) fn lively(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
+    pub(super) fn responsive(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
         self.heard.values().filter(move |heard| self.is_recent(heard, now)).map(|heard| &heard.heartbeat)
     }
 
@@ -92,7 +105,7 @@ impl FailureDetector {
         self.heard.values().map(|heard| &heard.heartbeat)
     }
 
-    pub(super) fn is_lively(&self, name: &str, now: Duration) -> bool {
+    pub(super) fn is_responsive(&self, name: &str, now: Duration) -> bool {
         self.heard.get(name).is_some_and(|heard| self.is_recent(heard, now))
     }
 

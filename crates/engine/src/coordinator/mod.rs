@@ -3,40 +3,36 @@
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
 //! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
 
+mod backoff;
 mod diagnosis;
 mod failure_detector;
-mod janitor;
+mod garbage_collector;
 mod membership;
 mod quarantine;
+mod service;
+mod worker_pool;
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_host::{Address, Host, Service};
 use tidewater_model::Time;
 use tidewater_model::hash::mix_all;
 
-use self::failure_detector::FailureDetector;
-use self::janitor::{Janitor, check_control_log};
+use self::backoff::Backoff;
+use self::garbage_collector::{GarbageCollector, check_control_log};
 use self::membership::{Decision, Membership};
-use crate::calls::{ask, respond, serve};
-use crate::control::EpochAssignment;
-use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
-use crate::shared_store::{Panel, SharedStore};
+use self::service::CoordinatorState;
+use self::worker_pool::WorkerPool;
+use crate::calls::ask;
+use crate::protocol::ToCoordinator;
 use crate::tasks::race;
-use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Member, Settings};
+use crate::{Control, ControlError, ControlRecord, Epoch, Member, Settings, SharedStore};
 
 const TICK: Duration = Duration::from_millis(50);
-/// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
-const HEARTBEATS_PER_TIMEOUT: u32 = 8;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
-const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
-/// Epochs and takeovers that follow each other quickly are spaced out, up to this.
-const BACKOFF_MAX: Duration = Duration::from_secs(4);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A coordinator's configuration.
 #[derive(Clone, Debug)]
@@ -73,63 +69,39 @@ fn describe(window: Option<Time>) -> String {
 }
 
 /// One coordinator.
-pub struct Coordinator(Arc<Shared>);
-
-struct Shared {
+pub struct Coordinator {
     host: Host,
     config: CoordinatorConfig,
-    membership: Mutex<Membership>,
-    /// Set once it has caught up with the control log.
-    control: OnceLock<Control>,
-    /// Set along with it.
-    store: OnceLock<SharedStore>,
-    /// The summons to the newest epoch that a worker has been told of, with its number.
-    assignment: Mutex<Option<(u64, EpochAssignment)>>,
+    state: Arc<CoordinatorState>,
+    created: Duration,
 }
 
 impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
-        let membership = Membership::new(config.expected_workers, config.failure_timeout, host.runtime.now());
-        let (control, store, assignment) = Default::default();
-        Self(Arc::new(Shared { host, config, membership: Mutex::new(membership), control, store, assignment }))
+        let state = Arc::new(CoordinatorState::new(&host, config.failure_timeout));
+        Self { created: host.runtime.now(), host, config, state }
     }
 
     /// What to serve at the coordinator's address.
     pub fn service(&self) -> Arc<dyn Service> {
-        Arc::clone(&self.0) as Arc<dyn Service>
+        Arc::clone(&self.state) as Arc<dyn Service>
     }
 
     /// Coordinates until it meets something that only an operator can mend.
     pub async fn run(self) -> Result<Infallible, CoordinatorError> {
-        let shared = &*self.0;
-        let control = Control::connect(&shared.host).await?;
-        shared.check_window(&control)?;
-        check_control_log(&shared.host, &control, shared.config.failure_timeout).await?;
-        let control = shared.control.get_or_init(|| control);
-        let deciding = race(shared.decide_epochs(control), shared.notice_own_pauses());
+        let control = &Control::connect(&self.host).await?;
+        self.check_window(control)?;
+        check_control_log(&self.host, control, self.config.failure_timeout).await?;
+        let store = self.state.connect(control);
+        let deciding = race(self.decide_epochs(control), self.notice_own_pauses());
         let assisting =
-            race(shared.stand_by(control), race(shared.keep_house(control), shared.publish_roster(control)));
+            race(self.stand_by(control), race(self.collect_garbage(control, store), self.log_statuses(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
-}
 
-impl Shared {
     fn is_active(&self, control: &Control) -> bool {
         control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
-    }
-
-    /// Read the time only once this lock is held, or another thread may have noted a later one.
-    fn detector(&self) -> MappedMutexGuard<'_, FailureDetector> {
-        MutexGuard::map(self.membership.lock(), |membership| &mut membership.detector)
-    }
-
-    /// With a foreign store it can do no housekeeping, so it counts no workers, and a standby takes over.
-    fn audience(&self) -> usize {
-        if self.store.get().is_some_and(SharedStore::is_foreign) {
-            return 0;
-        }
-        self.detector().lively(self.host.runtime.now()).count()
     }
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
@@ -142,13 +114,15 @@ impl Shared {
 
     async fn decide_epochs(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
+        let mut membership = Membership::new(self.config.expected_workers, self.created);
         loop {
             runtime.sleep(TICK).await;
             if !self.is_active(control) || !backoff.allows(runtime.now()) {
                 continue;
             }
-            let (epoch, decision) =
-                control.read(|state| (state.epoch_number(), self.membership.lock().decide(state, runtime.now())));
+            let (epoch, decision) = control.read(|state| {
+                (state.epoch_number(), self.state.with_pool(|pool, now| membership.decide(pool, state, now)))
+            });
             match decision {
                 Decision::Wait => {}
                 Decision::Claim { members, reason } => {
@@ -175,7 +149,7 @@ impl Shared {
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            self.detector().note_running(self.host.runtime.now());
+            self.state.with_pool(WorkerPool::note_running);
             self.host.runtime.sleep(TICK).await;
         }
     }
@@ -190,8 +164,8 @@ impl Shared {
                 None => false,
                 Some(active) if *active == self.config.address => true,
                 Some(active) => {
-                    let theirs = ask(&self.host, active, &ToCoordinator::Audience, patience).await.unwrap_or(0);
-                    self.audience() <= theirs
+                    let theirs = ask(&self.host, active, &ToCoordinator::WorkersHeard, patience).await.unwrap_or(0);
+                    self.state.workers_heard() <= theirs
                 }
             };
             if is_content {
@@ -208,23 +182,22 @@ impl Shared {
         }
     }
 
-    async fn keep_house(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
-        let store = self.store.get_or_init(|| SharedStore::following(&self.host, control));
-        let mut janitor = Janitor::new(&self.host, control);
+    async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
+        let mut collector = GarbageCollector::new(&self.host, control);
         loop {
-            self.host.runtime.sleep(SWEEP_INTERVAL).await;
+            self.host.runtime.sleep(COLLECTION_INTERVAL).await;
             let is_store_shared = store.check().await.is_ok();
             if self.is_active(control) {
-                janitor.sweep(is_store_shared).await?;
+                collector.run(is_store_shared).await?;
             }
         }
     }
 
-    async fn publish_roster(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+    async fn log_statuses(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         loop {
-            self.host.runtime.sleep(ROSTER_INTERVAL).await;
+            self.host.runtime.sleep(STATUS_INTERVAL).await;
             let change = control.read(|state| {
-                let worker_statuses = self.membership.lock().worker_statuses(state, self.host.runtime.now())?;
+                let worker_statuses = self.state.with_pool(|pool, now| pool.statuses(state, now))?;
                 (worker_statuses != state.worker_statuses)
                     .then_some(ControlRecord::WorkerStatuses { term: state.term, worker_statuses })
             });
@@ -232,62 +205,5 @@ impl Shared {
                 control.propose(&record).await?;
             }
         }
-    }
-
-    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
-        let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
-        self.detector().hear(heartbeat, runtime.now());
-        let newer = async {
-            let Some(control) = self.control.get() else { return std::future::pending().await };
-            control.epoch_after(known).await;
-            control.read(|state| self.assignment(state))
-        };
-        let assignment = runtime.within(self.config.failure_timeout / HEARTBEATS_PER_TIMEOUT, newer).await;
-        HeartbeatReply { assignment, is_trial_wanted: self.detector().are_supersteps_slow(runtime.now()) }
-    }
-
-    /// Made once for each epoch, since any state from its claim onwards will do.
-    fn assignment(&self, state: &ControlState) -> EpochAssignment {
-        let mut kept = self.assignment.lock();
-        kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
-        kept.get_or_insert_with(|| (state.epoch_number(), EpochAssignment::new(state))).1.clone()
-    }
-}
-
-#[async_trait]
-impl Service for Shared {
-    fn receive(&self, _message: Bytes) {}
-
-    async fn answer(&self, request: Bytes) -> Bytes {
-        serve(request, |request| async move {
-            match request {
-                ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
-                // One that has not caught up with the control log can do nothing for the workers that it hears.
-                ToCoordinator::Audience => respond(&self.control.get().map_or(0, |_| self.audience())),
-                ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
-                ToCoordinator::Panel => respond(&self.control.get().map(|control| control.read(Panel::of))),
-                ToCoordinator::Search(search) => respond(&search.run(&*self.host.store).await),
-            }
-        })
-        .await
-    }
-}
-
-/// A pause that doubles while attempts come close together.
-#[derive(Default)]
-struct Backoff {
-    last_attempt: Duration,
-    pause: Duration,
-}
-
-impl Backoff {
-    fn allows(&self, now: Duration) -> bool {
-        now >= self.last_attempt + self.pause
-    }
-
-    fn note_attempt(&mut self, now: Duration) {
-        let is_repeat = now < self.last_attempt + self.pause + BACKOFF_MAX;
-        self.pause = if is_repeat { (self.pause * 2).clamp(TICK * 4, BACKOFF_MAX) } else { Duration::ZERO };
-        self.last_attempt = now;
     }
 }

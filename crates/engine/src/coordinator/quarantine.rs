@@ -4,20 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How many epochs in a row a worker may end before it is left out.
-const STRIKES_MAX: u32 = 3;
-/// An epoch that lasts this long has been of some use, so the strikes before it are forgiven.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
+const FAILURES_MAX: u32 = 3;
+/// An epoch that lasts this long has been of some use, so the failures before it are forgotten.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
-const TERM: Duration = Duration::from_secs(30);
-const TERM_MAX: Duration = Duration::from_secs(3600);
+const LENGTH_MIN: Duration = Duration::from_secs(30);
+const LENGTH_MAX: Duration = Duration::from_secs(3600);
 
 /// How a worker ended an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Offence {
+pub(super) enum Failure {
     /// It restarted or fell silent, which any worker may do now and then.
     Absence,
     /// Its peers cannot reach it, and another epoch would only take seconds to find that out again.
-    Estrangement,
+    Unreachable,
 }
 
 #[derive(Debug, Default)]
@@ -28,34 +28,34 @@ pub(super) struct Quarantine {
 
 #[derive(Debug, Default)]
 struct Record {
-    strikes: u32,
-    was_estranged: bool,
-    term: Duration,
+    failures: u32,
+    was_unreachable: bool,
+    length: Duration,
     free_from: Duration,
 }
 
 impl Quarantine {
     /// Only the first word on each epoch counts: two workers that cannot reach each other blame each other.
-    pub(super) fn blame(&mut self, epoch: u64, name: &str, offence: Offence, now: Duration) {
+    pub(super) fn blame(&mut self, epoch: u64, name: &str, failure: Failure, now: Duration) {
         if std::mem::replace(&mut self.last_judged_epoch, epoch) == epoch {
             return;
         }
-        self.records.retain(|_, record| now < record.free_from + FORGIVEN_AFTER);
+        self.records.retain(|_, record| now < record.free_from + FORGOTTEN_AFTER);
         let record = self.records.entry(name.into()).or_default();
-        record.was_estranged |= offence == Offence::Estrangement;
-        record.strikes += if offence == Offence::Estrangement { STRIKES_MAX } else { 1 };
-        if record.strikes >= STRIKES_MAX {
-            record.term = (record.term * 2).clamp(TERM, TERM_MAX);
+        record.was_unreachable |= failure == Failure::Unreachable;
+        record.failures += if failure == Failure::Unreachable { FAILURES_MAX } else { 1 };
+        if record.failures >= FAILURES_MAX {
+            record.length = (record.length * 2).clamp(LENGTH_MIN, LENGTH_MAX);
         }
-        record.free_from = now + record.term;
+        record.free_from = now + record.length;
     }
 
-    /// Forgets the offences of everyone who has only been absent.
-    pub(super) fn pardon_absences(&mut self) {
-        self.records.retain(|_, record| record.was_estranged);
+    /// Forgets the failures of everyone who has only been absent.
+    pub(super) fn forget_absences(&mut self) {
+        self.records.retain(|_, record| record.was_unreachable);
     }
 
-    /// Makes some time that has just passed count towards neither a term nor forgiveness.
+    /// Makes some time that has just passed count neither towards the end of a quarantine nor towards forgetting.
     pub(super) fn disregard(&mut self, time: Duration) {
         self.records.values_mut().for_each(|record| record.free_from += time);
     }

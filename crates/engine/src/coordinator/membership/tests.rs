@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
-use crate::sickness::CheckResults;
-use crate::{ControlRecord, Epoch, Settings};
+use crate::sickness::{CheckResults, FAILED};
+use crate::{ControlRecord, Epoch, Settings, Sickness, WorkerStatus};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(100);
@@ -14,6 +14,7 @@ const SLOW: Option<Duration> = Some(Duration::from_millis(200));
 
 /// A coordinator, and workers with one-letter names. Capitals are spares.
 struct Scene {
+    pool: WorkerPool,
     membership: Membership,
     state: ControlState,
     now: Duration,
@@ -24,9 +25,9 @@ struct Scene {
 
 impl Scene {
     fn new(expected: usize) -> Self {
-        let membership = Membership::new(expected, TIMEOUT, Duration::ZERO);
+        let (pool, membership) = (WorkerPool::new(TIMEOUT, Duration::ZERO), Membership::new(expected, Duration::ZERO));
         let (state, now, workers) = Default::default();
-        Self { membership, state, now, workers, is_serving: true }
+        Self { pool, membership, state, now, workers, is_serving: true }
     }
 
     fn running(expected: usize, names: &str) -> Self {
@@ -63,10 +64,10 @@ impl Scene {
         self.state.replica.declared.superstep += u64::from(self.is_serving);
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
-            self.membership.detector.hear(heartbeat, self.now);
+            self.pool.hear(heartbeat, self.now);
         }
         let epoch = self.state.epoch_number();
-        match self.membership.decide(&self.state, self.now) {
+        match self.membership.decide(&mut self.pool, &self.state, self.now) {
             Decision::Wait => return None,
             Decision::Halt(halt) => self.state.apply(0, ControlRecord::Halt { epoch, halt }),
             Decision::Claim { members, .. } => {
@@ -86,7 +87,7 @@ impl Scene {
             .halted
             .clone()
             .map(|halt| halt.reason)
-            .or(Some(current(&self.state).iter().map(|member| &*member.name).collect()))
+            .or(Some(self.state.replica.members().iter().map(|member| &*member.name).collect()))
     }
 }
 
@@ -121,7 +122,7 @@ fn a_late_heartbeat_of_a_former_run_costs_no_second_epoch() {
     let late = scene.worker('b').clone();
     scene.worker('b').member.incarnation += 1;
     assert_eq!(scene.tick("ab").unwrap(), "ab");
-    scene.membership.detector.hear(late, scene.now);
+    scene.pool.hear(late, scene.now);
     assert_eq!(scene.tick("a"), None);
 }
 
@@ -246,7 +247,7 @@ fn a_worker_whose_supersteps_were_slow_may_be_silent_for_longer_but_not_for_ever
 }
 
 #[test]
-fn a_sick_worker_is_replaced_and_the_roster_says_why() {
+fn a_sick_worker_is_replaced_and_its_status_says_why() {
     type Harm = fn(&mut CheckResults);
     let harms: [(Harm, Sickness); 5] = [
         (|checks| checks.processor = SLOW, Sickness::SlowProcessor),
@@ -261,7 +262,7 @@ fn a_sick_worker_is_replaced_and_the_roster_says_why() {
         assert!(scene.run("abcST", 9).is_empty());
         assert_eq!(scene.run("abcST", 600), ["Sbc"]);
         let worker_statuses = [("T".into(), WorkerStatus::Standby), ("a".into(), WorkerStatus::Sick(sickness))];
-        assert_eq!(scene.membership.worker_statuses(&scene.state, scene.now), Some(worker_statuses.into()));
+        assert_eq!(scene.pool.statuses(&scene.state, scene.now), Some(worker_statuses.into()));
     }
 }
 
@@ -302,7 +303,7 @@ fn a_newcomer_is_let_in_only_once_it_has_passed_its_checks() {
 fn a_worker_that_is_sick_whenever_it_works_is_tried_ever_more_seldom() {
     let (mut scene, mut epochs) = (Scene::running(3, "abc"), 0);
     for _ in 0..3600 {
-        scene.worker('c').checks.processor = if current(&scene.state).len() == 3 { SLOW } else { QUICK };
+        scene.worker('c').checks.processor = if scene.state.replica.members().len() == 3 { SLOW } else { QUICK };
         epochs += scene.run("abc", 1).len();
     }
     assert_eq!(epochs, 17);
@@ -328,7 +329,7 @@ fn slowness_alone_never_takes_more_than_half_of_the_workers() {
     for name in "fedc".chars() {
         scene.worker(name).checks.network = SLOW;
         scene.run("abcdef", 20);
-        assert!(current(&scene.state).len() >= 3);
+        assert!(scene.state.replica.members().len() >= 3);
     }
 }
 

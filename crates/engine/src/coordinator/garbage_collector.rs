@@ -1,4 +1,4 @@
-//! Housekeeping that no superstep waits for: collecting old checkpoints, and keeping both logs short.
+//! Deleting old checkpoints, and keeping both logs short. No superstep waits for either.
 
 use std::time::Duration;
 
@@ -14,13 +14,13 @@ const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
 /// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
 const RELISTING: Duration = Duration::from_secs(60);
-/// The most that one sweep adds to the log's wait, in case even monotonic time has jumped.
+/// The most that one run adds to the log's wait, in case even monotonic time has jumped.
 const COUNTED_MAX: Duration = Duration::from_secs(60);
 
-pub(super) struct Janitor<'a> {
+pub(super) struct GarbageCollector<'a> {
     host: &'a Host,
     control: &'a Control,
-    /// The revision of the log's retention at the last sweep, and when that was.
+    /// The revision of the log's retention at the last run, and when that was.
     counted: Option<(u64, Duration)>,
     updates_trimmed: Position,
     control_trimmed: Position,
@@ -28,13 +28,13 @@ pub(super) struct Janitor<'a> {
     collected: Option<(Vec<u64>, Duration)>,
 }
 
-impl<'a> Janitor<'a> {
+impl<'a> GarbageCollector<'a> {
     pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
         Self { host, control, counted: None, updates_trimmed: 0, control_trimmed: 0, collected: None }
     }
 
     /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
-    pub(super) async fn sweep(&mut self, is_store_shared: bool) -> Result<(), CoordinatorError> {
+    pub(super) async fn run(&mut self, is_store_shared: bool) -> Result<(), CoordinatorError> {
         let state = self.control.read(ControlState::clone);
         let Some(epoch) = &state.replica.epoch else { return Ok(()) };
         if state.position >= state.snapshot_position + epoch.settings.limits.snapshot_records {
@@ -89,7 +89,7 @@ impl<'a> Janitor<'a> {
     }
 }
 
-/// A failure is left to the next sweep.
+/// A failure is left to the next run.
 async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
     if position > *trimmed {
         match log.trim_before(position).await {
@@ -100,7 +100,7 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
 }
 
 /// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing
-/// any one object. Neighbouring ones share the cuts that were made while the newer one's base was on its way.
+/// any one object. Neighbouring ones share the deltas that were saved while the newer one's base was on its way.
 fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
     let [newest, .., oldest] = kept else { return None };
     let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;

@@ -1,0 +1,107 @@
+//! What a coordinator answers, whether or not it is the active one.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_host::{Host, Service};
+
+use super::worker_pool::WorkerPool;
+use crate::calls::{respond, serve};
+use crate::control::EpochAssignment;
+use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
+use crate::shared_store::Panel;
+use crate::{Control, ControlState, SharedStore};
+
+/// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
+const HEARTBEATS_PER_TIMEOUT: u32 = 8;
+
+/// What a coordinator's own loops share with the network's threads.
+pub(super) struct CoordinatorState {
+    host: Host,
+    heartbeat_hold: Duration,
+    pool: Mutex<WorkerPool>,
+    /// Set once it has caught up with the control log.
+    connected: OnceLock<(Control, SharedStore)>,
+    /// The assignment of the newest epoch that a worker has been told of, with its number.
+    assignment: Mutex<Option<(u64, EpochAssignment)>>,
+}
+
+impl CoordinatorState {
+    pub(super) fn new(host: &Host, failure_timeout: Duration) -> Self {
+        Self {
+            host: host.clone(),
+            heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
+            pool: Mutex::new(WorkerPool::new(failure_timeout, host.runtime.now())),
+            connected: OnceLock::new(),
+            assignment: Mutex::default(),
+        }
+    }
+
+    /// From now on it answers from this view of the control log. Returns the store, as checked against that.
+    pub(super) fn connect(&self, control: &Control) -> &SharedStore {
+        &self.connected.get_or_init(|| (control.clone(), SharedStore::following(&self.host, control))).1
+    }
+
+    /// Lends the pool, with the time. That is read once the lock is held, or another thread might have noted a later one.
+    pub(super) fn with_pool<R>(&self, use_pool: impl FnOnce(&mut WorkerPool, Duration) -> R) -> R {
+        use_pool(&mut self.pool.lock(), self.host.runtime.now())
+    }
+
+    /// It can do nothing for the workers before it has caught up with the control log, and can collect no garbage with
+    /// a foreign store. So then it counts none, and a standby takes over.
+    pub(super) fn workers_heard(&self) -> usize {
+        match self.connected.get() {
+            Some((_, store)) if !store.is_foreign() => {
+                self.with_pool(|pool, now| pool.detector().responsive(now).count())
+            }
+            _ => 0,
+        }
+    }
+
+    fn control(&self) -> Option<&Control> {
+        self.connected.get().map(|(control, _)| control)
+    }
+
+    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
+        let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
+        self.with_pool(|pool, now| pool.hear(heartbeat, now));
+        let newer = async {
+            let Some(control) = self.control() else { return std::future::pending().await };
+            control.epoch_after(known).await;
+            control.read(|state| self.assignment(state))
+        };
+        let assignment = runtime.within(self.heartbeat_hold, newer).await;
+        HeartbeatReply {
+            assignment,
+            is_trial_wanted: self.with_pool(|pool, now| pool.detector().are_supersteps_slow(now)),
+        }
+    }
+
+    /// Made once for each epoch, since any state from its claim onwards will do.
+    fn assignment(&self, state: &ControlState) -> EpochAssignment {
+        let mut kept = self.assignment.lock();
+        kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
+        kept.get_or_insert_with(|| (state.epoch_number(), EpochAssignment::new(state))).1.clone()
+    }
+}
+
+#[async_trait]
+impl Service for CoordinatorState {
+    fn receive(&self, _message: Bytes) {}
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        serve(request, |request| async move {
+            match request {
+                ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
+                ToCoordinator::WorkersHeard => respond(&self.workers_heard()),
+                ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
+                ToCoordinator::Panel => respond(&self.control().map(|control| control.read(Panel::of))),
+                ToCoordinator::Search(search) => respond(&search.run(&*self.host.store).await),
+            }
+        })
+        .await
+    }
+}
