@@ -29,8 +29,8 @@ pub(crate) enum ToCoordinator {
     WorkersHeard,
     /// What its clock says, as a `Duration` since 1970.
     UnixTime,
-    /// The `Panel` as of its view of the control log, or `None` if it has none yet.
-    Panel,
+    /// The `Voters` as of its view of the control log, or `None` if it has none yet.
+    Voters,
     /// The `Finding` in its store, or `None`.
     Search(Search),
 }

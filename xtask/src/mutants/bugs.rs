@@ -104,7 +104,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A node takes its own store's word that an object is gone",
         file: "crates/engine/src/shared_store/mod.rs",
-        find: "self.compare(key, false, &self.panel().await).await?;",
+        find: "self.compare(key, false, &self.voters().await).await?;",
         replace: "",
     },
     Bug {

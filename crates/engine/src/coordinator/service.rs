@@ -12,7 +12,7 @@ use super::worker_pool::WorkerPool;
 use crate::calls::{respond, serve};
 use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
-use crate::shared_store::Panel;
+use crate::shared_store::Voters;
 use crate::{Control, ControlState, SharedStore};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
@@ -98,7 +98,7 @@ impl Service for CoordinatorState {
                 ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
                 ToCoordinator::WorkersHeard => respond(&self.workers_heard()),
                 ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
-                ToCoordinator::Panel => respond(&self.control().map(|control| control.read(Panel::of))),
+                ToCoordinator::Voters => respond(&self.control().map(|control| control.read(Voters::of))),
                 ToCoordinator::Search(search) => respond(&search.run(&*self.host.store).await),
             }
         })

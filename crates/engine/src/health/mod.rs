@@ -2,9 +2,9 @@
 //!
 //! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
 //! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
-//! `evidence.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision of the engine's.
+//! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision of the engine's.
 
-mod evidence;
+mod probe_results;
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use futures::future::{join, join4};
 use parking_lot::Mutex;
 use tidewater_host::{Host, Log};
 
-use self::evidence::{Evidence, Known, Reach, RollCall};
+use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
 use crate::calls::ask_all;
 use crate::protocol::ToWorker;
 use crate::tasks::Task;
@@ -95,43 +95,46 @@ impl fmt::Display for Dependency {
 
 /// Keeps a [`Health`] at hand, so that asking for it never waits and never loads the cluster.
 pub struct Monitor {
-    shared: Arc<Shared>,
+    prober: Arc<Prober>,
     _probes: Task,
 }
 
-struct Shared {
+struct Prober {
     host: Host,
     reader: Reader,
-    evidence: Mutex<Evidence>,
+    results: Mutex<ProbeResults>,
 }
 
 impl Monitor {
     /// Starts to probe the cluster that `reader` reads.
     pub fn start(host: &Host, reader: &Reader) -> Self {
-        let shared = Arc::new(Shared { host: host.clone(), reader: reader.clone(), evidence: Mutex::default() });
-        let probing = Arc::clone(&shared);
+        let prober = Arc::new(Prober { host: host.clone(), reader: reader.clone(), results: Mutex::default() });
+        let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
             let updates = probing.probe_log(Dependency::UpdateLog, &*probing.host.updates);
             let control = probing.probe_log(Dependency::ControlLog, &*probing.host.control);
-            join4(updates, control, probing.call_roll(), probing.count_epochs()).await;
+            join4(updates, control, probing.probe_workers(), probing.count_epochs()).await;
         });
-        Self { shared, _probes: probes }
+        Self { prober, _probes: probes }
     }
 
     /// The state just now. It can lag the truth by a probe: about a second, or four if the probe goes unanswered.
     pub fn health(&self) -> Health {
-        let known = self.shared.known();
-        self.shared.evidence.lock().judge(&known, self.shared.host.runtime.now())
+        self.prober.conclude(ProbeResults::judge)
     }
 
     /// How long the oldest update that no superstep has is known to have been in the log, whoever wrote it.
     pub fn behind(&self) -> Duration {
-        let known = self.shared.known();
-        self.shared.evidence.lock().behind(&known, self.shared.host.runtime.now())
+        self.prober.conclude(ProbeResults::behind)
     }
 }
 
-impl Shared {
+impl Prober {
+    fn conclude<T>(&self, conclusion: fn(&ProbeResults, &Known, Duration) -> T) -> T {
+        let known = self.known();
+        conclusion(&self.results.lock(), &known, self.host.runtime.now())
+    }
+
     fn known(&self) -> Known {
         let latest = self.reader.latest().filter(|latest| latest.stamp.superstep >= self.reader.first_floor());
         self.reader.control().read(|state| Known {
@@ -153,7 +156,7 @@ impl Shared {
                 _ => Reach::Down,
             };
             let known = self.known();
-            self.evidence.lock().note_log(which, reach, &known, runtime.now());
+            self.results.lock().note_log(which, reach, &known, runtime.now());
             let second_opinion = async {
                 let Some(epoch) = known.claimed.filter(|_| !matches!(reach, Reach::EndsAt(_))) else { return false };
                 self.does_any_worker_reach_logs(&epoch).await
@@ -167,13 +170,13 @@ impl Shared {
         ask_all(&self.host, &sample, &ToWorker::ReachesLogs, PROBE_LIMIT).await.contains(&Some(true))
     }
 
-    async fn call_roll(&self) {
+    async fn probe_workers(&self) {
         loop {
             let Known { claimed, completed_epoch, .. } = self.known();
             if let Some(epoch) = claimed {
                 let everyone = epoch.addresses(0..epoch.members.len());
                 let answers = ask_all(&self.host, &everyone, &ToWorker::IsAtWork, PROBE_LIMIT).await;
-                self.evidence.lock().note_roll_call(RollCall::new(&epoch, completed_epoch, answers));
+                self.results.lock().note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;
         }
@@ -184,7 +187,7 @@ impl Shared {
         // The first epoch is no recovery, and of those before this gateway started, the times are not known.
         for number in control.read(|state| state.epoch_number()).max(1).. {
             control.epoch_after(number).await;
-            self.evidence.lock().note_epoch(self.host.runtime.now());
+            self.results.lock().note_epoch(self.host.runtime.now());
         }
     }
 }

@@ -5,27 +5,28 @@
 //! data depends: that an object is saved, and that one is gone. Other nodes must find the same in theirs.
 
 mod vote;
+mod voters;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Store, StoreError};
 
+pub(crate) use self::vote::Search;
 use self::vote::{Finding, decide};
-pub(crate) use self::vote::{Panel, Search};
+use self::voters::VoterSource;
+pub(crate) use self::voters::Voters;
 use crate::Control;
-use crate::calls::ask;
+use crate::calls::{ask, ask_all};
 use crate::protocol::{ToCoordinator, ToWorker};
 
-/// A witness may have to ask a slow store several times.
+/// A voter may have to ask a slow store several times.
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
-const PANEL_LIMIT: Duration = Duration::from_secs(1);
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 const FOREIGN: &str = "this node's store is not the cluster's (is the share mounted, and the bucket right?)";
 const REPLACED: &str = "it has none of the checkpoints behind which the log is trimmed";
@@ -35,94 +36,88 @@ const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they a
 pub struct SharedStore {
     /// With the store as it is, unchecked.
     host: Host,
-    panels: Panels,
+    voter_source: VoterSource,
     /// Workers whose word is enough, if they all have an object. That spares a large cluster a vote on each.
-    guarantors: Mutex<Vec<Address>>,
+    verifiers: Mutex<Vec<Address>>,
     /// An object that only one of the two stores has, while this node's is known to be foreign.
-    evidence: Mutex<Option<String>>,
-}
-
-/// Where a node learns whom to ask.
-enum Panels {
-    Log(Control),
-    /// Workers do not follow the control log. They keep the newest panel that a coordinator has given them.
-    Coordinators(Vec<Address>, Arc<Mutex<Panel>>),
+    mismatch: Mutex<Option<String>>,
 }
 
 impl SharedStore {
     pub(crate) fn following(host: &Host, control: &Control) -> Self {
-        Self::new(host, Panels::Log(control.clone()))
+        Self::new(host, VoterSource::Log(control.clone()))
     }
 
     pub(crate) fn asking(host: &Host, coordinators: &[Address]) -> Self {
-        Self::new(host, Panels::Coordinators(coordinators.into(), Arc::default()))
+        Self::new(host, VoterSource::Coordinators(coordinators.into(), Default::default()))
     }
 
-    fn new(host: &Host, panels: Panels) -> Self {
-        Self { host: host.clone(), panels, guarantors: Mutex::default(), evidence: Mutex::default() }
+    fn new(host: &Host, voter_source: VoterSource) -> Self {
+        Self { host: host.clone(), voter_source, verifiers: Mutex::default(), mismatch: Mutex::default() }
     }
 
-    pub(crate) fn rely_on(&self, guarantors: Vec<Address>) {
-        *self.guarantors.lock() = guarantors;
+    pub(crate) fn rely_on(&self, verifiers: Vec<Address>) {
+        *self.verifiers.lock() = verifiers;
     }
 
     pub(crate) fn is_foreign(&self) -> bool {
-        self.evidence.lock().is_some()
+        self.mismatch.lock().is_some()
     }
 
     /// Succeeds if the cluster's store holds an object that this node's does.
     pub async fn confirm(&self, key: &str) -> Result<(), StoreError> {
-        let guarantors = self.guarantors.lock().clone();
-        let search = ToWorker::Search(Search { key: key.into(), landmarks: Vec::new() });
-        let findings = guarantors.iter().map(|to| ask::<Option<Finding>>(&self.host, to, &search, SEARCH_LIMIT));
+        let verifiers = self.verifiers.lock().clone();
+        let search = ToWorker::Search(Search { key: key.into(), checkpoint_keys: Vec::new() });
         let has_object = |finding: Option<Option<Finding>>| finding.flatten().is_some_and(|found| found.has_object);
-        if !guarantors.is_empty() && join_all(findings).await.into_iter().all(has_object) {
+        if !verifiers.is_empty()
+            && ask_all(&self.host, &verifiers, &search, SEARCH_LIMIT).await.into_iter().all(has_object)
+        {
             return Ok(());
         }
-        let panel = self.panel().await;
-        if matches!(self.panels, Panels::Log(_)) && !self.hears_any(&panel.workers).await {
-            return self.confirm_by_coordinator(key, panel).await;
+        let voters = self.voters().await;
+        if matches!(self.voter_source, VoterSource::Log(_)) && !self.hears_any(&voters.workers).await {
+            return self.confirm_by_coordinator(key, voters).await;
         }
-        ensure_not_replaced(self.compare(key, true, &panel).await?, &panel)
+        ensure_not_replaced(self.compare(key, true, &voters).await?, &voters)
     }
 
     async fn hears_any(&self, workers: &[Address]) -> bool {
-        let answers = workers.iter().map(|to| ask::<u64>(&self.host, to, &ToWorker::Incarnation, PANEL_LIMIT));
+        let answers = workers.iter().map(|to| ask::<u64>(&self.host, to, &ToWorker::Incarnation, PROBE_LIMIT));
         FuturesUnordered::from_iter(answers).any(async |answer| answer.is_some()).await
     }
 
-    /// Writes are taken while workers are away. The coordinator is then the only witness, and the newest checkpoint
+    /// Writes are taken while workers are away. The coordinator is then the only voter, and the newest checkpoint
     /// is what ties its store to theirs.
-    async fn confirm_by_coordinator(&self, key: &str, panel: Panel) -> Result<(), StoreError> {
-        let search = Search { key: key.into(), landmarks: panel.landmarks.clone() };
-        let findings = self.vote(&search, &Panel { workers: Vec::new(), ..panel }).await;
+    async fn confirm_by_coordinator(&self, key: &str, voters: Voters) -> Result<(), StoreError> {
+        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let findings = self.vote(&search, &Voters { workers: Vec::new(), ..voters }).await;
         let is_confirmed = decide(&findings) == Some(Finding { has_object: true, lag: 0 });
         if is_confirmed { Ok(()) } else { Err(unavailable(UNCONFIRMED)) }
     }
 
     /// Succeeds if this store has the newest checkpoint, and no longer differs where it was found to. It writes nothing.
     pub(crate) async fn check(&self) -> Result<(), StoreError> {
-        let panel = self.panel().await;
-        let evidence = self.evidence.lock().clone();
-        if let Some(key) = &evidence {
-            self.compare(key, self.host.store.contains(key).await?, &panel).await?;
+        let voters = self.voters().await;
+        let mismatch = self.mismatch.lock().clone();
+        if let Some(key) = &mismatch {
+            self.compare(key, self.host.store.contains(key).await?, &voters).await?;
         }
-        if let Some(newest) = panel.landmarks.first()
+        if let Some(newest) = voters.checkpoint_keys.first()
             && !self.host.store.contains(newest).await?
         {
-            ensure_not_replaced(self.compare(newest, false, &panel).await?, &panel)?;
+            ensure_not_replaced(self.compare(newest, false, &voters).await?, &voters)?;
         }
-        if evidence.is_some() {
+        if mismatch.is_some() {
             tracing::info!("this node's store is the cluster's again");
-            *self.evidence.lock() = None;
+            *self.mismatch.lock() = None;
         }
         Ok(())
     }
 
     /// Succeeds if the cluster's store, like this one a moment ago, holds the object or does not.
-    async fn compare(&self, key: &str, is_here: bool, panel: &Panel) -> Result<Finding, StoreError> {
-        let search = Search { key: key.into(), landmarks: panel.landmarks.clone() };
-        let decided = decide(&self.vote(&search, panel).await);
+    async fn compare(&self, key: &str, is_here: bool, voters: &Voters) -> Result<Finding, StoreError> {
+        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let decided = decide(&self.vote(&search, voters).await);
         if let Some(finding) = decided.filter(|finding| finding.has_object == is_here) {
             return Ok(finding);
         }
@@ -132,70 +127,52 @@ impl SharedStore {
         if decided.is_some() {
             return Err(self.note_foreign(key, is_here));
         }
-        // A store with no checkpoint at all is foreign however many use it, if a witness has one even after that.
-        if own.lag == panel.landmarks.len()
-            && let findings = self.vote(&search, panel).await
-            && let Some(landmark) = findings.iter().flatten().find_map(|finding| panel.landmarks.get(finding.lag))
+        // A store with no checkpoint at all is foreign however many use it, if a voter has one even after that.
+        if own.lag == voters.checkpoint_keys.len()
+            && let findings = self.vote(&search, voters).await
+            && let Some(checkpoint_key) =
+                findings.iter().flatten().find_map(|finding| voters.checkpoint_keys.get(finding.lag))
         {
-            return Err(self.note_foreign(landmark, false));
+            return Err(self.note_foreign(checkpoint_key, false));
         }
         Err(unavailable(UNCONFIRMED))
     }
 
     fn note_foreign(&self, key: &str, is_here: bool) -> StoreError {
-        if self.evidence.lock().replace(key.into()).is_none() {
+        if self.mismatch.lock().replace(key.into()).is_none() {
             let difference = if is_here { "the other nodes cannot find" } else { "only other nodes can find" };
             tracing::error!("{FOREIGN}: {difference} {key}. It is not used until that is mended");
         }
         unavailable(FOREIGN)
     }
 
-    /// What each witness finds, as far as is needed for a decision.
-    async fn vote(&self, search: &Search, panel: &Panel) -> Vec<Option<Finding>> {
+    async fn voters(&self) -> Voters {
+        self.voter_source.voters(&self.host).await
+    }
+
+    /// What each voter finds, as far as is needed for a decision.
+    async fn vote(&self, search: &Search, voters: &Voters) -> Vec<Option<Finding>> {
         let (to_worker, to_coordinator) = (ToWorker::Search(search.clone()), ToCoordinator::Search(search.clone()));
-        let workers = panel.workers.iter().map(|to| ask(&self.host, to, &to_worker, SEARCH_LIMIT).boxed());
-        let coordinator = panel.coordinator.iter().map(|to| ask(&self.host, to, &to_coordinator, SEARCH_LIMIT).boxed());
+        let workers = voters.workers.iter().map(|to| ask(&self.host, to, &to_worker, SEARCH_LIMIT).boxed());
+        let coordinator =
+            voters.coordinator.iter().map(|to| ask(&self.host, to, &to_coordinator, SEARCH_LIMIT).boxed());
         let mut answers = FuturesUnordered::new();
-        for (witness, answer) in workers.chain(coordinator).enumerate() {
-            answers.push(async move { (witness, answer.await.flatten()) });
+        for (voter, answer) in workers.chain(coordinator).enumerate() {
+            answers.push(async move { (voter, answer.await.flatten()) });
         }
         let mut findings = vec![None; answers.len()];
         while decide(&findings).is_none()
-            && let Some((witness, finding)) = answers.next().await
+            && let Some((voter, finding)) = answers.next().await
         {
-            findings[witness] = finding;
+            findings[voter] = finding;
         }
         findings
     }
-
-    async fn panel(&self) -> Panel {
-        let (coordinators, newest) = match &self.panels {
-            Panels::Log(control) => return control.read(Panel::of),
-            Panels::Coordinators(coordinators, newest) => (coordinators, newest),
-        };
-        // The first answer will do. Later ones are kept too, in case the quickest coordinator is behind the log.
-        let (answered, mut answers) = futures::channel::mpsc::unbounded();
-        for to in coordinators.clone() {
-            let (host, newest, answered) = (self.host.clone(), Arc::clone(newest), answered.clone());
-            self.host.runtime.spawn(Box::pin(async move {
-                if let Some(Some(panel)) = ask::<Option<Panel>>(&host, &to, &ToCoordinator::Panel, PANEL_LIMIT).await {
-                    let mut newest = newest.lock();
-                    if panel.position > newest.position {
-                        *newest = panel;
-                    }
-                    _ = answered.unbounded_send(());
-                }
-            }));
-        }
-        drop(answered);
-        answers.next().await;
-        newest.lock().clone()
-    }
 }
 
-/// If every witness has the same new store, that is taken to be the operator's doing, unless data would be lost by it.
-fn ensure_not_replaced(finding: Finding, panel: &Panel) -> Result<(), StoreError> {
-    if panel.is_only_copy && finding.lag == panel.landmarks.len() { Err(unavailable(REPLACED)) } else { Ok(()) }
+/// If every voter has the same new store, that is taken to be the operator's doing, unless data would be lost by it.
+fn ensure_not_replaced(finding: Finding, voters: &Voters) -> Result<(), StoreError> {
+    if voters.is_only_copy && finding.lag == voters.checkpoint_keys.len() { Err(unavailable(REPLACED)) } else { Ok(()) }
 }
 
 fn unavailable(reason: &str) -> StoreError {
@@ -216,7 +193,7 @@ impl Store for SharedStore {
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
         let outcome = self.host.store.get(key).await;
         if let Err(StoreError::Missing(_)) = outcome {
-            self.compare(key, false, &self.panel().await).await?;
+            self.compare(key, false, &self.voters().await).await?;
         }
         outcome
     }

@@ -87,9 +87,9 @@ pub struct SourcePage {
 pub(crate) struct Sources {
     entries: BTreeMap<Source, Entry>,
     /// How many sources each token has.
-    holdings: BTreeMap<Arc<str>, u64>,
+    counts_by_token: BTreeMap<Arc<str>, u64>,
     /// The sources that could be over a budget of gaps, so that no superstep has to look at the rest.
-    gappy: BTreeSet<Source>,
+    with_many_gaps: BTreeSet<Source>,
     gaps: u64,
     repeats: u64,
     handovers: u64,
@@ -141,7 +141,8 @@ impl Sources {
     }
 
     pub(crate) fn figures(&self, budgets: SourceBudgets) -> SourceFigures {
-        let over_budget = self.gappy.iter().filter(|source| self.entries[source].seen.gaps() > budgets.gaps_per_source);
+        let over_budget =
+            self.with_many_gaps.iter().filter(|source| self.entries[source].seen.gaps() > budgets.gaps_per_source);
         SourceFigures {
             count: self.entries.len() as u64,
             unowned: self.held_by(None),
@@ -167,10 +168,44 @@ impl Sources {
         reports.take(*limit).collect()
     }
 
+    /// A source that is over its budget may still repeat itself and fill its gaps, so a retry is never refused.
+    pub(crate) fn judge(&self, intent: &Intent, budgets: SourceBudgets) -> Verdict {
+        let too_many_gaps = intent.runs().iter().find_map(|(source, runs)| {
+            let seen = &self.entries.get(source)?.seen;
+            (seen.gaps() > budgets.gaps_per_source && seen.would_grow(runs))
+                .then(|| Verdict::TooManyGaps { source: source.clone(), gaps: seen.gaps() })
+        });
+        let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), budgets.sources_per_token);
+        ownership.or(too_many_gaps).unwrap_or(Verdict::Granted { handovers: self.handovers })
+    }
+
+    /// `None` if all are the token's already. A gateway without tokens lets anyone write any source.
+    fn judge_ownership<'a>(
+        &self,
+        token: Option<&str>,
+        sources: impl IntoIterator<Item = &'a Source>,
+        sources_max: u64,
+    ) -> Option<Verdict> {
+        let mut new = BTreeSet::new();
+        for source in sources {
+            match (self.entries.get(source).map(|entry| entry.owner.as_deref()), token) {
+                (Some(Some(owner)), Some(token)) if owner != token => return Some(Verdict::Foreign(source.clone())),
+                (None, _) | (Some(None), Some(_)) => _ = new.insert(source),
+                _ => {}
+            }
+        }
+        let (held, new) = (self.held_by(token), new.len() as u64);
+        (new > 0).then_some(if held + new > sources_max {
+            Verdict::TooManySources { held, new }
+        } else {
+            Verdict::Unclaimed
+        })
+    }
+
     fn held_by(&self, token: Option<&str>) -> u64 {
         match token {
-            Some(token) => self.holdings.get(token).copied().unwrap_or(0),
-            None => self.entries.len() as u64 - self.holdings.values().sum::<u64>(),
+            Some(token) => self.counts_by_token.get(token).copied().unwrap_or(0),
+            None => self.entries.len() as u64 - self.counts_by_token.values().sum::<u64>(),
         }
     }
 
@@ -178,12 +213,12 @@ impl Sources {
     fn give(&mut self, source: &Source, token: Option<&str>) {
         let entry = self.entries.entry(source.clone()).or_default();
         let Some(token) = token else { return };
-        let holding = self.holdings.entry(token.into());
-        let previous = entry.owner.replace(Arc::clone(holding.key()));
-        *holding.or_default() += 1;
+        let count = self.counts_by_token.entry(token.into());
+        let previous = entry.owner.replace(Arc::clone(count.key()));
+        *count.or_default() += 1;
         if let Some(previous) = previous {
-            self.holdings.entry(previous).and_modify(|count| *count -= 1);
-            self.holdings.retain(|_, count| *count > 0);
+            self.counts_by_token.entry(previous).and_modify(|count| *count -= 1);
+            self.counts_by_token.retain(|_, count| *count > 0);
         }
     }
 
@@ -198,8 +233,8 @@ impl Sources {
         let after = entry.seen.gaps();
         self.gaps = self.gaps.saturating_sub(before).saturating_add(after);
         match [before, after].map(|gaps| gaps > SourceBudgets::GAPS_MIN) {
-            [false, true] => _ = self.gappy.insert(source.clone()),
-            [true, false] => _ = self.gappy.remove(source),
+            [false, true] => _ = self.with_many_gaps.insert(source.clone()),
+            [true, false] => _ = self.with_many_gaps.remove(source),
             _ => {}
         }
         outcome

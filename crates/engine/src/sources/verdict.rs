@@ -1,12 +1,10 @@
 //! Whether a token may make a write, as far as its ids go.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
-
-use super::{SourceBudgets, Sources};
 
 /// The ids that a writer means to use.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +51,10 @@ impl Intent {
         self.token.as_deref()
     }
 
+    pub(super) fn runs(&self) -> &BTreeMap<Source, Vec<RangeInclusive<u64>>> {
+        &self.runs
+    }
+
     /// Each source, with the most gaps that the write can open in it.
     pub fn sources(&self) -> impl Iterator<Item = (&Source, u64)> {
         self.runs.iter().map(|(source, runs)| (source, runs.len() as u64))
@@ -69,40 +71,4 @@ fn merged(mut runs: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>> {
         touches
     });
     runs
-}
-
-impl Sources {
-    /// A source that is over its budget may still repeat itself and fill its gaps, so a retry is never refused.
-    pub(crate) fn judge(&self, intent: &Intent, budgets: SourceBudgets) -> Verdict {
-        let too_gappy = intent.runs.iter().find_map(|(source, runs)| {
-            let seen = &self.entries.get(source)?.seen;
-            (seen.gaps() > budgets.gaps_per_source && seen.would_grow(runs))
-                .then(|| Verdict::TooManyGaps { source: source.clone(), gaps: seen.gaps() })
-        });
-        let ownership = self.judge_ownership(intent.token(), intent.runs.keys(), budgets.sources_per_token);
-        ownership.or(too_gappy).unwrap_or(Verdict::Granted { handovers: self.handovers })
-    }
-
-    /// `None` if all are the token's already. A gateway without tokens lets anyone write any source.
-    pub(super) fn judge_ownership<'a>(
-        &self,
-        token: Option<&str>,
-        sources: impl IntoIterator<Item = &'a Source>,
-        sources_max: u64,
-    ) -> Option<Verdict> {
-        let mut new = BTreeSet::new();
-        for source in sources {
-            match (self.entries.get(source).map(|entry| entry.owner.as_deref()), token) {
-                (Some(Some(owner)), Some(token)) if owner != token => return Some(Verdict::Foreign(source.clone())),
-                (None, _) | (Some(None), Some(_)) => _ = new.insert(source),
-                _ => {}
-            }
-        }
-        let (held, new) = (self.held_by(token), new.len() as u64);
-        (new > 0).then_some(if held + new > sources_max {
-            Verdict::TooManySources { held, new }
-        } else {
-            Verdict::Unclaimed
-        })
-    }
 }

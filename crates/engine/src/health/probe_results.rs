@@ -39,35 +39,35 @@ pub(super) enum Reach {
 }
 
 /// What came of asking every worker of an epoch whether it is at work.
-pub(super) struct RollCall {
+pub(super) struct WorkerProbe {
     /// As of when they were asked. A later epoch's superstep is better evidence than this.
     completed_epoch: Option<u64>,
     did_any_answer: bool,
     /// The first that is not at work, and why.
-    absentee: Option<(String, String)>,
+    first_down: Option<(String, String)>,
 }
 
-impl RollCall {
+impl WorkerProbe {
     pub(super) fn new(epoch: &Epoch, completed_epoch: Option<u64>, answers: Vec<Option<Result<(), String>>>) -> Self {
         let did_any_answer = answers.iter().any(Option::is_some);
         // One that is silent is likely to be why the others gave up.
         let silent = answers.iter().position(Option::is_none).map(|rank| (rank, "does not answer".to_owned()));
         let idle = || answers.into_iter().enumerate().find_map(|(rank, answer)| Some((rank, answer?.err()?)));
-        let absentee = silent.or_else(idle).map(|(rank, why)| (epoch.members[rank].name.clone(), why));
-        Self { completed_epoch, did_any_answer, absentee }
+        let first_down = silent.or_else(idle).map(|(rank, why)| (epoch.members[rank].name.clone(), why));
+        Self { completed_epoch, did_any_answer, first_down }
     }
 }
 
 #[derive(Default)]
-pub(super) struct Evidence {
+pub(super) struct ProbeResults {
     updates: LogProbes,
     control: LogProbes,
-    roll_call: Option<RollCall>,
+    worker_probe: Option<WorkerProbe>,
     /// When the latest epochs were claimed.
     epochs: VecDeque<Duration>,
 }
 
-impl Evidence {
+impl ProbeResults {
     pub(super) fn note_log(&mut self, which: Dependency, reach: Reach, known: &Known, now: Duration) {
         match which {
             Dependency::ControlLog => self.control.note(reach, known.control_position, now),
@@ -75,8 +75,8 @@ impl Evidence {
         }
     }
 
-    pub(super) fn note_roll_call(&mut self, roll_call: RollCall) {
-        self.roll_call = Some(roll_call);
+    pub(super) fn note_worker_probe(&mut self, worker_probe: WorkerProbe) {
+        self.worker_probe = Some(worker_probe);
     }
 
     pub(super) fn note_epoch(&mut self, now: Duration) {
@@ -92,8 +92,8 @@ impl Evidence {
         if let Some(reason) = &known.halted {
             return Health::Halted(reason.clone());
         }
-        let roll_call = self.roll_call.as_ref().filter(|call| call.completed_epoch == known.completed_epoch);
-        if roll_call.is_some_and(|call| !call.did_any_answer) {
+        let worker_probe = self.worker_probe.as_ref().filter(|probe| probe.completed_epoch == known.completed_epoch);
+        if worker_probe.is_some_and(|probe| !probe.did_any_answer) {
             return Health::CutOff(Dependency::Workers);
         }
         let logs = [(Dependency::UpdateLog, self.updates.last), (Dependency::ControlLog, self.control.last)];
@@ -113,7 +113,7 @@ impl Evidence {
             Health::Recovering { epoch: claimed.number, reason: reason() }
         } else if let Some(log) = log_that_is(Reach::Down) {
             Health::LogDown(log)
-        } else if let Some((name, why)) = roll_call.and_then(|call| call.absentee.clone()) {
+        } else if let Some((name, why)) = worker_probe.and_then(|probe| probe.first_down.clone()) {
             Health::WorkerDown { name, why }
         } else if behind > LAG_MAX {
             Health::Stale(behind)
@@ -165,23 +165,23 @@ mod tests {
         Known { completed_epoch: Some(1), cutoff: 10, claimed: Some(epoch(1)), halted: None, control_position: 20 }
     }
 
-    fn after_roll_call(answers: [Option<Result<(), String>>; 2], known: &Known) -> Health {
-        let mut evidence = Evidence::default();
-        evidence.note_roll_call(RollCall::new(&epoch(1), Some(1), answers.into()));
-        evidence.judge(known, SECOND)
+    fn after_worker_probe(answers: [Option<Result<(), String>>; 2], known: &Known) -> Health {
+        let mut results = ProbeResults::default();
+        results.note_worker_probe(WorkerProbe::new(&epoch(1), Some(1), answers.into()));
+        results.judge(known, SECOND)
     }
 
     #[test]
     fn an_update_is_overdue_by_its_own_age_and_an_idle_cluster_never_is() {
-        let (mut evidence, mut known) = (Evidence::default(), running());
+        let (mut results, mut known) = (ProbeResults::default(), running());
         for (second, end) in [(0, 10), (100, 11), (101, 4), (104, 12)] {
-            assert_eq!(evidence.judge(&known, second * SECOND), Health::Running);
-            evidence.note_log(UpdateLog, Reach::EndsAt(end), &known, second * SECOND);
+            assert_eq!(results.judge(&known, second * SECOND), Health::Running);
+            results.note_log(UpdateLog, Reach::EndsAt(end), &known, second * SECOND);
         }
-        assert_eq!(evidence.judge(&known, 106 * SECOND), Health::Stale(6 * SECOND));
+        assert_eq!(results.judge(&known, 106 * SECOND), Health::Stale(6 * SECOND));
         known.cutoff = 11;
-        assert_eq!(evidence.behind(&known, 106 * SECOND), 2 * SECOND);
-        assert_eq!(evidence.judge(&known, 106 * SECOND), Health::Running);
+        assert_eq!(results.behind(&known, 106 * SECOND), 2 * SECOND);
+        assert_eq!(results.judge(&known, 106 * SECOND), Health::Running);
     }
 
     #[test]
@@ -197,40 +197,43 @@ mod tests {
     fn a_worker_that_is_not_at_work_shows_until_a_later_epoch_has_results() {
         let down = |why: &str| Health::WorkerDown { name: String::new(), why: why.into() };
         let gave_up = || Some(Err("has given up".to_owned()));
-        assert_eq!(after_roll_call([Some(Ok(())), Some(Ok(()))], &running()), Health::Running);
-        assert_eq!(after_roll_call([Some(Ok(())), gave_up()], &running()), down("has given up"));
-        assert_eq!(after_roll_call([gave_up(), None], &running()), down("does not answer"));
-        assert_eq!(after_roll_call([None, None], &running()), Health::CutOff(Workers));
+        assert_eq!(after_worker_probe([Some(Ok(())), Some(Ok(()))], &running()), Health::Running);
+        assert_eq!(after_worker_probe([Some(Ok(())), gave_up()], &running()), down("has given up"));
+        assert_eq!(after_worker_probe([gave_up(), None], &running()), down("does not answer"));
+        assert_eq!(after_worker_probe([None, None], &running()), Health::CutOff(Workers));
 
         let recovering = Known { claimed: Some(epoch(2)), ..running() };
-        assert!(matches!(after_roll_call([gave_up(), None], &recovering), Health::Recovering { epoch: 2, .. }));
-        assert_eq!(after_roll_call([None, None], &recovering), Health::CutOff(Workers));
-        assert_eq!(after_roll_call([None, None], &Known { completed_epoch: Some(2), ..recovering }), Health::Running);
+        assert!(matches!(after_worker_probe([gave_up(), None], &recovering), Health::Recovering { epoch: 2, .. }));
+        assert_eq!(after_worker_probe([None, None], &recovering), Health::CutOff(Workers));
+        assert_eq!(
+            after_worker_probe([None, None], &Known { completed_epoch: Some(2), ..recovering }),
+            Health::Running
+        );
     }
 
     #[test]
     fn only_a_gateway_that_is_alone_in_losing_a_log_turns_clients_away() {
         for log in [UpdateLog, ControlLog] {
             for (reach, health) in [(Reach::Down, Health::LogDown(log)), (Reach::CutOff, Health::CutOff(log))] {
-                let mut evidence = Evidence::default();
-                evidence.note_log(log, reach, &running(), SECOND);
-                assert_eq!(evidence.judge(&running(), SECOND), health);
+                let mut results = ProbeResults::default();
+                results.note_log(log, reach, &running(), SECOND);
+                assert_eq!(results.judge(&running(), SECOND), health);
                 assert_eq!(health.is_ready(), reach == Reach::Down);
             }
         }
-        let mut evidence = Evidence::default();
-        evidence.note_log(ControlLog, Reach::EndsAt(21), &running(), SECOND);
-        assert_eq!(evidence.judge(&running(), 2 * SECOND + LAG_MAX), Health::CutOff(ControlLog));
+        let mut results = ProbeResults::default();
+        results.note_log(ControlLog, Reach::EndsAt(21), &running(), SECOND);
+        assert_eq!(results.judge(&running(), 2 * SECOND + LAG_MAX), Health::CutOff(ControlLog));
     }
 
     #[test]
     fn a_crash_loop_shows_between_its_recoveries_too() {
-        let mut evidence = Evidence::default();
+        let mut results = ProbeResults::default();
         for crash in 0..UNSTABLE_EPOCHS as u32 {
-            assert_eq!(evidence.judge(&running(), crash * 30 * SECOND), Health::Running);
-            evidence.note_epoch(crash * 30 * SECOND);
+            assert_eq!(results.judge(&running(), crash * 30 * SECOND), Health::Running);
+            results.note_epoch(crash * 30 * SECOND);
         }
-        assert!(matches!(evidence.judge(&running(), 100 * SECOND), Health::Unstable { epochs: 4, .. }));
-        assert_eq!(evidence.judge(&running(), UNSTABLE_SPAN), Health::Running);
+        assert!(matches!(results.judge(&running(), 100 * SECOND), Health::Unstable { epochs: 4, .. }));
+        assert_eq!(results.judge(&running(), UNSTABLE_SPAN), Health::Running);
     }
 }
