@@ -1,20 +1,20 @@
 //! A whole graph as bytes: the base of a checkpoint.
 //!
-//! Ties refer to slots, so reading one back hashes each id only once. A tie between two owned vertices is written only
-//! at the earlier of them, which after placement spares about two ties in five. When calls were made is written at
-//! their caller, after its ties.
+//! Edges refer to slots, so reading one back hashes each id only once. An edge pair between two owned vertices is
+//! written only at the earlier of them, which after placement spares about two entries in five. When calls were made is
+//! written at their caller, after its neighbours.
 
 mod columns;
-mod other_ends;
+mod reverse_edges;
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId, Weights, Window};
 
 use self::columns::{Column, Reader, Writer};
-use self::other_ends::OtherEnds;
+use self::reverse_edges::ReverseEdges;
 use crate::adjacency::Adjacency;
-use crate::clock::Made;
+use crate::clock::TimedWeight;
 use crate::{EdgePair, Graph, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
 
 const MALFORMED: FormatError = FormatError::Malformed("graph");
@@ -27,7 +27,7 @@ impl Graph {
     /// While a pinned view is held, each page that the partition changes exists twice.
     /// So this lets go of each page once it is written.
     pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
-        let Self { rank, index, places, owned, flagged, mut ties, clock: _ } = self;
+        let Self { rank, index, places, owned, flagged, mut adjacency, clock: _ } = self;
         let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
@@ -45,21 +45,22 @@ impl Graph {
             {
                 if dense[slot as usize] != FREE {
                     // In the order in which a reader comes by them: those written here, and then those passed on to it.
-                    let is_written = |tie: &Neighbour| tie.other < slot && owned.contains(tie.other as usize);
+                    let is_written =
+                        |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other as usize);
                     list.clear();
-                    ties.iter(slot).for_each(|tie| list.push(tie));
-                    list.sort_unstable_by_key(|tie| (is_written(tie), tie.other.wrapping_sub(slot)));
-                    let unwritten = &list[..list.partition_point(|tie| !is_written(tie))];
-                    write_ties(&mut writer, slot, unwritten, &dense);
-                    list.iter().for_each(|tie| write_times(&mut writer, tie.edges.made));
+                    adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
+                    list.sort_unstable_by_key(|neighbour| (is_written(neighbour), neighbour.other.wrapping_sub(slot)));
+                    let unwritten = &list[..list.partition_point(|neighbour| !is_written(neighbour))];
+                    write_neighbours(&mut writer, slot, unwritten, &dense);
+                    list.iter().for_each(|neighbour| write_times(&mut writer, neighbour.edges.made));
                 }
-                ties.release(slot);
+                adjacency.release(slot);
             }
             writer.take_part()
         })
     }
 
-    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's ties.
+    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours.
     pub fn from_parts(parts: &[&[u8]]) -> Result<Self, FormatError> {
         let mut reader = Reader::new(parts);
         let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
@@ -70,18 +71,18 @@ impl Graph {
         owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
 
         let mut is_sound = flagged.iter().all(|&slot| slot < slot_count);
-        let (mut other_ends, mut neighbours) = (OtherEnds::new(slot_count), Vec::new());
-        let ties = Adjacency::build(slot_count, |slot, ties| {
-            is_sound = is_sound && read_ties(&mut reader, slot, slot_count, &mut neighbours).is_ok();
-            other_ends.reach(slot);
-            for &(other, calls) in neighbours.iter().filter(|(other, _)| owned.contains(*other as usize)) {
+        let (mut reverse_edges, mut neighbours) = (ReverseEdges::new(slot_count), Vec::new());
+        let adjacency = Adjacency::build(slot_count, |slot, list| {
+            is_sound = is_sound && read_neighbours(&mut reader, slot, slot_count, &mut neighbours).is_ok();
+            reverse_edges.reach(slot);
+            for &(other, weights) in neighbours.iter().filter(|(other, _)| owned.contains(*other as usize)) {
                 is_sound &= other > slot;
-                other_ends.pass_on(slot, (other, calls));
+                reverse_edges.pass_on(slot, (other, weights));
             }
-            neighbours.append(other_ends.of(slot));
+            neighbours.append(reverse_edges.of(slot));
             for (other, Weights { made, received }) in neighbours.drain(..) {
                 match read_times(&mut reader, made) {
-                    Ok(made) => ties.push(Neighbour { other, edges: EdgePair { made, received } }),
+                    Ok(made) => list.push(Neighbour { other, edges: EdgePair { made, received } }),
                     Err(_) => is_sound = false,
                 }
             }
@@ -91,7 +92,7 @@ impl Graph {
         }
 
         let owned = owned.ones().map(|slot| slot as Slot);
-        let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), ties);
+        let graph = Self::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), adjacency);
         let are_distinct = vertices.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)).all(|(batch, first)| {
             graph.index.prefetch(batch.iter().map(|vertex| vertex.id), drop);
             batch.iter().zip(first..).all(|(vertex, slot)| graph.index.slot(vertex.id) == Some(slot))
@@ -101,12 +102,12 @@ impl Graph {
 
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
     pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
-        let mut last_tied_to = vec![Slot::MAX; self.places.len()];
+        let mut last_seen_by = vec![Slot::MAX; self.places.len()];
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
-            last_tied_to[slot as usize] = slot;
-            let is_first = |(other, calls): (Slot, Weights)| {
-                calls != Weights::default() && std::mem::replace(&mut last_tied_to[other as usize], slot) != slot
+            last_seen_by[slot as usize] = slot;
+            let is_first = |(other, weights): (Slot, Weights)| {
+                weights != Weights::default() && std::mem::replace(&mut last_seen_by[other as usize], slot) != slot
             };
             !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).iter().all(is_first)
         };
@@ -127,43 +128,44 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
 }
 
 /// Compaction puts neighbours close together, so each is written as a step from the one before.
-fn write_ties(writer: &mut Writer, slot: Slot, ties: &[Neighbour], dense: &[Slot]) {
-    writer.put(Column::Degrees, ties.len() as u32);
+fn write_neighbours(writer: &mut Writer, slot: Slot, neighbours: &[Neighbour], dense: &[Slot]) {
+    writer.put(Column::Degrees, neighbours.len() as u32);
     let mut previous = dense[slot as usize];
-    for tie in ties {
-        let (other, calls) = (dense[tie.other as usize], tie.edges.weights());
+    for neighbour in neighbours {
+        let (other, weights) = (dense[neighbour.other as usize], neighbour.edges.weights());
         writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
-        writer.put(Column::Weights, calls.made);
-        writer.put(Column::Weights, calls.received);
+        writer.put(Column::Weights, weights.made);
+        writer.put(Column::Weights, weights.received);
     }
 }
 
-fn read_ties(
+fn read_neighbours(
     reader: &mut Reader<'_>,
     slot: Slot,
     slot_count: Slot,
-    ties: &mut Vec<(Slot, Weights)>,
+    neighbours: &mut Vec<(Slot, Weights)>,
 ) -> Result<(), FormatError> {
     let mut other = slot;
     for _ in 0..reader.take(Column::Degrees)? {
         other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
-        ties.push((other, Weights { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
+        neighbours
+            .push((other, Weights { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
     }
     Ok(())
 }
 
-/// A bit for each turn at which calls end. With none, a minute follows, and with several, their weights.
-fn write_times(writer: &mut Writer, made: Made) {
+/// A bit for each tick at which calls end. With none, a minute follows, and with several, their weights.
+fn write_times(writer: &mut Writer, made: TimedWeight) {
     match made {
-        Made::Total { weight: 0, .. } => {}
-        Made::Total { minute, .. } => {
-            writer.put(Column::Turns, 0);
+        TimedWeight::Total { weight: 0, .. } => {}
+        TimedWeight::Total { minute, .. } => {
+            writer.put(Column::Ticks, 0);
             writer.put(Column::Minutes, minute);
         }
-        Made::ByTurn(ring) => {
-            let turns = ring.iter().rfold(0, |bits, &weight| bits << 1 | u32::from(weight > 0));
-            writer.put(Column::Turns, turns);
-            if turns.count_ones() > 1 {
+        TimedWeight::ByTick(ring) => {
+            let ticks = ring.iter().rfold(0, |bits, &weight| bits << 1 | u32::from(weight > 0));
+            writer.put(Column::Ticks, ticks);
+            if ticks.count_ones() > 1 {
                 ring.into_iter().filter(|&weight| weight > 0).for_each(|weight| writer.put(Column::Counts, weight));
             }
         }
@@ -171,18 +173,18 @@ fn write_times(writer: &mut Writer, made: Made) {
 }
 
 #[inline]
-fn read_times(reader: &mut Reader<'_>, weight: u32) -> Result<Made, FormatError> {
+fn read_times(reader: &mut Reader<'_>, weight: u32) -> Result<TimedWeight, FormatError> {
     if weight == 0 {
-        return Ok(Made::default());
+        return Ok(TimedWeight::default());
     }
-    let (turns, mut ring) = (reader.take(Column::Turns)?, [0; Window::TURNS]);
-    if turns == 0 {
-        return Ok(Made::Total { weight, minute: reader.take(Column::Minutes)? });
+    let (ticks, mut ring) = (reader.take(Column::Ticks)?, [0; Window::TICKS]);
+    if ticks == 0 {
+        return Ok(TimedWeight::Total { weight, minute: reader.take(Column::Minutes)? });
     }
-    for turn in (0..Window::TURNS).filter(|turn| turns >> turn & 1 == 1) {
-        ring[turn] = if turns.count_ones() > 1 { reader.take(Column::Counts)? } else { weight };
+    for tick in (0..Window::TICKS).filter(|tick| ticks >> tick & 1 == 1) {
+        ring[tick] = if ticks.count_ones() > 1 { reader.take(Column::Counts)? } else { weight };
     }
-    Some(Made::ByTurn(ring)).filter(|made| made.weight() == weight).ok_or(MALFORMED)
+    Some(TimedWeight::ByTick(ring)).filter(|made| made.weight() == weight).ok_or(MALFORMED)
 }
 
 #[cfg(test)]
@@ -196,7 +198,7 @@ mod tests {
     use crate::Partition;
 
     /// Two vertices in three are owned, and ids use all of their bytes.
-    fn end(number: u16) -> VertexRef {
+    fn vertex(number: u16) -> VertexRef {
         VertexRef {
             id: tidewater_model::hash::mix(number.into()),
             place: Place::new(usize::from(number % 3).min(1), false),
@@ -212,7 +214,7 @@ mod tests {
             let mut partition = Partition::new(Graph::new(1), window);
             partition.advance(0..u32::MAX, |_, _| {});
             for (src, dst, weight, time) in edges {
-                let (src, dst) = (end(src), end(dst));
+                let (src, dst) = (vertex(src), vertex(dst));
                 match weight {
                     _ if src == dst => partition.set_flag(src, true),
                     0 => partition.remove_edge(src, dst),
@@ -225,9 +227,10 @@ mod tests {
     }
 
     fn contents(graph: &Graph) -> BTreeMap<VertexId, crate::MigratedVertex> {
-        let mut parcels: BTreeMap<_, _> = graph.owned().map(|slot| (graph.id(slot), graph.pack_vertex(slot))).collect();
-        parcels.values_mut().for_each(|parcel| parcel.neighbours.sort_by_key(|(neighbour, _)| neighbour.id));
-        parcels
+        let mut vertices: BTreeMap<_, _> =
+            graph.owned().map(|slot| (graph.id(slot), graph.pack_vertex(slot))).collect();
+        vertices.values_mut().for_each(|migrated| migrated.neighbours.sort_by_key(|(neighbour, _)| neighbour.id));
+        vertices
     }
 
     fn read(parts: &[Vec<u8>]) -> Result<Graph, FormatError> {

@@ -7,43 +7,43 @@ pub(crate) const MINUTE: Time = 60;
 
 /// The calls of one edge, as its caller keeps them. The default has none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Made {
+pub(crate) enum TimedWeight {
     /// Without a window: their weight, and the minute of the latest.
     Total { weight: u32, minute: u32 },
-    /// With one: the weight that ends at each of the caller's next turns. It is a ring, indexed by the turn's number,
+    /// With one: the weight that ends at each of the caller's next ticks. It is a ring, indexed by the tick's number,
     /// so nothing in it changes as time passes, until some of its calls end.
-    ByTurn([u32; Window::TURNS]),
+    ByTick([u32; Window::TICKS]),
 }
 
-impl Default for Made {
+impl Default for TimedWeight {
     fn default() -> Self {
         Self::Total { weight: 0, minute: 0 }
     }
 }
 
-impl Made {
-    pub(crate) fn by_turn(ring: [u32; Window::TURNS]) -> Self {
-        if ring == [0; Window::TURNS] { Self::default() } else { Self::ByTurn(ring) }
+impl TimedWeight {
+    pub(crate) fn by_tick(ring: [u32; Window::TICKS]) -> Self {
+        if ring == [0; Window::TICKS] { Self::default() } else { Self::ByTick(ring) }
     }
 
     #[inline]
     pub(crate) fn weight(self) -> u32 {
         match self {
             Self::Total { weight, .. } => weight,
-            Self::ByTurn(ring) => ring.into_iter().fold(0, u32::saturating_add),
+            Self::ByTick(ring) => ring.into_iter().fold(0, u32::saturating_add),
         }
     }
 
-    /// Without the calls that end at these turns.
+    /// Without the calls that end at these ticks.
     #[inline]
-    pub(crate) fn after_turns(self, turns: std::ops::Range<u64>) -> Self {
-        let Self::ByTurn(mut ring) = self else { return self };
-        turns.take(Window::TURNS).for_each(|turn| ring[index(turn)] = 0);
-        Self::by_turn(ring)
+    pub(crate) fn after_ticks(self, ticks: std::ops::Range<u64>) -> Self {
+        let Self::ByTick(mut ring) = self else { return self };
+        ticks.take(Window::TICKS).for_each(|tick| ring[index(tick)] = 0);
+        Self::by_tick(ring)
     }
 }
 
-/// The window, if there is one, and stream time. They give a [`Made`] its meaning.
+/// The window, if there is one, and stream time. They give a [`TimedWeight`] its meaning.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Clock {
     pub(crate) window: Option<Window>,
@@ -59,26 +59,26 @@ impl Clock {
 
     /// Adds calls that [count](Clock::counts), and are no later than stream time.
     #[inline]
-    pub(crate) fn add(self, made: Made, calls: Edge) -> Made {
+    pub(crate) fn add(self, made: TimedWeight, calls: Edge) -> TimedWeight {
         let Some(window) = self.window else {
-            let latest = if let Made::Total { minute, .. } = made { minute } else { 0 };
+            let latest = if let TimedWeight::Total { minute, .. } = made { minute } else { 0 };
             let weight = made.weight().saturating_add(calls.weight);
-            return Made::Total { weight, minute: latest.max(calls.time / MINUTE) };
+            return TimedWeight::Total { weight, minute: latest.max(calls.time / MINUTE) };
         };
-        let mut ring = if let Made::ByTurn(ring) = made { ring } else { Default::default() };
-        let weight = &mut ring[index(window.last_turn(calls.src, calls.time))];
+        let mut ring = if let TimedWeight::ByTick(ring) = made { ring } else { Default::default() };
+        let weight = &mut ring[index(window.last_tick(calls.src, calls.time))];
         *weight = weight.saturating_add(calls.weight);
-        Made::ByTurn(ring)
+        TimedWeight::ByTick(ring)
     }
 
     /// The time of the latest call, rounded down to a minute, or to the earliest time that has the same end.
-    pub(crate) fn latest(self, caller: VertexId, made: Made) -> Option<Time> {
+    pub(crate) fn latest(self, caller: VertexId, made: TimedWeight) -> Option<Time> {
         match made {
-            Made::Total { weight, minute } => (weight > 0).then(|| minute.saturating_mul(MINUTE)),
-            Made::ByTurn(ring) => {
+            TimedWeight::Total { weight, minute } => (weight > 0).then(|| minute.saturating_mul(MINUTE)),
+            TimedWeight::ByTick(ring) => {
                 let window = self.window?;
-                let next = window.next_turn(caller, self.now.into());
-                let last = (next..next + Window::TURNS as u64).rfind(|&turn| ring[index(turn)] > 0)?;
+                let next = window.next_tick(caller, self.now.into());
+                let last = (next..next + Window::TICKS as u64).rfind(|&tick| ring[index(tick)] > 0)?;
                 Some(window.earliest_call(caller, last))
             }
         }
@@ -86,6 +86,6 @@ impl Clock {
 }
 
 #[inline]
-fn index(turn: u64) -> usize {
-    (turn % Window::TURNS as u64) as usize
+fn index(tick: u64) -> usize {
+    (tick % Window::TICKS as u64) as usize
 }

@@ -48,15 +48,15 @@ impl Counts {
     }
 
     #[inline]
-    pub(crate) fn count_calls(&mut self, sign: Sign, id: VertexId, other: VertexId, calls: Weights, is_cut: bool) {
-        if calls.made > 0 {
+    pub(crate) fn count_weights(&mut self, sign: Sign, id: VertexId, other: VertexId, weights: Weights, is_cut: bool) {
+        if weights.made > 0 {
             sign.apply(&mut self.edges_out, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());
-            sign.apply(&mut self.checksum_out, edge_checksum(id, other, calls.made));
+            sign.apply(&mut self.checksum_out, edge_checksum(id, other, weights.made));
         }
-        if calls.received > 0 {
+        if weights.received > 0 {
             sign.apply(&mut self.edges_in, 1);
-            sign.apply(&mut self.checksum_in, edge_checksum(other, id, calls.received));
+            sign.apply(&mut self.checksum_in, edge_checksum(other, id, weights.received));
         }
     }
 }

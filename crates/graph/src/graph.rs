@@ -9,16 +9,16 @@ use crate::clock::Clock;
 use crate::lists::Item;
 use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, prefetch};
 
-/// One worker's vertices, ties and mirrors. A clone is a pinned view: it shares whatever has not changed since.
+/// One worker's vertices, edges and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
     pub(crate) rank: Rank,
     pub(crate) index: IdIndex,
     pub(crate) places: Vec<Place>,
-    /// The vertices whose ties are here. It agrees with `places` except while vertices are being handed over.
+    /// The vertices whose edges are here. It agrees with `places` except while vertices are being handed over.
     pub(crate) owned: FixedBitSet,
     pub(crate) flagged: FixedBitSet,
-    pub(crate) ties: Adjacency,
+    pub(crate) adjacency: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
     pub(crate) clock: Clock,
 }
@@ -74,7 +74,7 @@ impl Graph {
     #[inline]
     pub fn prefetch_vertex(&self, slot: Slot) {
         self.index.prefetch_id(slot);
-        self.ties.lists().prefetch_page(slot);
+        self.adjacency.lists().prefetch_page(slot);
     }
 
     /// The vertex in a slot, as other workers know it.
@@ -99,42 +99,43 @@ impl Graph {
         self.flagged.contains(slot as usize)
     }
 
-    /// Whether an owned slot has what makes a vertex: a tie or a flag.
+    /// Whether an owned slot has what makes a vertex: an edge or a flag.
     #[inline]
     pub fn exists(&self, slot: Slot) -> bool {
         self.degree(slot) > 0 || self.is_flagged(slot)
     }
 
-    /// An owned vertex's ties, in no particular order.
+    /// An owned vertex's neighbours, each with its edge pair, in no particular order.
     #[inline]
     pub fn edge_pairs(&self, slot: Slot) -> impl Iterator<Item = Neighbour> {
-        self.ties.iter(slot)
+        self.adjacency.iter(slot)
     }
 
-    /// Its neighbours and the calls with each, in the same order, which is less work.
+    /// The same with the weights alone, in the same order, which is less work.
     #[inline]
     pub fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Weights)> {
-        self.ties.calls(slot)
+        self.adjacency.weights(slot)
     }
 
     /// The same as one slice, for the loops that matter most. It is a copy if there are over a hundred or so.
     #[inline]
     pub fn neighbour_slice(&self, slot: Slot) -> NeighbourSlice<'_> {
-        self.ties.slice(slot)
+        self.adjacency.slice(slot)
     }
 
-    /// Goes through owned vertices, having fetched the ties of each some way ahead. `also` is called with each vertex
-    /// and each of its neighbours a little before their turn, to fetch whatever else will be needed of them.
+    /// Goes through owned vertices, having fetched the adjacency list of each some way ahead. `also` is called with
+    /// each vertex and each of its neighbours a little before they are reached, to fetch whatever else will be needed
+    /// of them.
     #[inline]
     pub fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
         const STRIDE: usize = 6;
         let fetch = move |front: usize| {
             let behind = |strides: usize| slots.get(front.wrapping_sub(strides * STRIDE)).into_iter().copied();
-            behind(0).for_each(|slot| self.ties.lists().prefetch_page(slot));
-            behind(1).for_each(|slot| self.ties.lists().prefetch_items(slot));
+            behind(0).for_each(|slot| self.adjacency.lists().prefetch_page(slot));
+            behind(1).for_each(|slot| self.adjacency.lists().prefetch_items(slot));
             behind(2).for_each(|slot| {
                 also(slot);
-                self.ties.lists().short(slot).iter().for_each(|tie| also(tie.key()));
+                self.adjacency.lists().short(slot).iter().for_each(|neighbour| also(neighbour.key()));
             });
         };
         (0..3 * STRIDE).for_each(&fetch);
@@ -146,60 +147,66 @@ impl Graph {
 
     /// The edges between an owned vertex and any other.
     pub fn edge_pair(&self, slot: Slot, other: Slot) -> EdgePair {
-        self.ties.get(slot, other).map(|tie| tie.edges).unwrap_or_default()
+        self.adjacency.get(slot, other).map(|neighbour| neighbour.edges).unwrap_or_default()
     }
 
     /// Their weights alone.
     #[inline]
     pub fn weights(&self, slot: Slot, other: Slot) -> Weights {
-        self.ties.calls_with(slot, other).unwrap_or_default()
+        self.adjacency.weights_with(slot, other).unwrap_or_default()
     }
 
     /// The number of an owned vertex's neighbours.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
-        self.ties.lists().length(slot)
+        self.adjacency.lists().length(slot)
     }
 
     /// The number of edges that start at an owned vertex.
     #[inline]
     pub fn out_degree(&self, slot: Slot) -> u32 {
-        self.ties.lists().counts(slot)[0]
+        self.adjacency.lists().counts(slot)[0]
     }
 
     /// 1 plus the edges at an owned vertex, in and out.
     pub fn load(&self, slot: Slot) -> u64 {
-        let [made, received] = self.ties.lists().counts(slot);
+        let [made, received] = self.adjacency.lists().counts(slot);
         1 + u64::from(made) + u64::from(received)
     }
 
-    /// The edge from an owned vertex along one of its ties, if there is one in that direction. Its time is rounded
+    /// The edge from an owned vertex to one of its neighbours, if there is one in that direction. Its time is rounded
     /// down: to the minute, or with a window to the earliest time at which the latest call would have had the same end.
-    pub fn edge(&self, slot: Slot, tie: Neighbour) -> Option<Edge> {
-        let (src, made) = (self.id(slot), tie.edges.made);
-        self.clock.latest(src, made).map(|time| Edge { src, dst: self.id(tie.other), weight: made.weight(), time })
+    pub fn edge(&self, slot: Slot, neighbour: Neighbour) -> Option<Edge> {
+        let (src, made) = (self.id(slot), neighbour.edges.made);
+        self.clock.latest(src, made).map(|time| Edge {
+            src,
+            dst: self.id(neighbour.other),
+            weight: made.weight(),
+            time,
+        })
     }
 
     /// An owned vertex, packed for another worker.
     pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
-        let ties = self.edge_pairs(slot).map(|tie| (self.vertex_ref(tie.other), tie.edges)).collect();
-        MigratedVertex { vertex: self.vertex_ref(slot), is_flagged: self.is_flagged(slot), neighbours: ties }
+        let neighbours =
+            self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
+        MigratedVertex { vertex: self.vertex_ref(slot), is_flagged: self.is_flagged(slot), neighbours }
     }
 
     /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
-    /// to the graph's heir, if it has one, is handed to `evict`. Nothing is a hub afterwards.
+    /// to the worker that takes this graph over, if one does, is handed to `evict`. Nothing is a hub afterwards.
     pub fn reassign(
         &mut self,
-        heir: Option<Rank>,
+        successor: Option<Rank>,
         new_owner: impl Fn(VertexId, Rank) -> Rank,
         mut evict: impl FnMut(MigratedVertex),
     ) {
-        self.rank = heir.unwrap_or(self.rank);
+        self.rank = successor.unwrap_or(self.rank);
         for slot in self.index.slots_from(0) {
             let place = &mut self.places[slot as usize];
             *place = Place::new(new_owner(self.index.id(slot), place.owner()), false);
         }
-        for slot in self.owned().filter(|&slot| Some(self.place(slot).owner()) != heir).collect::<Vec<_>>() {
+        for slot in self.owned().filter(|&slot| Some(self.place(slot).owner()) != successor).collect::<Vec<_>>() {
             evict(self.pack_vertex(slot));
             self.disown(slot);
         }
@@ -212,20 +219,20 @@ impl Graph {
             self.places.push(vertex.place);
             self.owned.grow(self.places.len());
             self.flagged.grow(self.places.len());
-            self.ties.grow(slot + 1);
+            self.adjacency.grow(slot + 1);
         }
         self.places[slot as usize] = vertex.place;
         slot
     }
 
-    pub(crate) fn set_link(&mut self, slot: Slot, other: Slot, edges: EdgePair) {
-        self.ties.set(slot, Neighbour { other, edges });
+    pub(crate) fn set_edge_pair(&mut self, slot: Slot, other: Slot, edges: EdgePair) {
+        self.adjacency.set(slot, Neighbour { other, edges });
     }
 
     pub(crate) fn disown(&mut self, slot: Slot) {
         self.owned.remove(slot as usize);
         self.flagged.remove(slot as usize);
-        self.ties.replace(slot, &[]);
+        self.adjacency.replace(slot, &[]);
     }
 
     /// The same graph in dense slots, owned vertices first and close to their neighbours, without the mirrors that
@@ -240,22 +247,26 @@ impl Graph {
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
         let mut sources = self.prefetching(&order, |_| {});
-        let ties = Adjacency::build(owned_count as Slot, |_, ties| {
-            sources.next().into_iter().flat_map(|source| self.edge_pairs(source)).for_each(|tie| {
-                let other = &mut new_slots[tie.other as usize];
+        let adjacency = Adjacency::build(owned_count as Slot, |_, neighbours| {
+            sources.next().into_iter().flat_map(|source| self.edge_pairs(source)).for_each(|neighbour| {
+                let other = &mut new_slots[neighbour.other as usize];
                 if *other == UNSEEN {
                     *other = old_slots.len() as Slot;
-                    old_slots.push(tie.other);
+                    old_slots.push(neighbour.other);
                 }
-                ties.push(Neighbour { other: *other, edges: tie.edges });
+                neighbours.push(Neighbour { other: *other, edges: neighbour.edges });
             });
         });
         drop(sources);
-        drop(self.ties);
-        let ends = old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });
+        drop(self.adjacency);
+        let vertices =
+            old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });
         let flagged = self.flagged.ones().map(|old| new_slots[old]);
         (
-            Self { clock: self.clock, ..Self::assemble(self.rank, ends, 0..owned_count as Slot, flagged, ties) },
+            Self {
+                clock: self.clock,
+                ..Self::assemble(self.rank, vertices, 0..owned_count as Slot, flagged, adjacency)
+            },
             old_slots,
         )
     }
@@ -265,21 +276,21 @@ impl Graph {
         vertices: impl ExactSizeIterator<Item = VertexRef> + Clone,
         owned: impl Iterator<Item = Slot>,
         flagged: impl Iterator<Item = Slot>,
-        mut ties: Adjacency,
+        mut adjacency: Adjacency,
     ) -> Self {
         let bits = |slots: &mut dyn Iterator<Item = Slot>| {
             let mut bits = FixedBitSet::with_capacity(vertices.len());
             bits.extend(slots.map(|slot| slot as usize));
             bits
         };
-        ties.grow(vertices.len() as Slot);
+        adjacency.grow(vertices.len() as Slot);
         Self {
             rank,
             index: IdIndex::from_ids(vertices.clone().map(|vertex| vertex.id)),
             places: vertices.clone().map(|vertex| vertex.place).collect(),
             owned: bits(&mut { owned }),
             flagged: bits(&mut { flagged }),
-            ties,
+            adjacency,
             clock: Clock::default(),
         }
     }

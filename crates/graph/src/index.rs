@@ -264,7 +264,8 @@ mod tests {
         let crowded = (447_000_000_000..).filter(|&number| mix(number) % (2 * COUNT) < COUNT / 16);
         assert!(probes(crowded.take(COUNT as usize)) < 1.7);
         for shift in 0..=51 {
-            // In a row; with published hashes in a row; and differing only where the hash's first step leaves them alone.
+            // In a row; with published hashes in a row; and differing only where the hash's first step leaves them
+            // alone.
             let patterns: [fn(u64) -> u64; 3] = [|bits| bits, unmix, |bits| bits ^ (bits >> 30) ^ (bits >> 60)];
             for pattern in patterns {
                 let probes = probes((0..COUNT).map(|number| pattern(number << shift)));

@@ -12,11 +12,11 @@ const PART_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// An owned vertex's link with a neighbour is now this.
+    /// An owned vertex's edge pair with a neighbour is now this.
     EdgePair(VertexRef, VertexRef, EdgePair),
     /// An owned vertex is now flagged, or not.
     Flag(VertexRef, bool),
-    /// A vertex is now here. If that is another worker, its ties have gone with it.
+    /// A vertex is now here. If that is another worker, its edges have gone with it.
     Place(VertexRef),
 }
 
@@ -29,7 +29,7 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Starts afresh. Returns the record since the last call, in parts, if it is complete.
+    /// Starts a new record. Returns the record since the last call, in parts, if it is complete.
     pub fn restart(&mut self, bytes_max: usize) -> Option<Vec<Vec<u8>>> {
         self.bytes_max = bytes_max;
         self.parts.replace(Parts::new(PART_BYTES)).map(Parts::finish)
@@ -76,19 +76,19 @@ impl Graph {
         self.index.prefetch(vertices, |slot| {
             self.prefetch_place(slot);
             if self.owns(slot) {
-                self.ties.lists().prefetch_page(slot);
+                self.adjacency.lists().prefetch_page(slot);
                 owned.push(slot);
             }
         });
         self.index.prefetch(neighbours, |slot| self.prefetch_place(slot));
-        owned.into_iter().for_each(|slot| self.ties.lists().prefetch_for_change(slot));
+        owned.into_iter().for_each(|slot| self.adjacency.lists().prefetch_for_change(slot));
     }
 
     fn redo(&mut self, entry: Entry) {
         let slot = match entry {
             Entry::EdgePair(vertex, other, edges) => {
                 let (slot, other) = (self.admit(vertex), self.admit(other));
-                self.set_link(slot, other, edges);
+                self.set_edge_pair(slot, other, edges);
                 slot
             }
             Entry::Flag(vertex, is_flagged) => {

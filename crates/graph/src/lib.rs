@@ -1,11 +1,11 @@
-//! One worker's partition of the graph: the vertices that it owns, their ties, and mirrors of their remote neighbours.
+//! One worker's partition of the graph: the vertices that it owns, their edges, and mirrors of their remote neighbours.
 //!
 //! Owned vertices and mirrors share one space of dense *slots*, so a vertex that moves keeps its slot on the workers
-//! that knew it, and nobody's ties are rewritten.
+//! that knew it, and no adjacency list is rewritten.
 //!
 //! - [`Graph`] is the data. It is copied on write, so a clone is a cheap pinned view.
-//! - [`Partition`] changes a graph, and keeps what follows from it up to date: who watches each mirror, the counts and
-//!   checksums, what changed in this superstep, and the journal for the next checkpoint.
+//! - [`Partition`] changes a graph, and keeps what follows from it up to date: each mirror's owned neighbours, the
+//!   counts and checksums, what changed in this superstep, and the journal for the next checkpoint.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -23,8 +23,8 @@ mod order;
 mod partition;
 mod parts;
 mod prefetch;
+mod schedule;
 mod slot_set;
-mod turns;
 
 pub use adjacency::NeighbourSlice;
 pub use column::share_pages;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Rank, Weights};
 
 use crate::Slot;
-use crate::clock::Made;
+use crate::clock::TimedWeight;
 
 /// Who owns a vertex, and whether it is treated as a hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ impl Place {
         Self((owner as u16) << 1 | u16::from(is_hub))
     }
 
-    /// The worker that holds the vertex and its ties.
+    /// The worker that holds the vertex and its edges.
     #[inline]
     pub fn owner(self) -> Rank {
         usize::from(self.0 >> 1)
@@ -37,7 +37,7 @@ impl Place {
 /// knows when its calls were made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgePair {
-    pub(crate) made: Made,
+    pub(crate) made: TimedWeight,
     pub(crate) received: u32,
 }
 

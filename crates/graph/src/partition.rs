@@ -12,13 +12,13 @@ use tidewater_model::{Edge, Rank, VertexId, Window};
 
 pub use self::changes::{Changes, WeightChange};
 pub use self::compaction::Compacted;
-use self::compaction::{Missed, PendingChanges};
+use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::EdgeExpiry;
-use crate::clock::Made;
+use crate::clock::TimedWeight;
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::lists::Lists;
-use crate::turns::Turns;
+use crate::schedule::ExpirySchedule;
 use crate::{Counts, EdgePair, Graph, Journal, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 /// A vertex as workers name it to each other.
@@ -33,10 +33,10 @@ pub struct VertexRef {
 #[derive(Debug)]
 pub struct Partition {
     graph: Graph,
-    /// For each mirror, the owned vertices that are tied to it.
+    /// For each mirror, the owned vertices that are adjacent to it.
     watchers: Lists<Slot>,
     /// Only with a window.
-    turns: Option<Turns>,
+    schedule: Option<ExpirySchedule>,
     counts: Counts,
     changes: Changes,
     /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::commit`].
@@ -68,8 +68,8 @@ impl Partition {
         for slot in graph.prefetching(&owned, |slot| graph.index.prefetch_id(slot)) {
             let id = graph.id(slot);
             counts.count_vertex(Sign::ADD, id, graph.rank);
-            graph.neighbours(slot).for_each(|(other, calls)| {
-                counts.count_calls(Sign::ADD, id, graph.id(other), calls, !graph.owns(other));
+            graph.neighbours(slot).for_each(|(other, weights)| {
+                counts.count_weights(Sign::ADD, id, graph.id(other), weights, !graph.owns(other));
             });
         }
         Self::with_counts(graph, counts)
@@ -78,13 +78,15 @@ impl Partition {
     fn with_counts(graph: Graph, counts: Counts) -> Self {
         let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
         neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
-        let turns =
-            graph.clock.window.map(|window| Turns::new(window, graph.owned().map(|slot| (slot, graph.id(slot)))));
+        let schedule = graph
+            .clock
+            .window
+            .map(|window| ExpirySchedule::new(window, graph.owned().map(|slot| (slot, graph.id(slot)))));
         let (changes, journal) = Default::default();
         Self {
             graph,
             watchers,
-            turns,
+            schedule,
             counts,
             changes,
             neglected,
@@ -106,7 +108,8 @@ impl Partition {
         &self.changes
     }
 
-    /// The highest rank that any update, move or parcel has named, by which a caller can tell that one made no sense.
+    /// The highest rank that any update, move or migrated vertex has named, by which a caller can tell that one made no
+    /// sense.
     pub fn highest_owner(&self) -> Rank {
         self.highest_owner
     }
@@ -116,13 +119,13 @@ impl Partition {
         &mut self.journal
     }
 
-    /// The owned vertices that are tied to a mirror.
+    /// The owned vertices that are adjacent to a mirror.
     #[inline]
     pub fn mirror_neighbours(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
         self.watchers.iter(mirror).copied()
     }
 
-    /// Calls `visit` with the position of each of some mirrors, and each of its watchers.
+    /// Calls `visit` with the position of each of some mirrors, and each of its owned neighbours.
     pub fn for_each_mirror_neighbour(&self, mirrors: &[Slot], mut visit: impl FnMut(usize, Slot)) {
         for (batch, first) in mirrors.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)) {
             batch.iter().for_each(|&mirror| self.watchers.prefetch_page(mirror));
@@ -133,7 +136,7 @@ impl Partition {
         }
     }
 
-    /// Prepares for changes to the ties of a batch of vertices.
+    /// Prepares for changes to the edges of a batch of vertices.
     pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
         self.index.prefetch(ids, |slot| {
@@ -154,19 +157,19 @@ impl Partition {
     #[inline]
     fn prefetch_page(&self, slot: Slot) {
         self.prefetch_place(slot);
-        if self.owns(slot) { self.ties.lists().prefetch_page(slot) } else { self.watchers.prefetch_page(slot) }
+        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.watchers.prefetch_page(slot) }
     }
 
     #[inline]
     fn prefetch_list(&self, slot: Slot) {
         if self.owns(slot) {
-            self.ties.lists().prefetch_for_change(slot)
+            self.adjacency.lists().prefetch_for_change(slot)
         } else {
             self.watchers.prefetch_for_change(slot)
         }
     }
 
-    /// Calls `visit` with every owned vertex that is tied to this one, whether this one is owned or mirrored.
+    /// Calls `visit` with every owned vertex that is adjacent to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
         self.mirror_neighbours(slot).for_each(&mut visit);
         self.neighbours(slot).map(|(other, _)| other).filter(|&other| self.owns(other)).for_each(visit);
@@ -195,7 +198,7 @@ impl Partition {
     /// Removes an edge with all its calls, at whichever of its ends are owned here.
     pub fn remove_edge(&mut self, src: VertexRef, dst: VertexRef) {
         let (src, dst) = (self.admit(src), self.admit(dst));
-        self.edit_edge(src, dst, |_| Made::default(), |_| 0);
+        self.edit_edge(src, dst, |_| TimedWeight::default(), |_| 0);
     }
 
     /// Flags or unflags a vertex, if it is owned here.
@@ -206,7 +209,7 @@ impl Partition {
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Flag(vertex, is_flagged));
-            self.note_for_copy(|_| Missed::Flag((vertex, slot), is_flagged));
+            self.note_for_copy(|_| MissedChange::Flag((vertex, slot), is_flagged));
         }
     }
 
@@ -215,10 +218,10 @@ impl Partition {
         self.highest_owner = self.highest_owner.max(place.owner());
         self.graph.places[slot as usize] = place;
         self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));
-        self.note_for_copy(|graph| Missed::Place(graph.vertex_ref(slot)));
+        self.note_for_copy(|graph| MissedChange::Place(graph.vertex_ref(slot)));
     }
 
-    /// Frees the vertices that no longer exist and the mirrors that nothing watches, and forgets the changes.
+    /// Frees the vertices that no longer exist and the mirrors that have no owned neighbour, and forgets the changes.
     /// Returns the touched vertices that remain.
     pub fn commit(&mut self) -> Vec<Slot> {
         let mut touched = self.changes.touched.take_sorted();
@@ -234,7 +237,7 @@ impl Partition {
         self.changes.reflagged = Vec::new();
         self.changes.weights = Vec::new();
         self.changes.is_everything = false;
-        self.note_for_copy(|_| Missed::Tidying);
+        self.note_for_copy(|_| MissedChange::Commit);
         touched
     }
 
@@ -274,23 +277,29 @@ impl Partition {
     fn count_vertex(&mut self, sign: Sign, slot: Slot) {
         let id = self.id(slot);
         self.counts.count_vertex(sign, id, self.graph.rank);
-        if let Some(turns) = &mut self.turns {
-            turns.set(slot, id, sign == Sign::ADD);
+        if let Some(schedule) = &mut self.schedule {
+            schedule.set(slot, id, sign == Sign::ADD);
         }
     }
 
     #[inline]
-    fn edit_edge(&mut self, src: Slot, dst: Slot, at_caller: impl Fn(Made) -> Made, at_callee: impl Fn(u32) -> u32) {
+    fn edit_edge(
+        &mut self,
+        src: Slot,
+        dst: Slot,
+        at_caller: impl Fn(TimedWeight) -> TimedWeight,
+        at_callee: impl Fn(u32) -> u32,
+    ) {
         if self.owns(src) {
-            self.edit_link(src, dst, |edges| EdgePair { made: at_caller(edges.made), ..edges });
+            self.edit_edge_pair(src, dst, |edges| EdgePair { made: at_caller(edges.made), ..edges });
         }
         if self.owns(dst) {
-            self.edit_link(dst, src, |edges| EdgePair { received: at_callee(edges.received), ..edges });
+            self.edit_edge_pair(dst, src, |edges| EdgePair { received: at_callee(edges.received), ..edges });
         }
     }
 
-    /// Returns the link as it was.
-    fn edit_link(&mut self, slot: Slot, other: Slot, edit: impl Fn(EdgePair) -> EdgePair) -> EdgePair {
+    /// Returns the edge pair as it was.
+    fn edit_edge_pair(&mut self, slot: Slot, other: Slot, edit: impl Fn(EdgePair) -> EdgePair) -> EdgePair {
         let before = self.edge_pair(slot, other);
         let after = edit(before);
         if after == before {
@@ -298,11 +307,11 @@ impl Partition {
         }
         let (vertex, neighbour, is_cut) = (self.vertex_ref(slot), self.vertex_ref(other), !self.owns(other));
         let change = WeightChange { slot, other, before: before.weights(), after: after.weights() };
-        self.graph.set_link(slot, other, after);
-        self.counts.count_calls(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
-        self.counts.count_calls(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
+        self.graph.set_edge_pair(slot, other, after);
+        self.counts.count_weights(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
+        self.counts.count_weights(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
-        self.note_for_copy(|_| Missed::EdgePair((vertex, slot), (neighbour, other), after));
+        self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
             self.watchers.set(other, slot, Some(slot));
         } else if is_cut && after.is_empty() {
@@ -317,7 +326,7 @@ impl Partition {
     }
 }
 
-/// Turns the cut ties round, by a counting sort.
+/// Turns the cut neighbours round, by a counting sort.
 fn find_watchers(graph: &Graph) -> Lists<Slot> {
     let slot_count = graph.index.slot_count();
     let mut bounds = vec![0_u32; slot_count as usize + 1];
@@ -339,7 +348,7 @@ fn find_watchers(graph: &Graph) -> Lists<Slot> {
 
 fn for_each_cut_tie(graph: &Graph, mut visit: impl FnMut(Slot, usize)) {
     for slot in graph.owned() {
-        let ties = graph.neighbour_slice(slot);
-        ties.iter().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
+        let neighbours = graph.neighbour_slice(slot);
+        neighbours.iter().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
     }
 }

@@ -1,8 +1,8 @@
 //! Asking for memory before it is needed.
 //!
 //! A superstep's reads are scattered over a partition far larger than any cache, and each leads to the next: an id to a
-//! slot, to a page, to ties, to the neighbours' values. Taken one vertex at a time, nearly all of it is waiting. Taken
-//! one link of that chain at a time for a batch of vertices, the waits overlap.
+//! slot, to a page, to an adjacency list, to the neighbours' values. Taken one vertex at a time, nearly all of it is
+//! waiting. Taken one stage of that chain at a time for a batch of vertices, the waits overlap.
 
 /// Enough to keep a core's memory requests in flight,
 /// and few enough that what they fetch is still there when it is used.

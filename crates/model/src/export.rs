@@ -1,8 +1,8 @@
 //! The update log as one stream of bytes, which is how a gateway exports it and how a backup keeps it.
 //!
-//! The stream is a row of *frames*, each a length (four bytes, the lowest first) and that many bytes. A record is one
-//! frame. A bulk record is followed by another, with the chunk that it names. Both carry their own checksums.
-//! A position that was skipped or cannot be read has a [`Record::Omitted`] instead.
+//! The stream is a sequence of *frames*, each a length (four bytes, the lowest first) and that many bytes. A record is
+//! one frame. A bulk record is followed by another, with the chunk that it names. Both carry their own checksums. A
+//! position that was skipped or cannot be read has a [`Record::Omitted`] instead.
 
 use bytes::{Buf, Bytes, BytesMut};
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-/// SplitMix64. It is a bijection, so different inputs never draw.
+/// SplitMix64. It is a bijection, so different inputs never collide.
 ///
 /// ```
 /// assert_eq!(tidewater_model::hash::mix(0), 0xE220_A839_7B1D_CDAF);

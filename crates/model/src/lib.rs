@@ -1,4 +1,4 @@
-//! The words that every other crate shares: ids, updates, the records of the log, and how they become bytes.
+//! The types that every other crate shares: ids, updates, the records of the log, and how they become bytes.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -140,7 +140,7 @@ pub struct Weights {
 }
 
 impl Weights {
-    /// The same calls, as the neighbour sees them.
+    /// The same weights, as the neighbour sees them.
     #[inline]
     pub fn reversed(self) -> Self {
         Self { made: self.received, received: self.made }

@@ -3,7 +3,7 @@
 use crate::hash::mix;
 use crate::{Time, VertexId};
 
-/// A call counts for at least the window's length, and then until its caller's next *turn*. A caller has one turn in
+/// A call counts for at least the window's length, and then until its caller's next *tick*. A caller has one tick in
 /// each *step*, a seventh of the window, at a second that its number decides. So the calls of one edge end at no more
 /// than eight different times, and no moment ends a seventh of all calls.
 ///
@@ -21,50 +21,50 @@ pub struct Window {
 }
 
 impl Window {
-    /// The most turns at which the calls of one edge can be waiting to end.
-    pub const TURNS: usize = 8;
+    /// The most ticks at which the calls of one edge can be waiting to end.
+    pub const TICKS: usize = 8;
 
     /// A window of so many seconds.
     pub fn new(length: Time) -> Self {
         assert!(length > 0, "a window lasts at least a second");
-        Self { length, step: length.div_ceil(Self::TURNS as Time - 1) }
+        Self { length, step: length.div_ceil(Self::TICKS as Time - 1) }
     }
 
-    /// The seconds from one of a caller's turns to its next.
+    /// The seconds from one of a caller's ticks to its next.
     pub fn step(self) -> Time {
         self.step
     }
 
-    /// The second of each step at which a caller has its turn.
+    /// The second of each step at which a caller has its tick.
     #[inline]
     pub fn phase(self, caller: VertexId) -> Time {
         (mix(caller) % u64::from(self.step)) as Time
     }
 
-    /// The number of a caller's first turn after `time`. Its turns are numbered from the beginning of time.
+    /// The number of a caller's first tick after `time`. Its ticks are numbered from the beginning of time.
     #[inline]
-    pub fn next_turn(self, caller: VertexId, time: u64) -> u64 {
+    pub fn next_tick(self, caller: VertexId, time: u64) -> u64 {
         (time + u64::from(self.step - self.phase(caller))) / u64::from(self.step)
     }
 
-    /// The number of the turn at which a call ends.
+    /// The number of the tick at which a call ends.
     #[inline]
-    pub fn last_turn(self, caller: VertexId, time: Time) -> u64 {
-        self.next_turn(caller, u64::from(time) + u64::from(self.length) - 1)
+    pub fn last_tick(self, caller: VertexId, time: Time) -> u64 {
+        self.next_tick(caller, u64::from(time) + u64::from(self.length) - 1)
     }
 
     /// The stream time at which a call stops counting. It may lie beyond the last [`Time`].
     pub fn end(self, caller: VertexId, time: Time) -> u64 {
-        self.time_of(caller, self.last_turn(caller, time))
+        self.time_of(caller, self.last_tick(caller, time))
     }
 
-    /// The earliest time of a call that ends at this turn.
-    pub fn earliest_call(self, caller: VertexId, turn: u64) -> Time {
-        (self.time_of(caller, turn) + 1).saturating_sub(u64::from(self.length) + u64::from(self.step)) as Time
+    /// The earliest time of a call that ends at this tick.
+    pub fn earliest_call(self, caller: VertexId, tick: u64) -> Time {
+        (self.time_of(caller, tick) + 1).saturating_sub(u64::from(self.length) + u64::from(self.step)) as Time
     }
 
-    fn time_of(self, caller: VertexId, turn: u64) -> u64 {
-        turn * u64::from(self.step) + u64::from(self.phase(caller))
+    fn time_of(self, caller: VertexId, tick: u64) -> u64 {
+        tick * u64::from(self.step) + u64::from(self.phase(caller))
     }
 }
 
@@ -73,17 +73,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_call_ends_at_its_callers_first_turn_that_is_a_window_later() {
+    fn a_call_ends_at_its_callers_first_tick_that_is_a_window_later() {
         for (length, caller) in (1..40).flat_map(|length| (0..20).map(move |caller| (length, caller))) {
             let (window, step) = (Window::new(length), u64::from(length).div_ceil(7));
             for time in (0..50).chain(Time::MAX - 50..=Time::MAX) {
                 let end = (u64::from(time) + u64::from(length)..).find(|end| end % step == mix(caller) % step);
                 assert_eq!(Some(window.end(caller, time)), end);
 
-                let turn = window.last_turn(caller, time);
-                assert!(turn - window.next_turn(caller, time.into()) < Window::TURNS as u64);
-                let earliest = window.earliest_call(caller, turn);
-                assert!(u64::from(time - earliest) < step && window.last_turn(caller, earliest) == turn);
+                let tick = window.last_tick(caller, time);
+                assert!(tick - window.next_tick(caller, time.into()) < Window::TICKS as u64);
+                let earliest = window.earliest_call(caller, tick);
+                assert!(u64::from(time - earliest) < step && window.last_tick(caller, earliest) == tick);
             }
         }
     }

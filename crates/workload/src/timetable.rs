@@ -11,7 +11,7 @@ use crate::people::{Day, FIRST_DAY, WEEK};
 use crate::rng::{Purpose, Rng};
 
 /// The days before the stream whose calls may still count.
-pub(crate) const BASE_DAYS: std::ops::Range<Day> = FIRST_DAY..FIRST_DAY + Window::TURNS as Day;
+pub(crate) const BASE_DAYS: std::ops::Range<Day> = FIRST_DAY..FIRST_DAY + Window::TICKS as Day;
 /// When those begin: in 2001, so that a small graph can go through decades before its times reach the present.
 const BEGINNING: Time = 1_000_000_000;
 /// An edge outlasts its contact by up to a window. With fewer calls than its weight, the graph is no larger for that.

@@ -156,10 +156,10 @@ pub const BUGS: &[Bug] = &[
         replace: "if clock.counts(calls) || clock.now > 0 {",
     },
     Bug {
-        name: "When stream time jumps, only a caller's first turn ends calls",
+        name: "When stream time jumps, only a caller's first tick ends calls",
         file: "crates/graph/src/clock.rs",
-        find: "turns.take(Window::TURNS)",
-        replace: "turns.take(1)",
+        find: "ticks.take(Window::TICKS)",
+        replace: "ticks.take(1)",
     },
     Bug {
         name: "A gateway believes the clock that is furthest ahead",

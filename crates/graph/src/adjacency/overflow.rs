@@ -1,9 +1,9 @@
-//! The true values of a field that packing has clipped, for the few ties that need them.
+//! The true values of a field that packing has clipped, for the few edge pairs that need them.
 
 use crate::Slot;
 use crate::lists::{Item, Lists};
 
-/// It reaches only as far as the last slot that has had such a tie.
+/// It reaches only as far as the last slot that has had such a value.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Overflow<T>(Lists<Entry<T>>);
 
@@ -25,7 +25,7 @@ impl<T: Copy> Overflow<T> {
         self.0.get(slot, other).expect("what is clipped is kept whole too").value
     }
 
-    /// Keeps or forgets one tie's value. `had` says whether there was one.
+    /// Keeps or forgets one neighbour's value. `had` says whether there was one.
     #[inline]
     pub(super) fn set(&mut self, slot: Slot, other: Slot, had: bool, value: Option<T>) {
         if had || value.is_some() {
@@ -34,7 +34,7 @@ impl<T: Copy> Overflow<T> {
         }
     }
 
-    /// The same for all of a slot's ties.
+    /// The same for all of a slot's neighbours.
     pub(super) fn replace(&mut self, slot: Slot, had: bool, values: impl Iterator<Item = (Slot, T)>) {
         let entries = Vec::from_iter(values.map(|(other, value)| Entry { other, value }));
         if had || !entries.is_empty() {

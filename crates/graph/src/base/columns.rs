@@ -1,6 +1,6 @@
 //! A long run of numbers, compressed in parts.
 //!
-//! A compressor makes little of records whose fields take turns. So within a part each kind of number has a column, and
+//! A compressor makes little of records whose fields alternate. So within a part each kind of number has a column, and
 //! each of a column's four bytes is compressed by itself. Numbers must be taken in the order in which they were put.
 
 use std::collections::VecDeque;
@@ -25,7 +25,7 @@ pub(super) enum Column {
     Degrees,
     Steps,
     Weights,
-    Turns,
+    Ticks,
     Counts,
     Minutes,
     Other,

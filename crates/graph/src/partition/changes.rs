@@ -4,7 +4,7 @@ use tidewater_model::Weights;
 
 use crate::{Slot, SlotSet};
 
-/// One change to the calls between an owned vertex and a neighbour.
+/// One change to the weights between an owned vertex and a neighbour.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub struct WeightChange {
@@ -17,13 +17,13 @@ pub struct WeightChange {
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Those that were created, or whose ties or flag changed. Some may no longer [exist](crate::Graph::exists).
+    /// Those that were created, or whose edges or flag changed. Some may no longer [exist](crate::Graph::exists).
     pub touched: SlotSet,
     /// Those that were created.
     pub created: SlotSet,
     /// Those whose flag changed.
     pub reflagged: Vec<Slot>,
-    /// Every change of calls, in order, unless everything counts as created.
+    /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
     pub(super) is_everything: bool,
 }

@@ -15,18 +15,18 @@ type Known = (VertexRef, Slot);
 
 /// One change to the original.
 #[derive(Debug)]
-pub(super) enum Missed {
+pub(super) enum MissedChange {
     EdgePair(Known, Known, EdgePair),
     Flag(Known, bool),
     Place(VertexRef),
-    Tidying,
+    Commit,
 }
 
 /// What the copy has yet to go through.
 #[derive(Debug, Default)]
 pub(super) struct PendingChanges {
-    missed: VecDeque<Missed>,
-    /// How many of them were there at the last instalment.
+    missed: VecDeque<MissedChange>,
+    /// How many of them were there at the last call.
     seen: Option<usize>,
 }
 
@@ -39,15 +39,15 @@ pub struct Compacted {
 }
 
 impl Partition {
-    /// Compacts a tidy partition on the spot, which takes less memory. Returns, for each new slot, the old one.
+    /// Compacts a committed partition on the spot, which takes less memory. Returns, for each new slot, the old one.
     pub fn compact(&mut self) -> Vec<Slot> {
-        (self.watchers, self.turns) = (Lists::default(), None);
+        (self.watchers, self.schedule) = (Lists::default(), None);
         let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
-        self.succeed_by(Self::with_counts(graph, self.counts));
+        self.replace_with(Self::with_counts(graph, self.counts));
         old_slots
     }
 
-    /// Returns the work of making a compacted copy of this tidy partition.
+    /// Returns the work of making a compacted copy of this committed partition.
     /// No vertex may move until that has been adopted.
     pub fn begin_compaction(&mut self) -> impl FnOnce() -> Compacted + Send + use<> {
         self.arrears = Some(PendingChanges::default());
@@ -65,7 +65,7 @@ impl Partition {
         let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
         while left > 0 {
             let count = left.min(PREFETCH_BATCH);
-            compacted.copy.prefetch_for_change(missed.range(..count).flat_map(Missed::ends).map(|end| end.id));
+            compacted.copy.prefetch_for_change(missed.range(..count).flat_map(MissedChange::ends).map(|end| end.id));
             missed.drain(..count).for_each(|change| compacted.follow(change));
             left -= count;
         }
@@ -73,30 +73,30 @@ impl Partition {
         missed.is_empty()
     }
 
-    /// Makes this tidy partition its compacted copy. Returns what it was, and for each new slot the old one; for a
+    /// Makes this committed partition its compacted copy. Returns what it was, and for each new slot the old one; for a
     /// free slot that is any. `None` if the copy's checksums differ.
     pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
         self.update_copy(&mut compacted, usize::MAX);
         let Compacted { mut copy, old_slots } = compacted;
         copy.graph.clock = self.clock;
-        let holdings = |partition: &Self| (partition.counts, partition.index.used_count());
-        (holdings(&copy) == holdings(self)).then(|| (self.succeed_by(copy), old_slots))
+        let contents = |partition: &Self| (partition.counts, partition.index.used_count());
+        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), old_slots))
     }
 
-    fn succeed_by(&mut self, mut heir: Self) -> Self {
-        (heir.journal, heir.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
-        std::mem::replace(self, heir)
+    fn replace_with(&mut self, mut successor: Self) -> Self {
+        (successor.journal, successor.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
+        std::mem::replace(self, successor)
     }
 
     #[inline]
-    pub(super) fn note_for_copy(&mut self, change: impl FnOnce(&Graph) -> Missed) {
+    pub(super) fn note_for_copy(&mut self, change: impl FnOnce(&Graph) -> MissedChange) {
         if let Some(arrears) = &mut self.arrears {
             arrears.missed.push_back(change(&self.graph));
         }
     }
 }
 
-impl Missed {
+impl MissedChange {
     fn ends(&self) -> impl Iterator<Item = VertexRef> + Clone {
         match *self {
             Self::EdgePair((vertex, _), (neighbour, _), _) => Some([vertex, neighbour]),
@@ -108,20 +108,20 @@ impl Missed {
 }
 
 impl Compacted {
-    fn follow(&mut self, change: Missed) {
+    fn follow(&mut self, change: MissedChange) {
         match change {
-            Missed::EdgePair(vertex, neighbour, edges) => {
+            MissedChange::EdgePair(vertex, neighbour, edges) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
-                self.copy.edit_link(slot, other, |_| edges);
+                self.copy.edit_edge_pair(slot, other, |_| edges);
             }
-            Missed::Flag(vertex, is_flagged) => {
+            MissedChange::Flag(vertex, is_flagged) => {
                 self.admit(vertex);
                 self.copy.set_flag(vertex.0, is_flagged);
             }
-            Missed::Place(VertexRef { id, place }) => {
+            MissedChange::Place(VertexRef { id, place }) => {
                 self.copy.index.slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
             }
-            Missed::Tidying => drop(self.copy.commit()),
+            MissedChange::Commit => drop(self.copy.commit()),
         }
     }
 
@@ -145,11 +145,11 @@ mod tests {
 
     /// Ids that are multiples of three are mirrors.
     fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
-        let end = |id: VertexId| {
+        let vertex = |id: VertexId| {
             let unknown = VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
             partition.index.slot(id).map_or(unknown, |slot| partition.vertex_ref(slot))
         };
-        let (src, dst) = (end(src), end(dst));
+        let (src, dst) = (vertex(src), vertex(dst));
         match (kind, partition.index.slot(src.id)) {
             (0, _) => {
                 let calls = Edge { src: src.id, dst: dst.id, weight: 1, time: partition.clock.now };
@@ -165,12 +165,21 @@ mod tests {
 
     /// All that is known of the vertex in a slot, in terms of ids.
     fn describe(partition: &Partition, slot: Slot) -> impl PartialEq + std::fmt::Debug + use<> {
-        let describe_tie = |tie: Neighbour| (partition.id(tie.other), (tie.edges, partition.edge(slot, tie)));
-        let ties: BTreeMap<_, _> = partition.edge_pairs(slot).map(describe_tie).collect();
-        let has_turns = partition.turns.iter().flat_map(|turns| turns.due(0..100)).any(|due| due == slot);
+        let describe_neighbour =
+            |neighbour: Neighbour| (partition.id(neighbour.other), (neighbour.edges, partition.edge(slot, neighbour)));
+        let neighbours: BTreeMap<_, _> = partition.edge_pairs(slot).map(describe_neighbour).collect();
+        let is_scheduled =
+            partition.schedule.iter().flat_map(|schedule| schedule.ticking(0..100)).any(|ticking| ticking == slot);
         let mut watchers: Vec<_> = partition.mirror_neighbours(slot).map(|watcher| partition.id(watcher)).collect();
         watchers.sort_unstable();
-        (partition.vertex_ref(slot), partition.owns(slot), partition.is_flagged(slot), has_turns, ties, watchers)
+        (
+            partition.vertex_ref(slot),
+            partition.owns(slot),
+            partition.is_flagged(slot),
+            is_scheduled,
+            neighbours,
+            watchers,
+        )
     }
 
     proptest! {

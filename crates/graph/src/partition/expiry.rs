@@ -18,40 +18,40 @@ pub struct EdgeExpiry {
 }
 
 impl Partition {
-    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose turns come.
+    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
     /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
     pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
         self.graph.clock.now = times.end;
-        let mut callers = Vec::from_iter(self.turns.iter().flat_map(|turns| turns.due(times.clone())));
+        let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
         callers.sort_unstable();
         for callers in callers.chunks(8 * PREFETCH_BATCH) {
-            for batch in self.after_turns(callers, times.clone()).chunks(PREFETCH_BATCH) {
-                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, tie)| [caller, tie.other]));
-                batch.iter().for_each(|&(caller, tie)| self.end_calls(caller, tie, &mut tell));
+            for batch in self.after_ticks(callers, times.clone()).chunks(PREFETCH_BATCH) {
+                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
+                batch.iter().for_each(|&(caller, neighbour)| self.end_calls(caller, neighbour, &mut tell));
             }
         }
     }
 
-    /// Takes another worker's word for an edge to a vertex here. Returns whether there is such an edge.
+    /// Applies another worker's expiry of an edge to a vertex here. Returns whether there is such an edge.
     #[must_use]
     pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
         let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
         let is_known = self.edge_pair(callee, caller).received > weight;
         if is_known {
-            self.edit_link(callee, caller, |edges| EdgePair { received: weight, ..edges });
+            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
         }
         is_known
     }
 
-    /// The ties of these callers on which calls end, as they will be.
-    fn after_turns(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
+    /// The edge pairs of these callers in which calls end, as they will be.
+    fn after_ticks(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
         let (mut changed, Some(window)) = (Vec::new(), self.clock.window) else { return Vec::new() };
         callers.iter().for_each(|&caller| self.index.prefetch_id(caller));
         // A hub that only receives calls is not scanned.
         for caller in self.prefetching(callers, |_| {}).filter(|&caller| self.out_degree(caller) > 0) {
-            let [first, next] = [times.start, times.end].map(|time| window.next_turn(self.id(caller), time.into()));
+            let [first, next] = [times.start, times.end].map(|time| window.next_tick(self.id(caller), time.into()));
             self.edge_pairs(caller).for_each(|Neighbour { other, edges }| {
-                let made = edges.made.after_turns(first..next);
+                let made = edges.made.after_ticks(first..next);
                 if made != edges.made {
                     changed.push((caller, Neighbour { other, edges: EdgePair { made, ..edges } }));
                 }
@@ -67,10 +67,10 @@ impl Partition {
         tell: &mut impl FnMut(Rank, EdgeExpiry),
     ) {
         let (made, weight) = (edges.made, edges.made.weight());
-        // The tie's other edge may have changed since it was read.
-        let before = self.edit_link(caller, callee, |edges| EdgePair { made, ..edges });
+        // The pair's other edge may have changed since it was read.
+        let before = self.edit_edge_pair(caller, callee, |edges| EdgePair { made, ..edges });
         if self.owns(callee) {
-            self.edit_link(callee, caller, |edges| EdgePair { received: weight, ..edges });
+            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
         } else if weight < before.made.weight() {
             tell(self.place(callee).owner(), EdgeExpiry { src: self.id(caller), dst: self.id(callee), weight });
         }
@@ -87,14 +87,14 @@ mod tests {
     use super::*;
     use crate::{Graph, Place, VertexRef};
 
-    fn end(id: VertexId) -> VertexRef {
+    fn vertex(id: VertexId) -> VertexRef {
         VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
     }
 
     fn advance(partitions: &mut [Partition; 2], times: Range<Time>) {
         let mut told = Vec::new();
-        partitions.iter_mut().for_each(|it| it.advance(times.clone(), |rank, remainder| told.push((rank, remainder))));
-        told.into_iter().for_each(|(rank, remainder)| assert!(partitions[rank].apply_expiry(remainder)));
+        partitions.iter_mut().for_each(|it| it.advance(times.clone(), |rank, expiry| told.push((rank, expiry))));
+        told.into_iter().for_each(|(rank, expiry)| assert!(partitions[rank].apply_expiry(expiry)));
     }
 
     /// The graph of the calls that count, each with the earliest time that has the same end.
@@ -103,7 +103,7 @@ mod tests {
         for &call in calls.iter().filter(|call| window.end(call.src, call.time) > now.into()) {
             let edge = edges.entry((call.src, call.dst)).or_insert(Edge { weight: 0, time: 0, ..call });
             edge.weight = edge.weight.saturating_add(call.weight);
-            edge.time = edge.time.max(window.earliest_call(call.src, window.last_turn(call.src, call.time)));
+            edge.time = edge.time.max(window.earliest_call(call.src, window.last_tick(call.src, call.time)));
         }
         edges.into_values().collect()
     }
@@ -133,8 +133,8 @@ mod tests {
                 let call = Edge { src, dst, weight, time: now.saturating_sub(lateness) };
                 for partition in &mut partitions {
                     match weight {
-                        0 => partition.remove_edge(end(src), end(dst)),
-                        _ => partition.add_calls(call, end(src).place, end(dst).place),
+                        0 => partition.remove_edge(vertex(src), vertex(dst)),
+                        _ => partition.add_calls(call, vertex(src).place, vertex(dst).place),
                     }
                     partition.commit();
                 }
@@ -142,7 +142,7 @@ mod tests {
                 calls.retain(|call| weight > 0 || (call.src, call.dst) != (src, dst));
 
                 let edges_of = |it: &Partition| -> Vec<Edge> {
-                    it.owned().flat_map(|slot| it.edge_pairs(slot).filter_map(move |tie| it.edge(slot, tie))).collect()
+                    it.owned().flat_map(|slot| it.edge_pairs(slot).filter_map(move |neighbour| it.edge(slot, neighbour))).collect()
                 };
                 let mut edges = Vec::from_iter(partitions.iter().flat_map(edges_of));
                 edges.sort_unstable();

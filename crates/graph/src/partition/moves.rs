@@ -8,7 +8,7 @@ use crate::{MigratedVertex, Neighbour, PREFETCH_BATCH, Slot};
 impl Partition {
     /// Prepares for [`Graph::pack_vertex`](crate::Graph::pack_vertex) and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.ties.lists().prefetch_for_change(slot));
+        slots.iter().for_each(|&slot| self.adjacency.lists().prefetch_for_change(slot));
         let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
         neighbours().for_each(|other| {
             self.prefetch_place(other);
@@ -21,9 +21,10 @@ impl Partition {
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
     pub fn depart(&mut self, slot: Slot) {
         assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
-        let ties: Vec<Neighbour> = self.edge_pairs(slot).collect();
-        self.count_moving_vertex(Sign::REMOVE, slot, &ties);
-        let (local, remote): (Vec<Slot>, Vec<Slot>) = ties.iter().map(|tie| tie.other).partition(|&to| self.owns(to));
+        let neighbours: Vec<Neighbour> = self.edge_pairs(slot).collect();
+        self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
+        let (local, remote): (Vec<Slot>, Vec<Slot>) =
+            neighbours.iter().map(|neighbour| neighbour.other).partition(|&to| self.owns(to));
         self.watchers.replace(slot, &local);
         for mirror in remote {
             self.watchers.set(mirror, slot, None);
@@ -34,11 +35,12 @@ impl Partition {
     }
 
     /// Prepares for [`Partition::arrive`].
-    pub fn prefetch_for_arrival(&self, parcels: &[MigratedVertex]) {
-        let ends =
-            parcels.iter().flat_map(|parcel| parcel.neighbours.iter().map(|(end, _)| end).chain([&parcel.vertex]));
+    pub fn prefetch_for_arrival(&self, vertices: &[MigratedVertex]) {
+        let named = vertices
+            .iter()
+            .flat_map(|migrated| migrated.neighbours.iter().map(|(other, _)| other).chain([&migrated.vertex]));
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index.prefetch(ends.map(|end| end.id), |slot| {
+        self.index.prefetch(named.map(|vertex| vertex.id), |slot| {
             self.prefetch_place(slot);
             self.watchers.prefetch_page(slot);
             slots.push(slot);
@@ -48,40 +50,40 @@ impl Partition {
 
     /// Takes in a vertex from another worker.
     /// Returns its slot, or `None` if it is here already or is not meant for here.
-    pub fn arrive(&mut self, parcel: &MigratedVertex) -> Option<Slot> {
-        let slot = self.admit_as_mirror(parcel.vertex);
-        if self.owns(slot) || parcel.vertex.place.owner() != self.rank {
+    pub fn arrive(&mut self, migrated: &MigratedVertex) -> Option<Slot> {
+        let slot = self.admit_as_mirror(migrated.vertex);
+        if self.owns(slot) || migrated.vertex.place.owner() != self.rank {
             return None;
         }
-        let mut ties = Vec::with_capacity(parcel.neighbours.len());
-        for &(neighbour, edges) in &parcel.neighbours {
+        let mut neighbours = Vec::with_capacity(migrated.neighbours.len());
+        for &(neighbour, edges) in &migrated.neighbours {
             let other = self.admit_as_mirror(neighbour);
             if !self.owns(other) {
                 self.watchers.set(other, slot, Some(slot));
             }
-            self.journal.record(|| Entry::EdgePair(parcel.vertex, neighbour, edges));
-            ties.push(Neighbour { other, edges });
+            self.journal.record(|| Entry::EdgePair(migrated.vertex, neighbour, edges));
+            neighbours.push(Neighbour { other, edges });
         }
-        if parcel.is_flagged {
+        if migrated.is_flagged {
             self.graph.flagged.insert(slot as usize);
-            self.journal.record(|| Entry::Flag(parcel.vertex, true));
+            self.journal.record(|| Entry::Flag(migrated.vertex, true));
         }
-        self.count_moving_vertex(Sign::ADD, slot, &ties);
+        self.count_moving_vertex(Sign::ADD, slot, &neighbours);
         self.watchers.replace(slot, &[]);
-        self.graph.ties.replace(slot, &ties);
+        self.graph.adjacency.replace(slot, &neighbours);
         self.graph.owned.insert(slot as usize);
         self.arrived_load += self.load(slot);
         Some(slot)
     }
 
-    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, ties: &[Neighbour]) {
+    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
         let id = self.id(slot);
         self.count_vertex(sign, slot);
-        for tie in ties {
-            let (is_local, calls) = (self.owns(tie.other), tie.edges.weights());
-            self.counts.count_calls(sign, id, self.graph.id(tie.other), calls, !is_local);
+        for neighbour in neighbours {
+            let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
+            self.counts.count_weights(sign, id, self.graph.id(neighbour.other), weights, !is_local);
             // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
-            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && calls.received > 0).wrapping_neg());
+            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && weights.received > 0).wrapping_neg());
         }
     }
 }

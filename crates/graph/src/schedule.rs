@@ -1,4 +1,5 @@
-//! The owned vertices by the second of each step at which they have their turn: the whole index for expiry.
+//! A timing wheel of the owned vertices, by the second of each step at which they have their tick. Expiry needs no
+//! other index.
 
 use std::ops::Range;
 
@@ -11,13 +12,13 @@ use crate::lists::Lists;
 const LISTS_MAX: Time = 1 << 17;
 
 #[derive(Debug)]
-pub(crate) struct Turns {
+pub(crate) struct ExpirySchedule {
     window: Window,
     seconds_per_list: Time,
     lists: Lists<Slot>,
 }
 
-impl Turns {
+impl ExpirySchedule {
     pub(crate) fn new(window: Window, vertices: impl Iterator<Item = (Slot, VertexId)>) -> Self {
         let seconds_per_list = window.step().div_ceil(LISTS_MAX);
         let mut sorted = Vec::from_iter(vertices.map(|(slot, id)| (window.phase(id) / seconds_per_list, slot)));
@@ -33,9 +34,9 @@ impl Turns {
         self.lists.set(self.window.phase(id) / self.seconds_per_list, slot, is_owned.then_some(slot));
     }
 
-    /// Each vertex that has a turn as stream time goes from the start of `times` to its end, once however many it has.
+    /// Each vertex that has a tick as stream time goes from the start of `times` to its end, once however many it has.
     /// Where seconds share a list, the others in that list come too.
-    pub(crate) fn due(&self, times: Range<Time>) -> impl Iterator<Item = Slot> {
+    pub(crate) fn ticking(&self, times: Range<Time>) -> impl Iterator<Item = Slot> {
         let (step, list_count) = (self.window.step(), self.window.step().div_ceil(self.seconds_per_list));
         // Lists are counted on from one step into the next.
         let list = |time: u64| {
@@ -59,23 +60,23 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(100))]
         #[test]
-        fn the_work_is_in_proportion_to_the_callers_whose_turns_came(
+        fn the_work_is_in_proportion_to_the_callers_whose_ticks_came(
             length in prop_oneof![1..100_u32, Just(7 * 86_400), any::<u32>().prop_map(|length| length.max(1))],
             start: Time,
             steps in prop_oneof![Just(0.0), 0.0..0.001, 0.0..1.2, 0.0..1e6],
         ) {
             let window = Window::new(length);
             let end = start.saturating_add((steps * f64::from(window.step())) as Time);
-            let mut turns = Turns::new(window, (100..VERTICES + 100).map(|slot| (slot, slot.into())));
-            (0..100).for_each(|slot| turns.set(slot, slot.into(), true));
-            (VERTICES..VERTICES + 100).for_each(|slot| turns.set(slot, slot.into(), false));
+            let mut schedule = ExpirySchedule::new(window, (100..VERTICES + 100).map(|slot| (slot, slot.into())));
+            (0..100).for_each(|slot| schedule.set(slot, slot.into(), true));
+            (VERTICES..VERTICES + 100).for_each(|slot| schedule.set(slot, slot.into(), false));
 
-            let has_turn = |&slot: &Slot| {
-                window.next_turn(slot.into(), start.into()) < window.next_turn(slot.into(), end.into())
+            let has_tick = |&slot: &Slot| {
+                window.next_tick(slot.into(), start.into()) < window.next_tick(slot.into(), end.into())
             };
-            let (mut due, needless): (Vec<_>, Vec<_>) = turns.due(start..end).partition(has_turn);
-            due.sort_unstable();
-            prop_assert_eq!(due, Vec::from_iter((0..VERTICES).filter(has_turn)));
+            let (mut ticking, needless): (Vec<_>, Vec<_>) = schedule.ticking(start..end).partition(has_tick);
+            ticking.sort_unstable();
+            prop_assert_eq!(ticking, Vec::from_iter((0..VERTICES).filter(has_tick)));
             let needless_max = if window.step() <= LISTS_MAX { 0 } else { 8 };
             prop_assert!(needless.len() <= needless_max);
         }
