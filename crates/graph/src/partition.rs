@@ -17,9 +17,9 @@ pub use self::expiry::EdgeExpiry;
 use crate::clock::TimedWeight;
 use crate::counts::Sign;
 use crate::journal::Entry;
-use crate::lists::Lists;
+use crate::mirrors::MirrorIndex;
 use crate::schedule::ExpirySchedule;
-use crate::{Counts, EdgePair, Graph, Journal, PREFETCH_BATCH, Place, Slot, SlotSet};
+use crate::{Counts, EdgePair, Graph, Journal, PREFETCH_BATCH, Place, Slot};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +33,11 @@ pub struct VertexRef {
 #[derive(Debug)]
 pub struct Partition {
     graph: Graph,
-    /// For each mirror, the owned vertices that are adjacent to it.
-    watchers: Lists<Slot>,
+    mirrors: MirrorIndex,
     /// Only with a window.
     schedule: Option<ExpirySchedule>,
     counts: Counts,
     changes: Changes,
-    /// Mirrors that may have lost their last watcher. They keep their slots until [`Partition::commit`].
-    neglected: SlotSet,
     journal: Journal,
     /// The load at the last compaction, and that of the vertices that have arrived since.
     ordered_load: u64,
@@ -76,8 +73,7 @@ impl Partition {
     }
 
     fn with_counts(graph: Graph, counts: Counts) -> Self {
-        let (watchers, mut neglected) = (find_watchers(&graph), SlotSet::default());
-        neglected.extend(graph.index.slots_from(0).filter(|&slot| !graph.owns(slot) && watchers.length(slot) == 0));
+        let mirrors = MirrorIndex::new(&graph);
         let schedule = graph
             .clock
             .window
@@ -85,11 +81,10 @@ impl Partition {
         let (changes, journal) = Default::default();
         Self {
             graph,
-            watchers,
+            mirrors,
             schedule,
             counts,
             changes,
-            neglected,
             journal,
             ordered_load: counts.load(),
             arrived_load: 0,
@@ -122,18 +117,12 @@ impl Partition {
     /// The owned vertices that are adjacent to a mirror.
     #[inline]
     pub fn mirror_neighbours(&self, mirror: Slot) -> impl Iterator<Item = Slot> {
-        self.watchers.iter(mirror).copied()
+        self.mirrors.neighbours(mirror)
     }
 
     /// Calls `visit` with the position of each of some mirrors, and each of its owned neighbours.
-    pub fn for_each_mirror_neighbour(&self, mirrors: &[Slot], mut visit: impl FnMut(usize, Slot)) {
-        for (batch, first) in mirrors.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)) {
-            batch.iter().for_each(|&mirror| self.watchers.prefetch_page(mirror));
-            batch.iter().for_each(|&mirror| self.watchers.prefetch_items(mirror));
-            for (&mirror, position) in batch.iter().zip(first..) {
-                self.mirror_neighbours(mirror).for_each(|watcher| visit(position, watcher));
-            }
-        }
+    pub fn for_each_mirror_neighbour(&self, mirrors: &[Slot], visit: impl FnMut(usize, Slot)) {
+        self.mirrors.for_each_neighbour(mirrors, visit);
     }
 
     /// Prepares for changes to the edges of a batch of vertices.
@@ -157,7 +146,7 @@ impl Partition {
     #[inline]
     fn prefetch_page(&self, slot: Slot) {
         self.prefetch_place(slot);
-        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.watchers.prefetch_page(slot) }
+        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
     }
 
     #[inline]
@@ -165,7 +154,7 @@ impl Partition {
         if self.owns(slot) {
             self.adjacency.lists().prefetch_for_change(slot)
         } else {
-            self.watchers.prefetch_for_change(slot)
+            self.mirrors.prefetch_for_change(slot)
         }
     }
 
@@ -228,11 +217,10 @@ impl Partition {
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
             self.count_vertex(Sign::REMOVE, slot);
             self.graph.owned.remove(slot as usize);
-            self.neglected.insert(slot);
+            self.mirrors.make_mirror(slot, &[]);
         }
-        let mut unwatched = self.neglected.take_sorted();
-        unwatched.retain(|&slot| !self.owns(slot) && self.watchers.length(slot) == 0);
-        self.graph.index.remove_all(&unwatched);
+        let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
+        self.graph.index.remove_all(&unused);
         self.changes.created.take_sorted();
         self.changes.reflagged = Vec::new();
         self.changes.weights = Vec::new();
@@ -267,8 +255,7 @@ impl Partition {
         let known = self.index.used_count();
         let slot = self.graph.admit(vertex);
         if self.index.used_count() > known {
-            self.watchers.grow(slot + 1);
-            self.neglected.insert(slot);
+            self.mirrors.add_slot(slot);
         }
         slot
     }
@@ -313,42 +300,14 @@ impl Partition {
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
         self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
-            self.watchers.set(other, slot, Some(slot));
+            self.mirrors.add_neighbour(other, slot);
         } else if is_cut && after.is_empty() {
-            self.watchers.set(other, slot, None);
-            self.neglected.insert(other);
+            self.mirrors.remove_neighbour(other, slot);
         }
         self.changes.touched.insert(slot);
         if !self.changes.is_everything {
             self.changes.weights.push(change);
         }
         before
-    }
-}
-
-/// Turns the cut neighbours round, by a counting sort.
-fn find_watchers(graph: &Graph) -> Lists<Slot> {
-    let slot_count = graph.index.slot_count();
-    let mut bounds = vec![0_u32; slot_count as usize + 1];
-    for_each_cut_tie(graph, |_, mirror| bounds[mirror] += 1);
-    let mut total = 0;
-    for bound in &mut bounds {
-        total += *bound;
-        *bound = total;
-    }
-    let mut watchers = vec![0; total as usize];
-    for_each_cut_tie(graph, |slot, mirror| {
-        bounds[mirror] -= 1;
-        watchers[bounds[mirror] as usize] = slot;
-    });
-    Lists::build(slot_count, |mirror, list| {
-        list.extend_from_slice(&watchers[bounds[mirror as usize] as usize..bounds[mirror as usize + 1] as usize]);
-    })
-}
-
-fn for_each_cut_tie(graph: &Graph, mut visit: impl FnMut(Slot, usize)) {
-    for slot in graph.owned() {
-        let neighbours = graph.neighbour_slice(slot);
-        neighbours.iter().filter(|&(other, _)| !graph.owns(other)).for_each(|(mirror, _)| visit(slot, mirror as usize));
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::{Partition, VertexRef};
-use crate::lists::Lists;
+
 use crate::{EdgePair, Graph, PREFETCH_BATCH, Slot};
 
 /// A vertex with its slot in the original.
@@ -41,7 +41,7 @@ pub struct Compacted {
 impl Partition {
     /// Compacts a committed partition on the spot, which takes less memory. Returns, for each new slot, the old one.
     pub fn compact(&mut self) -> Vec<Slot> {
-        (self.watchers, self.schedule) = (Lists::default(), None);
+        (self.mirrors, self.schedule) = Default::default();
         let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
         self.replace_with(Self::with_counts(graph, self.counts));
         old_slots
@@ -170,15 +170,15 @@ mod tests {
         let neighbours: BTreeMap<_, _> = partition.edge_pairs(slot).map(describe_neighbour).collect();
         let is_scheduled =
             partition.schedule.iter().flat_map(|schedule| schedule.ticking(0..100)).any(|ticking| ticking == slot);
-        let mut watchers: Vec<_> = partition.mirror_neighbours(slot).map(|watcher| partition.id(watcher)).collect();
-        watchers.sort_unstable();
+        let mut owned_neighbours: Vec<_> = partition.mirror_neighbours(slot).map(|owned| partition.id(owned)).collect();
+        owned_neighbours.sort_unstable();
         (
             partition.vertex_ref(slot),
             partition.owns(slot),
             partition.is_flagged(slot),
             is_scheduled,
             neighbours,
-            watchers,
+            owned_neighbours,
         )
     }
 

@@ -13,9 +13,9 @@ impl Partition {
         neighbours().for_each(|other| {
             self.prefetch_place(other);
             self.index.prefetch_id(other);
-            self.watchers.prefetch_page(other);
+            self.mirrors.prefetch_page(other);
         });
-        neighbours().for_each(|other| self.watchers.prefetch_for_change(other));
+        neighbours().for_each(|other| self.mirrors.prefetch_for_change(other));
     }
 
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
@@ -25,12 +25,10 @@ impl Partition {
         self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
         let (local, remote): (Vec<Slot>, Vec<Slot>) =
             neighbours.iter().map(|neighbour| neighbour.other).partition(|&to| self.owns(to));
-        self.watchers.replace(slot, &local);
+        self.mirrors.make_mirror(slot, &local);
         for mirror in remote {
-            self.watchers.set(mirror, slot, None);
-            self.neglected.insert(mirror);
+            self.mirrors.remove_neighbour(mirror, slot);
         }
-        self.neglected.insert(slot);
         self.graph.disown(slot);
     }
 
@@ -42,10 +40,10 @@ impl Partition {
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
         self.index.prefetch(named.map(|vertex| vertex.id), |slot| {
             self.prefetch_place(slot);
-            self.watchers.prefetch_page(slot);
+            self.mirrors.prefetch_page(slot);
             slots.push(slot);
         });
-        slots.into_iter().for_each(|slot| self.watchers.prefetch_for_change(slot));
+        slots.into_iter().for_each(|slot| self.mirrors.prefetch_for_change(slot));
     }
 
     /// Takes in a vertex from another worker.
@@ -59,7 +57,7 @@ impl Partition {
         for &(neighbour, edges) in &migrated.neighbours {
             let other = self.admit_as_mirror(neighbour);
             if !self.owns(other) {
-                self.watchers.set(other, slot, Some(slot));
+                self.mirrors.add_neighbour(other, slot);
             }
             self.journal.record(|| Entry::EdgePair(migrated.vertex, neighbour, edges));
             neighbours.push(Neighbour { other, edges });
@@ -69,7 +67,7 @@ impl Partition {
             self.journal.record(|| Entry::Flag(migrated.vertex, true));
         }
         self.count_moving_vertex(Sign::ADD, slot, &neighbours);
-        self.watchers.replace(slot, &[]);
+        self.mirrors.make_owned(slot);
         self.graph.adjacency.replace(slot, &neighbours);
         self.graph.owned.insert(slot as usize);
         self.arrived_load += self.load(slot);
