@@ -44,7 +44,7 @@ pub struct Partition {
     arrived_load: u64,
     highest_owner: Rank,
     /// Kept while a compacted copy is being made.
-    arrears: Option<PendingChanges>,
+    pending: Option<PendingChanges>,
 }
 
 impl Deref for Partition {
@@ -89,7 +89,7 @@ impl Partition {
             ordered_load: counts.load(),
             arrived_load: 0,
             highest_owner: 0,
-            arrears: None,
+            pending: None,
         }
     }
 
@@ -237,6 +237,65 @@ impl Partition {
     /// How much of the load the last compaction knew nothing of: net growth, and the vertices that have moved here.
     pub fn unordered_load(&self) -> u64 {
         self.counts.load().saturating_sub(self.ordered_load).max(self.arrived_load)
+    }
+
+    /// Compacts a committed partition on the spot, which takes less memory. Returns, for each new slot, the old one.
+    pub fn compact(&mut self) -> Vec<Slot> {
+        (self.mirrors, self.schedule) = Default::default();
+        let (copy, old_slots) = Compacted::new(std::mem::take(&mut self.graph), self.counts).finish();
+        self.replace_with(copy);
+        old_slots
+    }
+
+    /// Returns the work of making a compacted copy of this committed partition.
+    /// No vertex may move until that has been adopted.
+    ///
+    /// ```
+    /// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
+    /// let vertex = |id| VertexRef { id, place: Place::new(0, false) };
+    /// let mut partition = Partition::new(Graph::new(0), None);
+    /// (0..100).for_each(|id| partition.set_flag(vertex(id), id == 99));
+    /// partition.commit();
+    /// assert_eq!(partition.free_slots(), 99);
+    ///
+    /// let background = std::thread::spawn(partition.begin_compaction());
+    /// partition.set_flag(vertex(7), true); // The copy will catch up with this.
+    /// partition.commit();
+    /// partition.adopt(background.join().unwrap()).expect("the checksums agree");
+    /// assert_eq!((partition.counts().vertices, partition.free_slots()), (2, 0));
+    /// ```
+    pub fn begin_compaction(&mut self) -> impl FnOnce() -> Compacted + Send + use<> {
+        self.pending = Some(PendingChanges::default());
+        let (view, counts) = (self.graph.clone(), self.counts);
+        move || Compacted::new(view, counts)
+    }
+
+    /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more.
+    /// Returns whether that was all.
+    pub fn update_copy(&mut self, compacted: &mut Compacted, extra: usize) -> bool {
+        self.pending.as_mut().expect("a compaction has begun").apply_to(compacted, extra)
+    }
+
+    /// Makes this committed partition its compacted copy. Returns what it was, and for each new slot the old one; for
+    /// a free slot that is any. `None` if the copy's checksums differ.
+    pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
+        self.update_copy(&mut compacted, usize::MAX);
+        let (mut copy, old_slots) = compacted.finish();
+        copy.graph.clock = self.clock;
+        let contents = |partition: &Self| (partition.counts, partition.index.used_count());
+        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), old_slots))
+    }
+
+    fn replace_with(&mut self, mut copy: Self) -> Self {
+        (copy.journal, copy.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
+        std::mem::replace(self, copy)
+    }
+
+    #[inline]
+    fn note_for_copy(&mut self, change: impl FnOnce(&Graph) -> MissedChange) {
+        if let Some(pending) = &mut self.pending {
+            pending.push(change(&self.graph));
+        }
     }
 
     /// The slot of one end of an update. An end that its home has placed here is created if need be.

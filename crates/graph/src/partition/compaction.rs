@@ -2,98 +2,24 @@
 //!
 //! That takes a second or more for each million vertices, so it can be done to a pinned view, on another thread. The
 //! partition meanwhile keeps a list of what its copy has missed.
-//! The copy goes through that list, and then takes its place.
+//! The copy applies that list, and then takes its place.
 
 use std::collections::VecDeque;
 
 use super::{Partition, VertexRef};
 
-use crate::{EdgePair, Graph, PREFETCH_BATCH, Slot};
+use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, Slot};
 
 /// A vertex with its slot in the original.
-type Known = (VertexRef, Slot);
+type Original = (VertexRef, Slot);
 
 /// One change to the original.
 #[derive(Debug)]
 pub(super) enum MissedChange {
-    EdgePair(Known, Known, EdgePair),
-    Flag(Known, bool),
+    EdgePair(Original, Original, EdgePair),
+    Flag(Original, bool),
     Place(VertexRef),
     Commit,
-}
-
-/// What the copy has yet to go through.
-#[derive(Debug, Default)]
-pub(super) struct PendingChanges {
-    missed: VecDeque<MissedChange>,
-    /// How many of them were there at the last call.
-    seen: Option<usize>,
-}
-
-/// A compacted copy of a partition, which may be behind.
-#[derive(Debug)]
-pub struct Compacted {
-    copy: Partition,
-    /// For each of the copy's slots, the original's.
-    old_slots: Vec<Slot>,
-}
-
-impl Partition {
-    /// Compacts a committed partition on the spot, which takes less memory. Returns, for each new slot, the old one.
-    pub fn compact(&mut self) -> Vec<Slot> {
-        (self.mirrors, self.schedule) = Default::default();
-        let (graph, old_slots) = std::mem::take(&mut self.graph).compacted();
-        self.replace_with(Self::with_counts(graph, self.counts));
-        old_slots
-    }
-
-    /// Returns the work of making a compacted copy of this committed partition.
-    /// No vertex may move until that has been adopted.
-    pub fn begin_compaction(&mut self) -> impl FnOnce() -> Compacted + Send + use<> {
-        self.arrears = Some(PendingChanges::default());
-        let (view, counts) = (Graph::clone(self), self.counts);
-        move || {
-            let (graph, old_slots) = view.compacted();
-            Compacted { copy: Self::with_counts(graph, counts), old_slots }
-        }
-    }
-
-    /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more.
-    /// Returns whether that was all.
-    pub fn update_copy(&mut self, compacted: &mut Compacted, extra: usize) -> bool {
-        let PendingChanges { missed, seen } = self.arrears.as_mut().expect("a compaction has begun");
-        let mut left = seen.map_or(0, |seen| missed.len() - seen).saturating_add(extra).min(missed.len());
-        while left > 0 {
-            let count = left.min(PREFETCH_BATCH);
-            compacted.copy.prefetch_for_change(missed.range(..count).flat_map(MissedChange::ends).map(|end| end.id));
-            missed.drain(..count).for_each(|change| compacted.follow(change));
-            left -= count;
-        }
-        *seen = Some(missed.len());
-        missed.is_empty()
-    }
-
-    /// Makes this committed partition its compacted copy. Returns what it was, and for each new slot the old one; for a
-    /// free slot that is any. `None` if the copy's checksums differ.
-    pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
-        self.update_copy(&mut compacted, usize::MAX);
-        let Compacted { mut copy, old_slots } = compacted;
-        copy.graph.clock = self.clock;
-        let contents = |partition: &Self| (partition.counts, partition.index.used_count());
-        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), old_slots))
-    }
-
-    fn replace_with(&mut self, mut successor: Self) -> Self {
-        (successor.journal, successor.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
-        std::mem::replace(self, successor)
-    }
-
-    #[inline]
-    pub(super) fn note_for_copy(&mut self, change: impl FnOnce(&Graph) -> MissedChange) {
-        if let Some(arrears) = &mut self.arrears {
-            arrears.missed.push_back(change(&self.graph));
-        }
-    }
 }
 
 impl MissedChange {
@@ -107,8 +33,56 @@ impl MissedChange {
     }
 }
 
+/// The changes that the copy has yet to apply.
+#[derive(Debug, Default)]
+pub(super) struct PendingChanges {
+    queue: VecDeque<MissedChange>,
+    /// How many the last [`PendingChanges::apply_to`] left.
+    left_over: Option<usize>,
+}
+
+impl PendingChanges {
+    #[inline]
+    pub(super) fn push(&mut self, change: MissedChange) {
+        self.queue.push_back(change);
+    }
+
+    /// Applies as many changes as have been pushed since the last call, if any, and `extra` more, so that the copy
+    /// gains on the original at any rate of change. Returns whether that was all.
+    pub(super) fn apply_to(&mut self, compacted: &mut Compacted, extra: usize) -> bool {
+        let Self { queue, left_over } = self;
+        let mut left = left_over.map_or(0, |left_over| queue.len() - left_over).saturating_add(extra).min(queue.len());
+        while left > 0 {
+            let count = left.min(PREFETCH_BATCH);
+            compacted.copy.prefetch_for_change(queue.range(..count).flat_map(MissedChange::ends).map(|end| end.id));
+            queue.drain(..count).for_each(|change| compacted.apply(change));
+            left -= count;
+        }
+        *left_over = Some(queue.len());
+        queue.is_empty()
+    }
+}
+
+/// A compacted copy of a partition, which may be behind. [`Partition::begin_compaction`] has an example.
+#[derive(Debug)]
+pub struct Compacted {
+    copy: Partition,
+    /// For each of the copy's slots, the original's.
+    old_slots: Vec<Slot>,
+}
+
 impl Compacted {
-    fn follow(&mut self, change: MissedChange) {
+    pub(super) fn new(graph: Graph, counts: Counts) -> Self {
+        let (graph, old_slots) = graph.compacted();
+        Self { copy: Partition::with_counts(graph, counts), old_slots }
+    }
+
+    /// The copy, and for each of its slots the original's.
+    pub(super) fn finish(self) -> (Partition, Vec<Slot>) {
+        (self.copy, self.old_slots)
+    }
+
+    fn apply(&mut self, change: MissedChange) {
         match change {
             MissedChange::EdgePair(vertex, neighbour, edges) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
@@ -119,15 +93,15 @@ impl Compacted {
                 self.copy.set_flag(vertex.0, is_flagged);
             }
             MissedChange::Place(VertexRef { id, place }) => {
-                self.copy.index.slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
+                self.copy.index().slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
             }
             MissedChange::Commit => drop(self.copy.commit()),
         }
     }
 
-    fn admit(&mut self, (vertex, old_slot): Known) -> Slot {
+    fn admit(&mut self, (vertex, old_slot): Original) -> Slot {
         let slot = self.copy.admit(vertex);
-        self.old_slots.resize(self.copy.index.slot_count() as usize, old_slot);
+        self.old_slots.resize(self.copy.index().slot_count() as usize, old_slot);
         self.old_slots[slot as usize] = old_slot;
         slot
     }
@@ -180,6 +154,16 @@ mod tests {
             neighbours,
             owned_neighbours,
         )
+    }
+
+    #[test]
+    fn the_copy_gains_on_the_original_by_the_extra_changes_of_each_call() {
+        let (mut pending, mut copy) = (PendingChanges::default(), Compacted::new(Graph::new(0), Counts::default()));
+        let mut apply_after = |pushed: usize| {
+            (0..pushed).for_each(|_| pending.push(MissedChange::Commit));
+            (pending.apply_to(&mut copy, 4), pending.queue.len())
+        };
+        assert_eq!([10, 1_000, 70].map(&mut apply_after), [(false, 6), (false, 2), (true, 0)]);
     }
 
     proptest! {
