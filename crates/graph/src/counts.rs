@@ -3,6 +3,8 @@
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId, Weights};
 
+use crate::Graph;
+
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
@@ -40,6 +42,19 @@ impl Counts {
     /// The sum of the owned vertices' loads.
     pub fn load(&self) -> u64 {
         self.vertices + self.edges_out + self.edges_in
+    }
+
+    /// Counts a whole graph.
+    pub(crate) fn of(graph: &Graph) -> Self {
+        let (mut counts, owned) = (Self::default(), Vec::from_iter(graph.owned()));
+        for slot in graph.prefetching(&owned, |slot| graph.index().prefetch_id(slot)) {
+            let id = graph.id(slot);
+            counts.count_vertex(Sign::ADD, id, graph.rank());
+            graph.neighbours(slot).for_each(|(other, weights)| {
+                counts.count_weights(Sign::ADD, id, graph.id(other), weights, !graph.owns(other));
+            });
+        }
+        counts
     }
 
     pub(crate) fn count_vertex(&mut self, sign: Sign, id: VertexId, rank: Rank) {

@@ -3,23 +3,23 @@
 mod changes;
 mod compaction;
 mod expiry;
-mod moves;
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Edge, Rank, VertexId, Window};
+use tidewater_model::{Edge, Rank, Time, VertexId, Window};
 
 pub use self::changes::{Changes, WeightChange};
 pub use self::compaction::Compacted;
 use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::EdgeExpiry;
+use self::expiry::expiring;
 use crate::clock::TimedWeight;
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::mirrors::MirrorIndex;
 use crate::schedule::ExpirySchedule;
-use crate::{Counts, EdgePair, Graph, Journal, PREFETCH_BATCH, Place, Slot};
+use crate::{Counts, EdgePair, Graph, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,15 +60,7 @@ impl Partition {
     /// Takes charge of a graph, which must always have had this window.
     pub fn new(mut graph: Graph, window: Option<Window>) -> Self {
         graph.clock.window = window;
-        let mut counts = Counts::default();
-        let owned: Vec<Slot> = graph.owned().collect();
-        for slot in graph.prefetching(&owned, |slot| graph.index.prefetch_id(slot)) {
-            let id = graph.id(slot);
-            counts.count_vertex(Sign::ADD, id, graph.rank);
-            graph.neighbours(slot).for_each(|(other, weights)| {
-                counts.count_weights(Sign::ADD, id, graph.id(other), weights, !graph.owns(other));
-            });
-        }
+        let counts = Counts::of(&graph);
         Self::with_counts(graph, counts)
     }
 
@@ -135,29 +127,6 @@ impl Partition {
         slots.into_iter().for_each(|slot| self.prefetch_list(slot));
     }
 
-    fn prefetch_slots_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        slots.clone().for_each(|slot| {
-            self.index.prefetch_id(slot);
-            self.prefetch_page(slot);
-        });
-        slots.for_each(|slot| self.prefetch_list(slot));
-    }
-
-    #[inline]
-    fn prefetch_page(&self, slot: Slot) {
-        self.prefetch_place(slot);
-        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
-    }
-
-    #[inline]
-    fn prefetch_list(&self, slot: Slot) {
-        if self.owns(slot) {
-            self.adjacency.lists().prefetch_for_change(slot)
-        } else {
-            self.mirrors.prefetch_for_change(slot)
-        }
-    }
-
     /// Calls `visit` with every owned vertex that is adjacent to this one, whether this one is owned or mirrored.
     pub fn for_each_owned_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
         self.mirror_neighbours(slot).for_each(&mut visit);
@@ -166,10 +135,32 @@ impl Partition {
 
     /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
     pub fn regard_all_as_created(&mut self) {
-        self.changes.touched.extend(self.graph.owned());
-        self.changes.created.extend(self.graph.owned());
-        self.changes.weights = Vec::new();
-        self.changes.is_everything = true;
+        self.changes.regard_as_created(&self.graph);
+    }
+
+    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
+    /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
+    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
+        self.graph.clock.now = times.end;
+        let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
+        callers.sort_unstable();
+        for callers in callers.chunks(8 * PREFETCH_BATCH) {
+            for batch in expiring(&self.graph, callers, times.clone()).chunks(PREFETCH_BATCH) {
+                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
+                batch.iter().for_each(|&(caller, neighbour)| self.end_calls(caller, neighbour, &mut tell));
+            }
+        }
+    }
+
+    /// Applies another worker's expiry of an edge to a vertex here. Returns whether there is such an edge.
+    #[must_use]
+    pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
+        let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
+        let is_known = self.edge_pair(callee, caller).received > weight;
+        if is_known {
+            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
+        }
+        is_known
     }
 
     /// Adds calls to an edge, at whichever of its ends are owned here, unless they have ended already.
@@ -210,10 +201,78 @@ impl Partition {
         self.note_for_copy(|graph| MissedChange::Place(graph.vertex_ref(slot)));
     }
 
+    /// Prepares for [`Graph::pack_vertex`] and [`Partition::depart`].
+    pub fn prefetch_for_departure(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.adjacency.lists().prefetch_for_change(slot));
+        let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
+        neighbours().for_each(|other| {
+            self.prefetch_place(other);
+            self.index.prefetch_id(other);
+            self.mirrors.prefetch_page(other);
+        });
+        neighbours().for_each(|other| self.mirrors.prefetch_for_change(other));
+    }
+
+    /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
+    pub fn depart(&mut self, slot: Slot) {
+        assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
+        let neighbours: Vec<Neighbour> = self.edge_pairs(slot).collect();
+        self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
+        let (local, remote): (Vec<Slot>, Vec<Slot>) =
+            neighbours.iter().map(|neighbour| neighbour.other).partition(|&to| self.owns(to));
+        self.mirrors.make_mirror(slot, &local);
+        for mirror in remote {
+            self.mirrors.remove_neighbour(mirror, slot);
+        }
+        self.graph.disown(slot);
+    }
+
+    /// Prepares for [`Partition::arrive`].
+    pub fn prefetch_for_arrival(&self, vertices: &[MigratedVertex]) {
+        let named = vertices
+            .iter()
+            .flat_map(|migrated| migrated.neighbours.iter().map(|(other, _)| other).chain([&migrated.vertex]));
+        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
+        self.index.prefetch(named.map(|vertex| vertex.id), |slot| {
+            self.prefetch_place(slot);
+            self.mirrors.prefetch_page(slot);
+            slots.push(slot);
+        });
+        slots.into_iter().for_each(|slot| self.mirrors.prefetch_for_change(slot));
+    }
+
+    /// Takes in a vertex from another worker.
+    /// Returns its slot, or `None` if it is here already or is not meant for here.
+    pub fn arrive(&mut self, migrated: &MigratedVertex) -> Option<Slot> {
+        let slot = self.admit_as_mirror(migrated.vertex);
+        if self.owns(slot) || migrated.vertex.place.owner() != self.rank {
+            return None;
+        }
+        let mut neighbours = Vec::with_capacity(migrated.neighbours.len());
+        for &(neighbour, edges) in &migrated.neighbours {
+            let other = self.admit_as_mirror(neighbour);
+            if !self.owns(other) {
+                self.mirrors.add_neighbour(other, slot);
+            }
+            self.journal.record(|| Entry::EdgePair(migrated.vertex, neighbour, edges));
+            neighbours.push(Neighbour { other, edges });
+        }
+        if migrated.is_flagged {
+            self.graph.flagged.insert(slot as usize);
+            self.journal.record(|| Entry::Flag(migrated.vertex, true));
+        }
+        self.count_moving_vertex(Sign::ADD, slot, &neighbours);
+        self.mirrors.make_owned(slot);
+        self.graph.adjacency.replace(slot, &neighbours);
+        self.graph.owned.insert(slot as usize);
+        self.arrived_load += self.load(slot);
+        Some(slot)
+    }
+
     /// Frees the vertices that no longer exist and the mirrors that have no owned neighbour, and forgets the changes.
     /// Returns the touched vertices that remain.
     pub fn commit(&mut self) -> Vec<Slot> {
-        let mut touched = self.changes.touched.take_sorted();
+        let mut touched = self.changes.clear();
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
             self.count_vertex(Sign::REMOVE, slot);
             self.graph.owned.remove(slot as usize);
@@ -221,10 +280,6 @@ impl Partition {
         }
         let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
         self.graph.index.remove_all(&unused);
-        self.changes.created.take_sorted();
-        self.changes.reflagged = Vec::new();
-        self.changes.weights = Vec::new();
-        self.changes.is_everything = false;
         self.note_for_copy(|_| MissedChange::Commit);
         touched
     }
@@ -328,6 +383,17 @@ impl Partition {
         }
     }
 
+    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
+        let id = self.id(slot);
+        self.count_vertex(sign, slot);
+        for neighbour in neighbours {
+            let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
+            self.counts.count_weights(sign, id, self.graph.id(neighbour.other), weights, !is_local);
+            // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
+            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && weights.received > 0).wrapping_neg());
+        }
+    }
+
     #[inline]
     fn edit_edge(
         &mut self,
@@ -341,6 +407,22 @@ impl Partition {
         }
         if self.owns(dst) {
             self.edit_edge_pair(dst, src, |edges| EdgePair { received: at_callee(edges.received), ..edges });
+        }
+    }
+
+    fn end_calls(
+        &mut self,
+        caller: Slot,
+        Neighbour { other: callee, edges }: Neighbour,
+        tell: &mut impl FnMut(Rank, EdgeExpiry),
+    ) {
+        let (made, weight) = (edges.made, edges.made.weight());
+        // The pair's other edge may have changed since it was read.
+        let before = self.edit_edge_pair(caller, callee, |edges| EdgePair { made, ..edges });
+        if self.owns(callee) {
+            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
+        } else if weight < before.made.weight() {
+            tell(self.place(callee).owner(), EdgeExpiry { src: self.id(caller), dst: self.id(callee), weight });
         }
     }
 
@@ -363,10 +445,30 @@ impl Partition {
         } else if is_cut && after.is_empty() {
             self.mirrors.remove_neighbour(other, slot);
         }
-        self.changes.touched.insert(slot);
-        if !self.changes.is_everything {
-            self.changes.weights.push(change);
-        }
+        self.changes.note_weights(change);
         before
+    }
+
+    fn prefetch_slots_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        slots.clone().for_each(|slot| {
+            self.index.prefetch_id(slot);
+            self.prefetch_page(slot);
+        });
+        slots.for_each(|slot| self.prefetch_list(slot));
+    }
+
+    #[inline]
+    fn prefetch_page(&self, slot: Slot) {
+        self.prefetch_place(slot);
+        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
+    }
+
+    #[inline]
+    fn prefetch_list(&self, slot: Slot) {
+        if self.owns(slot) {
+            self.adjacency.lists().prefetch_for_change(slot)
+        } else {
+            self.mirrors.prefetch_for_change(slot)
+        }
     }
 }

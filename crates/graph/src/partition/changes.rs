@@ -2,7 +2,7 @@
 
 use tidewater_model::Weights;
 
-use crate::{Slot, SlotSet};
+use crate::{Graph, Slot, SlotSet};
 
 /// One change to the weights between an owned vertex and a neighbour.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +17,7 @@ pub struct WeightChange {
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Those that were created, or whose edges or flag changed. Some may no longer [exist](crate::Graph::exists).
+    /// Those that were created, or whose edges or flag changed. Some may no longer [exist](Graph::exists).
     pub touched: SlotSet,
     /// Those that were created.
     pub created: SlotSet,
@@ -25,12 +25,33 @@ pub struct Changes {
     pub reflagged: Vec<Slot>,
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
-    pub(super) is_everything: bool,
+    is_everything: bool,
 }
 
 impl Changes {
     /// Whether every vertex counts as created.
     pub fn is_everything(&self) -> bool {
         self.is_everything
+    }
+
+    pub(super) fn regard_as_created(&mut self, graph: &Graph) {
+        self.touched.extend(graph.owned());
+        self.created.extend(graph.owned());
+        (self.weights, self.is_everything) = (Vec::new(), true);
+    }
+
+    #[inline]
+    pub(super) fn note_weights(&mut self, change: WeightChange) {
+        self.touched.insert(change.slot);
+        if !self.is_everything {
+            self.weights.push(change);
+        }
+    }
+
+    /// Forgets everything. Returns the vertices that were touched, in order.
+    pub(super) fn clear(&mut self) -> Vec<Slot> {
+        self.created.take_sorted();
+        (self.reflagged, self.weights, self.is_everything) = Default::default();
+        self.touched.take_sorted()
     }
 }

@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Rank, Time, VertexId};
+use tidewater_model::{Time, VertexId};
 
-use super::Partition;
-use crate::{EdgePair, Neighbour, PREFETCH_BATCH, Slot};
+use crate::{EdgePair, Graph, Neighbour, Slot};
 
 /// What is left of an edge, some of whose calls have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,64 +16,21 @@ pub struct EdgeExpiry {
     pub weight: u32,
 }
 
-impl Partition {
-    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
-    /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
-    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
-        self.graph.clock.now = times.end;
-        let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
-        callers.sort_unstable();
-        for callers in callers.chunks(8 * PREFETCH_BATCH) {
-            for batch in self.after_ticks(callers, times.clone()).chunks(PREFETCH_BATCH) {
-                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
-                batch.iter().for_each(|&(caller, neighbour)| self.end_calls(caller, neighbour, &mut tell));
+/// The edge pairs of these callers in which calls end, as they will be.
+pub(super) fn expiring(graph: &Graph, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
+    let (mut changed, Some(window)) = (Vec::new(), graph.clock.window) else { return Vec::new() };
+    callers.iter().for_each(|&caller| graph.index.prefetch_id(caller));
+    // A hub that only receives calls is not scanned.
+    for caller in graph.prefetching(callers, |_| {}).filter(|&caller| graph.out_degree(caller) > 0) {
+        let [first, next] = [times.start, times.end].map(|time| window.next_tick(graph.id(caller), time.into()));
+        graph.edge_pairs(caller).for_each(|Neighbour { other, edges }| {
+            let made = edges.made.after_ticks(first..next);
+            if made != edges.made {
+                changed.push((caller, Neighbour { other, edges: EdgePair { made, ..edges } }));
             }
-        }
+        });
     }
-
-    /// Applies another worker's expiry of an edge to a vertex here. Returns whether there is such an edge.
-    #[must_use]
-    pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
-        let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
-        let is_known = self.edge_pair(callee, caller).received > weight;
-        if is_known {
-            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
-        }
-        is_known
-    }
-
-    /// The edge pairs of these callers in which calls end, as they will be.
-    fn after_ticks(&self, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
-        let (mut changed, Some(window)) = (Vec::new(), self.clock.window) else { return Vec::new() };
-        callers.iter().for_each(|&caller| self.index.prefetch_id(caller));
-        // A hub that only receives calls is not scanned.
-        for caller in self.prefetching(callers, |_| {}).filter(|&caller| self.out_degree(caller) > 0) {
-            let [first, next] = [times.start, times.end].map(|time| window.next_tick(self.id(caller), time.into()));
-            self.edge_pairs(caller).for_each(|Neighbour { other, edges }| {
-                let made = edges.made.after_ticks(first..next);
-                if made != edges.made {
-                    changed.push((caller, Neighbour { other, edges: EdgePair { made, ..edges } }));
-                }
-            });
-        }
-        changed
-    }
-
-    fn end_calls(
-        &mut self,
-        caller: Slot,
-        Neighbour { other: callee, edges }: Neighbour,
-        tell: &mut impl FnMut(Rank, EdgeExpiry),
-    ) {
-        let (made, weight) = (edges.made, edges.made.weight());
-        // The pair's other edge may have changed since it was read.
-        let before = self.edit_edge_pair(caller, callee, |edges| EdgePair { made, ..edges });
-        if self.owns(callee) {
-            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
-        } else if weight < before.made.weight() {
-            tell(self.place(callee).owner(), EdgeExpiry { src: self.id(caller), dst: self.id(callee), weight });
-        }
-    }
+    changed
 }
 
 #[cfg(test)]
@@ -85,7 +41,7 @@ mod tests {
     use tidewater_model::{Edge, Window};
 
     use super::*;
-    use crate::{Graph, Place, VertexRef};
+    use crate::{Partition, Place, VertexRef};
 
     fn vertex(id: VertexId) -> VertexRef {
         VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
