@@ -2,9 +2,11 @@
 
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
+use tidewater_model::format::FormatError;
 use tidewater_model::{Edge, Rank, VertexId, Weights};
 
 use crate::adjacency::Adjacency;
+use crate::base::{self, Encoder, MALFORMED};
 use crate::clock::Clock;
 use crate::lists::Item;
 use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, prefetch};
@@ -210,6 +212,34 @@ impl Graph {
             evict(self.pack_vertex(slot));
             self.disown(slot);
         }
+    }
+
+    /// The graph without its free slots, as bytes in parts of about `part_bytes`: the base of a checkpoint. Most of the
+    /// work is done as they are asked for.
+    ///
+    /// While a pinned view is held, each page that the partition changes exists twice.
+    /// So this lets go of each page once it is written.
+    pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+        Encoder::new(self.rank, &self.index, &self.places, &self.flagged, self.owned, self.adjacency, part_bytes)
+    }
+
+    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours.
+    pub fn from_parts(parts: &[&[u8]]) -> Result<Self, FormatError> {
+        base::decode(parts)
+    }
+
+    /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
+    pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
+        let mut last_seen_by = vec![Slot::MAX; self.places.len()];
+        let is_sound = |slot: Slot| {
+            let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
+            last_seen_by[slot as usize] = slot;
+            let is_first = |(other, weights): (Slot, Weights)| {
+                weights != Weights::default() && std::mem::replace(&mut last_seen_by[other as usize], slot) != slot
+            };
+            !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).iter().all(is_first)
+        };
+        if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
 
     /// The slot of a vertex, made if need be, with its place brought up to date.

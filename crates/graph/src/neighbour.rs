@@ -8,7 +8,7 @@ use crate::clock::TimedWeight;
 
 /// Who owns a vertex, and whether it is treated as a hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place(pub(crate) u16);
+pub struct Place(u16);
 
 impl Place {
     /// The most workers that a cluster can have.
@@ -30,6 +30,14 @@ impl Place {
     #[inline]
     pub fn is_hub(self) -> bool {
         self.0 & 1 == 1
+    }
+
+    pub(crate) fn to_bits(self) -> u16 {
+        self.0
+    }
+
+    pub(crate) fn from_bits(bits: u16) -> Self {
+        Self(bits)
     }
 }
 

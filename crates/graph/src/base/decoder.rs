@@ -1,0 +1,118 @@
+//! Reading a base. Damaged bytes may give an error or a wrong graph, but never a panic.
+
+use fixedbitset::FixedBitSet;
+use tidewater_model::format::FormatError;
+use tidewater_model::{Rank, VertexId, Weights, Window};
+
+use super::MALFORMED;
+use super::columns::{Column, Reader};
+use super::reverse_edges::ReverseEdges;
+use crate::adjacency::Adjacency;
+use crate::clock::TimedWeight;
+use crate::{EdgePair, Graph, IdIndex, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
+
+pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
+    let mut reader = Reader::new(parts);
+    let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
+    let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
+    let flagged =
+        (0..reader.take(Column::Other)?).map(|_| reader.take(Column::Other)).collect::<Result<Vec<_>, _>>()?;
+    if flagged.iter().any(|&slot| slot >= slot_count) {
+        return Err(MALFORMED);
+    }
+    let mut owned = FixedBitSet::with_capacity(vertices.len());
+    owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
+
+    let (mut lists, mut outcome) = (ListDecoder::new(reader, &owned), Ok(()));
+    let adjacency = Adjacency::build(slot_count, |slot, list| {
+        if outcome.is_ok() {
+            outcome = lists.read(slot, list);
+        }
+    });
+    outcome.and(lists.finish())?;
+
+    let owned = owned.ones().map(|slot| slot as Slot);
+    let graph = Graph::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), adjacency);
+    if are_distinct(&vertices, graph.index()) { Ok(graph) } else { Err(MALFORMED) }
+}
+
+/// Reads the adjacency lists, in the order of their slots.
+struct ListDecoder<'a> {
+    reader: Reader<'a>,
+    /// A bit for every slot.
+    owned: &'a FixedBitSet,
+    reverse_edges: ReverseEdges,
+    /// The list being read, before its times.
+    weights: Vec<(Slot, Weights)>,
+}
+
+impl<'a> ListDecoder<'a> {
+    fn new(reader: Reader<'a>, owned: &'a FixedBitSet) -> Self {
+        Self { reader, owned, reverse_edges: ReverseEdges::new(owned.len() as Slot), weights: Vec::new() }
+    }
+
+    #[inline]
+    fn read(&mut self, slot: Slot, list: &mut Vec<Neighbour>) -> Result<(), FormatError> {
+        let Self { reader, owned, reverse_edges, weights } = self;
+        read_neighbours(reader, slot, owned.len() as Slot, weights)?;
+        reverse_edges.reach(slot);
+        for &(other, weights) in weights.iter().filter(|(other, _)| owned.contains(*other as usize)) {
+            if other <= slot {
+                return Err(MALFORMED);
+            }
+            reverse_edges.pass_on(slot, (other, weights));
+        }
+        weights.append(reverse_edges.of(slot));
+        for (other, Weights { made, received }) in weights.drain(..) {
+            list.push(Neighbour { other, edges: EdgePair { made: read_times(reader, made)?, received } });
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<(), FormatError> {
+        if self.reader.is_finished() { Ok(()) } else { Err(MALFORMED) }
+    }
+}
+
+fn are_distinct(vertices: &[VertexRef], index: &IdIndex) -> bool {
+    vertices.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)).all(|(batch, first)| {
+        index.prefetch(batch.iter().map(|vertex| vertex.id), drop);
+        batch.iter().zip(first..).all(|(vertex, slot)| index.slot(vertex.id) == Some(slot))
+    })
+}
+
+fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
+    let (low, high) = (reader.take(Column::IdsLow)?, reader.take(Column::IdsHigh)?);
+    let place = Place::from_bits(reader.take(Column::Places)?.try_into().map_err(|_| MALFORMED)?);
+    Ok(VertexRef { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
+}
+
+fn read_neighbours(
+    reader: &mut Reader<'_>,
+    slot: Slot,
+    slot_count: Slot,
+    neighbours: &mut Vec<(Slot, Weights)>,
+) -> Result<(), FormatError> {
+    let mut other = slot;
+    for _ in 0..reader.take(Column::Degrees)? {
+        other = Some(other.wrapping_add(reader.take(Column::Steps)?)).filter(|&to| to < slot_count).ok_or(MALFORMED)?;
+        neighbours
+            .push((other, Weights { made: reader.take(Column::Weights)?, received: reader.take(Column::Weights)? }));
+    }
+    Ok(())
+}
+
+#[inline]
+fn read_times(reader: &mut Reader<'_>, weight: u32) -> Result<TimedWeight, FormatError> {
+    if weight == 0 {
+        return Ok(TimedWeight::default());
+    }
+    let (ticks, mut ring) = (reader.take(Column::Ticks)?, [0; Window::TICKS]);
+    if ticks == 0 {
+        return Ok(TimedWeight::Total { weight, minute: reader.take(Column::Minutes)? });
+    }
+    for tick in (0..Window::TICKS).filter(|tick| ticks >> tick & 1 == 1) {
+        ring[tick] = if ticks.count_ones() > 1 { reader.take(Column::Counts)? } else { weight };
+    }
+    Some(TimedWeight::ByTick(ring)).filter(|made| made.weight() == weight).ok_or(MALFORMED)
+}

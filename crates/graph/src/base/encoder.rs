@@ -1,0 +1,113 @@
+//! Writing a base, a part at a time.
+
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+use tidewater_model::Rank;
+
+use super::columns::{Column, Writer};
+use crate::adjacency::Adjacency;
+use crate::clock::TimedWeight;
+use crate::{IdIndex, Neighbour, Place, Slot, VertexRef};
+
+const FREE: Slot = Slot::MAX;
+
+/// Yields the parts of a base, and frees each page of adjacency lists once it is written.
+pub(crate) struct Encoder {
+    writer: Writer,
+    adjacency: Adjacency,
+    owned: FixedBitSet,
+    /// Each slot's number in the base, which has no free slots.
+    dense: Vec<Slot>,
+    unwritten: Range<Slot>,
+    /// The list being written.
+    list: Vec<Neighbour>,
+}
+
+impl Encoder {
+    /// Writes the vertices at once, so that only their edges need be kept.
+    pub(crate) fn new(
+        rank: Rank,
+        index: &IdIndex,
+        places: &[Place],
+        flagged: &FixedBitSet,
+        owned: FixedBitSet,
+        adjacency: Adjacency,
+        part_bytes: usize,
+    ) -> Self {
+        let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
+        writer.put(Column::Other, rank as u32);
+        writer.put(Column::Other, index.used_count() as u32);
+        for (slot, number) in index.slots_from(0).zip(0..) {
+            dense[slot as usize] = number;
+            write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize] });
+        }
+        writer.put(Column::Other, flagged.count_ones(..) as u32);
+        flagged.ones().for_each(|slot| writer.put(Column::Other, dense[slot]));
+        Self { writer, adjacency, owned, unwritten: 0..dense.len() as Slot, dense, list: Vec::new() }
+    }
+
+    fn write_list(&mut self, slot: Slot) {
+        let Self { writer, adjacency, owned, dense, list, .. } = self;
+        // In the order in which the decoder comes by them: those written here, and then those written at their other
+        // end.
+        let is_written = |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other as usize);
+        list.clear();
+        adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
+        list.sort_unstable_by_key(|neighbour| (is_written(neighbour), neighbour.other.wrapping_sub(slot)));
+        write_neighbours(writer, slot, &list[..list.partition_point(|neighbour| !is_written(neighbour))], dense);
+        list.iter().for_each(|neighbour| write_times(writer, neighbour.edges.made));
+    }
+}
+
+impl Iterator for Encoder {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        while !self.writer.has_full_part()
+            && let Some(slot) = self.unwritten.next()
+        {
+            if self.dense[slot as usize] != FREE {
+                self.write_list(slot);
+            }
+            self.adjacency.release(slot);
+        }
+        self.writer.take_part()
+    }
+}
+
+fn write_vertex(writer: &mut Writer, VertexRef { id, place }: VertexRef) {
+    writer.put(Column::IdsLow, id as u32);
+    writer.put(Column::IdsHigh, (id >> u32::BITS) as u32);
+    writer.put(Column::Places, place.to_bits().into());
+}
+
+/// Compaction puts neighbours close together, so each is written as a step from the one before.
+fn write_neighbours(writer: &mut Writer, slot: Slot, neighbours: &[Neighbour], dense: &[Slot]) {
+    writer.put(Column::Degrees, neighbours.len() as u32);
+    let mut previous = dense[slot as usize];
+    for neighbour in neighbours {
+        let (other, weights) = (dense[neighbour.other as usize], neighbour.edges.weights());
+        writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
+        writer.put(Column::Weights, weights.made);
+        writer.put(Column::Weights, weights.received);
+    }
+}
+
+/// A bit for each tick at which calls end. With none, a minute follows, and with several, their weights.
+fn write_times(writer: &mut Writer, made: TimedWeight) {
+    match made {
+        TimedWeight::Total { weight: 0, .. } => {}
+        TimedWeight::Total { minute, .. } => {
+            writer.put(Column::Ticks, 0);
+            writer.put(Column::Minutes, minute);
+        }
+        TimedWeight::ByTick(ring) => {
+            let ticks = ring.iter().rfold(0, |bits, &weight| bits << 1 | u32::from(weight > 0));
+            writer.put(Column::Ticks, ticks);
+            if ticks.count_ones() > 1 {
+                ring.into_iter().filter(|&weight| weight > 0).for_each(|weight| writer.put(Column::Counts, weight));
+            }
+        }
+    }
+}
