@@ -8,21 +8,22 @@ use tidewater_model::{Edge, Rank, VertexId, Weights};
 use crate::adjacency::Adjacency;
 use crate::base::{self, Encoder, MALFORMED};
 use crate::clock::Clock;
-use crate::lists::Item;
-use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, prefetch};
+use crate::lists::{Item, Lists};
+use crate::order::owned_by_closeness;
+use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
 
 /// One worker's vertices, edges and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
-    pub(crate) rank: Rank,
-    pub(crate) index: IdIndex,
-    pub(crate) places: Vec<Place>,
+    rank: Rank,
+    index: IdIndex,
+    places: Vec<Place>,
     /// The vertices whose edges are here. It agrees with `places` except while vertices are being handed over.
-    pub(crate) owned: FixedBitSet,
-    pub(crate) flagged: FixedBitSet,
-    pub(crate) adjacency: Adjacency,
+    owned: FixedBitSet,
+    flagged: FixedBitSet,
+    adjacency: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
-    pub(crate) clock: Clock,
+    clock: Clock,
 }
 
 /// A vertex on its way to another worker.
@@ -76,7 +77,7 @@ impl Graph {
     #[inline]
     pub fn prefetch_vertex(&self, slot: Slot) {
         self.index.prefetch_id(slot);
-        self.adjacency.lists().prefetch_page(slot);
+        self.lists().prefetch_page(slot);
     }
 
     /// The vertex in a slot, as other workers know it.
@@ -133,11 +134,11 @@ impl Graph {
         const STRIDE: usize = 6;
         let fetch = move |front: usize| {
             let behind = |strides: usize| slots.get(front.wrapping_sub(strides * STRIDE)).into_iter().copied();
-            behind(0).for_each(|slot| self.adjacency.lists().prefetch_page(slot));
-            behind(1).for_each(|slot| self.adjacency.lists().prefetch_items(slot));
+            behind(0).for_each(|slot| self.lists().prefetch_page(slot));
+            behind(1).for_each(|slot| self.lists().prefetch_items(slot));
             behind(2).for_each(|slot| {
                 also(slot);
-                self.adjacency.lists().short(slot).iter().for_each(|neighbour| also(neighbour.key()));
+                self.lists().short(slot).iter().for_each(|neighbour| also(neighbour.key()));
             });
         };
         (0..3 * STRIDE).for_each(&fetch);
@@ -161,18 +162,18 @@ impl Graph {
     /// The number of an owned vertex's neighbours.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
-        self.adjacency.lists().length(slot)
+        self.lists().length(slot)
     }
 
     /// The number of edges that start at an owned vertex.
     #[inline]
     pub fn out_degree(&self, slot: Slot) -> u32 {
-        self.adjacency.lists().counts(slot)[0]
+        self.lists().counts(slot)[0]
     }
 
     /// 1 plus the edges at an owned vertex, in and out.
     pub fn load(&self, slot: Slot) -> u64 {
-        let [made, received] = self.adjacency.lists().counts(slot);
+        let [made, received] = self.lists().counts(slot);
         1 + u64::from(made) + u64::from(received)
     }
 
@@ -228,6 +229,11 @@ impl Graph {
         base::decode(parts)
     }
 
+    /// Does again what a [`Journal`](crate::Journal) recorded: one part of a checkpoint's delta.
+    pub fn replay(&mut self, part: &[u8]) -> Result<(), FormatError> {
+        journal::replay(self, part)
+    }
+
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
     pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
         let mut last_seen_by = vec![Slot::MAX; self.places.len()];
@@ -240,6 +246,21 @@ impl Graph {
             !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).iter().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
+    }
+
+    /// The adjacency lists as they are stored, for prefetching and for what needs no weights.
+    #[inline]
+    pub(crate) fn lists(&self) -> &Lists<impl Item> {
+        self.adjacency.lists()
+    }
+
+    #[inline]
+    pub(crate) fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub(crate) fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
     }
 
     /// The slot of a vertex, made if need be, with its place brought up to date.
@@ -259,6 +280,31 @@ impl Graph {
         self.adjacency.set(slot, Neighbour { other, edges });
     }
 
+    pub(crate) fn set_neighbours(&mut self, slot: Slot, neighbours: &[Neighbour]) {
+        self.adjacency.replace(slot, neighbours);
+    }
+
+    #[inline]
+    pub(crate) fn set_place(&mut self, slot: Slot, place: Place) {
+        self.places[slot as usize] = place;
+    }
+
+    #[inline]
+    pub(crate) fn set_flag(&mut self, slot: Slot, is_flagged: bool) {
+        self.flagged.set(slot as usize, is_flagged);
+    }
+
+    #[inline]
+    pub(crate) fn set_owned(&mut self, slot: Slot, is_owned: bool) {
+        self.owned.set(slot as usize, is_owned);
+    }
+
+    /// Frees slots that nothing refers to.
+    pub(crate) fn free(&mut self, slots: &[Slot]) {
+        self.index.remove_all(slots);
+    }
+
+    /// Makes an owned vertex a mirror, without its edges and its flag.
     pub(crate) fn disown(&mut self, slot: Slot) {
         self.owned.remove(slot as usize);
         self.flagged.remove(slot as usize);
@@ -270,7 +316,7 @@ impl Graph {
     /// Each old part is freed as soon as it has been copied, for the next to use.
     pub(crate) fn compacted(self) -> (Self, Vec<Slot>) {
         const UNSEEN: Slot = Slot::MAX;
-        let mut old_slots = self.owned_by_closeness();
+        let mut old_slots = owned_by_closeness(&self);
         let owned_count = old_slots.len();
         let mut new_slots = vec![UNSEEN; self.places.len()];
         old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);

@@ -51,60 +51,58 @@ impl Journal {
     }
 }
 
-impl Graph {
-    /// Does again what a [`Journal`] recorded.
-    pub fn replay(&mut self, mut journal: &[u8]) -> Result<(), FormatError> {
-        let mut batch = Vec::with_capacity(PREFETCH_BATCH);
-        while !journal.is_empty() {
-            batch.push(take(&mut journal)?);
-            if batch.len() == PREFETCH_BATCH || journal.is_empty() {
-                self.prefetch_for(&batch);
-                batch.drain(..).for_each(|entry| self.redo(entry));
-            }
+/// Does again what a [`Journal`] recorded.
+pub(crate) fn replay(graph: &mut Graph, mut journal: &[u8]) -> Result<(), FormatError> {
+    let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+    while !journal.is_empty() {
+        batch.push(take(&mut journal)?);
+        if batch.len() == PREFETCH_BATCH || journal.is_empty() {
+            prefetch_for(graph, &batch);
+            batch.drain(..).for_each(|entry| redo(graph, entry));
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    fn prefetch_for(&self, batch: &[Entry]) {
-        let vertices =
-            batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
-        let neighbours = batch.iter().filter_map(|entry| match entry {
-            Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
-            _ => None,
-        });
-        let mut owned = Vec::with_capacity(PREFETCH_BATCH);
-        self.index.prefetch(vertices, |slot| {
-            self.prefetch_place(slot);
-            if self.owns(slot) {
-                self.adjacency.lists().prefetch_page(slot);
-                owned.push(slot);
-            }
-        });
-        self.index.prefetch(neighbours, |slot| self.prefetch_place(slot));
-        owned.into_iter().for_each(|slot| self.adjacency.lists().prefetch_for_change(slot));
-    }
+fn prefetch_for(graph: &Graph, batch: &[Entry]) {
+    let vertices =
+        batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
+    let neighbours = batch.iter().filter_map(|entry| match entry {
+        Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
+        _ => None,
+    });
+    let mut owned = Vec::with_capacity(PREFETCH_BATCH);
+    graph.index().prefetch(vertices, |slot| {
+        graph.prefetch_place(slot);
+        if graph.owns(slot) {
+            graph.lists().prefetch_page(slot);
+            owned.push(slot);
+        }
+    });
+    graph.index().prefetch(neighbours, |slot| graph.prefetch_place(slot));
+    owned.into_iter().for_each(|slot| graph.lists().prefetch_for_change(slot));
+}
 
-    fn redo(&mut self, entry: Entry) {
-        let slot = match entry {
-            Entry::EdgePair(vertex, other, edges) => {
-                let (slot, other) = (self.admit(vertex), self.admit(other));
-                self.set_edge_pair(slot, other, edges);
-                slot
+fn redo(graph: &mut Graph, entry: Entry) {
+    let slot = match entry {
+        Entry::EdgePair(vertex, other, edges) => {
+            let (slot, other) = (graph.admit(vertex), graph.admit(other));
+            graph.set_edge_pair(slot, other, edges);
+            slot
+        }
+        Entry::Flag(vertex, is_flagged) => {
+            let slot = graph.admit(vertex);
+            graph.set_flag(slot, is_flagged);
+            slot
+        }
+        Entry::Place(vertex) => {
+            let slot = graph.admit(vertex);
+            if vertex.place.owner() != graph.rank() && graph.owns(slot) {
+                graph.disown(slot);
             }
-            Entry::Flag(vertex, is_flagged) => {
-                let slot = self.admit(vertex);
-                self.flagged.set(slot as usize, is_flagged);
-                slot
-            }
-            Entry::Place(vertex) => {
-                let slot = self.admit(vertex);
-                if vertex.place.owner() != self.rank && self.owns(slot) {
-                    self.disown(slot);
-                }
-                return;
-            }
-        };
-        let exists = self.exists(slot);
-        self.owned.set(slot as usize, exists);
-    }
+            return;
+        }
+    };
+    let exists = graph.exists(slot);
+    graph.set_owned(slot, exists);
 }

@@ -14,7 +14,7 @@ pub use self::compaction::Compacted;
 use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::EdgeExpiry;
 use self::expiry::expiring;
-use crate::clock::TimedWeight;
+use crate::clock::{Clock, TimedWeight};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::mirrors::MirrorIndex;
@@ -59,7 +59,7 @@ impl Deref for Partition {
 impl Partition {
     /// Takes charge of a graph, which must always have had this window.
     pub fn new(mut graph: Graph, window: Option<Window>) -> Self {
-        graph.clock.window = window;
+        graph.set_clock(Clock { window, ..graph.clock() });
         let counts = Counts::of(&graph);
         Self::with_counts(graph, counts)
     }
@@ -67,7 +67,7 @@ impl Partition {
     fn with_counts(graph: Graph, counts: Counts) -> Self {
         let mirrors = MirrorIndex::new(&graph);
         let schedule = graph
-            .clock
+            .clock()
             .window
             .map(|window| ExpirySchedule::new(window, graph.owned().map(|slot| (slot, graph.id(slot)))));
         let (changes, journal) = Default::default();
@@ -120,7 +120,7 @@ impl Partition {
     /// Prepares for changes to the edges of a batch of vertices.
     pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index.prefetch(ids, |slot| {
+        self.index().prefetch(ids, |slot| {
             self.prefetch_page(slot);
             slots.push(slot);
         });
@@ -141,7 +141,7 @@ impl Partition {
     /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
     /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
     pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
-        self.graph.clock.now = times.end;
+        self.graph.set_clock(Clock { now: times.end, ..self.clock() });
         let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
         callers.sort_unstable();
         for callers in callers.chunks(8 * PREFETCH_BATCH) {
@@ -155,7 +155,7 @@ impl Partition {
     /// Applies another worker's expiry of an edge to a vertex here. Returns whether there is such an edge.
     #[must_use]
     pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
-        let Some((caller, callee)) = self.index.slot(src).zip(self.index.slot(dst)) else { return false };
+        let Some((caller, callee)) = self.index().slot(src).zip(self.index().slot(dst)) else { return false };
         let is_known = self.edge_pair(callee, caller).received > weight;
         if is_known {
             self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
@@ -169,7 +169,7 @@ impl Partition {
         // Their homes have placed both ends, and hear that they are gone only if they have been here.
         let src = self.admit(VertexRef { id: calls.src, place: caller });
         let dst = self.admit(VertexRef { id: calls.dst, place: callee });
-        let clock = self.clock;
+        let clock = self.clock();
         if clock.counts(calls) {
             self.edit_edge(src, dst, |made| clock.add(made, calls), |weight| weight.saturating_add(calls.weight));
         }
@@ -185,7 +185,7 @@ impl Partition {
     pub fn set_flag(&mut self, vertex: VertexRef, is_flagged: bool) {
         let slot = self.admit(vertex);
         if self.owns(slot) && self.is_flagged(slot) != is_flagged {
-            self.graph.flagged.set(slot as usize, is_flagged);
+            self.graph.set_flag(slot, is_flagged);
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Flag(vertex, is_flagged));
@@ -196,18 +196,18 @@ impl Partition {
     /// Notes where a vertex now is. If it changes hands here, [`Partition::depart`] or [`Partition::arrive`] follows.
     pub fn set_place(&mut self, slot: Slot, place: Place) {
         self.highest_owner = self.highest_owner.max(place.owner());
-        self.graph.places[slot as usize] = place;
+        self.graph.set_place(slot, place);
         self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));
         self.note_for_copy(|graph| MissedChange::Place(graph.vertex_ref(slot)));
     }
 
     /// Prepares for [`Graph::pack_vertex`] and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.adjacency.lists().prefetch_for_change(slot));
+        slots.iter().for_each(|&slot| self.lists().prefetch_for_change(slot));
         let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
         neighbours().for_each(|other| {
             self.prefetch_place(other);
-            self.index.prefetch_id(other);
+            self.index().prefetch_id(other);
             self.mirrors.prefetch_page(other);
         });
         neighbours().for_each(|other| self.mirrors.prefetch_for_change(other));
@@ -215,7 +215,10 @@ impl Partition {
 
     /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
     pub fn depart(&mut self, slot: Slot) {
-        assert!(self.owns(slot) && self.place(slot).owner() != self.rank, "a vertex departs once, when it is to move");
+        assert!(
+            self.owns(slot) && self.place(slot).owner() != self.rank(),
+            "a vertex departs once, when it is to move"
+        );
         let neighbours: Vec<Neighbour> = self.edge_pairs(slot).collect();
         self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
         let (local, remote): (Vec<Slot>, Vec<Slot>) =
@@ -233,7 +236,7 @@ impl Partition {
             .iter()
             .flat_map(|migrated| migrated.neighbours.iter().map(|(other, _)| other).chain([&migrated.vertex]));
         let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index.prefetch(named.map(|vertex| vertex.id), |slot| {
+        self.index().prefetch(named.map(|vertex| vertex.id), |slot| {
             self.prefetch_place(slot);
             self.mirrors.prefetch_page(slot);
             slots.push(slot);
@@ -245,7 +248,7 @@ impl Partition {
     /// Returns its slot, or `None` if it is here already or is not meant for here.
     pub fn arrive(&mut self, migrated: &MigratedVertex) -> Option<Slot> {
         let slot = self.admit_as_mirror(migrated.vertex);
-        if self.owns(slot) || migrated.vertex.place.owner() != self.rank {
+        if self.owns(slot) || migrated.vertex.place.owner() != self.rank() {
             return None;
         }
         let mut neighbours = Vec::with_capacity(migrated.neighbours.len());
@@ -258,13 +261,13 @@ impl Partition {
             neighbours.push(Neighbour { other, edges });
         }
         if migrated.is_flagged {
-            self.graph.flagged.insert(slot as usize);
+            self.graph.set_flag(slot, true);
             self.journal.record(|| Entry::Flag(migrated.vertex, true));
         }
         self.count_moving_vertex(Sign::ADD, slot, &neighbours);
         self.mirrors.make_owned(slot);
-        self.graph.adjacency.replace(slot, &neighbours);
-        self.graph.owned.insert(slot as usize);
+        self.graph.set_neighbours(slot, &neighbours);
+        self.graph.set_owned(slot, true);
         self.arrived_load += self.load(slot);
         Some(slot)
     }
@@ -275,18 +278,18 @@ impl Partition {
         let mut touched = self.changes.clear();
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
             self.count_vertex(Sign::REMOVE, slot);
-            self.graph.owned.remove(slot as usize);
+            self.graph.set_owned(slot, false);
             self.mirrors.make_mirror(slot, &[]);
         }
         let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
-        self.graph.index.remove_all(&unused);
+        self.graph.free(&unused);
         self.note_for_copy(|_| MissedChange::Commit);
         touched
     }
 
     /// How many slots are free, as most are once a good placement has made their mirrors needless.
     pub fn free_slots(&self) -> usize {
-        self.index.slot_count() as usize - self.index.used_count()
+        self.index().slot_count() as usize - self.index().used_count()
     }
 
     /// How much of the load the last compaction knew nothing of: net growth, and the vertices that have moved here.
@@ -336,8 +339,8 @@ impl Partition {
     pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
         self.update_copy(&mut compacted, usize::MAX);
         let (mut copy, old_slots) = compacted.finish();
-        copy.graph.clock = self.clock;
-        let contents = |partition: &Self| (partition.counts, partition.index.used_count());
+        copy.graph.set_clock(self.clock());
+        let contents = |partition: &Self| (partition.counts, partition.index().used_count());
         (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), old_slots))
     }
 
@@ -356,7 +359,8 @@ impl Partition {
     /// The slot of one end of an update. An end that its home has placed here is created if need be.
     fn admit(&mut self, vertex: VertexRef) -> Slot {
         let slot = self.admit_as_mirror(vertex);
-        if vertex.place.owner() == self.rank && !self.graph.owned.put(slot as usize) {
+        if vertex.place.owner() == self.rank() && !self.owns(slot) {
+            self.graph.set_owned(slot, true);
             self.count_vertex(Sign::ADD, slot);
             self.changes.created.insert(slot);
             self.changes.touched.insert(slot);
@@ -366,9 +370,9 @@ impl Partition {
 
     fn admit_as_mirror(&mut self, vertex: VertexRef) -> Slot {
         self.highest_owner = self.highest_owner.max(vertex.place.owner());
-        let known = self.index.used_count();
+        let known = self.index().used_count();
         let slot = self.graph.admit(vertex);
-        if self.index.used_count() > known {
+        if self.index().used_count() > known {
             self.mirrors.add_slot(slot);
         }
         slot
@@ -377,7 +381,7 @@ impl Partition {
     /// Accounts for a vertex that comes to be owned here, or ceases to be.
     fn count_vertex(&mut self, sign: Sign, slot: Slot) {
         let id = self.id(slot);
-        self.counts.count_vertex(sign, id, self.graph.rank);
+        self.counts.count_vertex(sign, id, self.graph.rank());
         if let Some(schedule) = &mut self.schedule {
             schedule.set(slot, id, sign == Sign::ADD);
         }
@@ -451,7 +455,7 @@ impl Partition {
 
     fn prefetch_slots_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
         slots.clone().for_each(|slot| {
-            self.index.prefetch_id(slot);
+            self.index().prefetch_id(slot);
             self.prefetch_page(slot);
         });
         slots.for_each(|slot| self.prefetch_list(slot));
@@ -460,15 +464,11 @@ impl Partition {
     #[inline]
     fn prefetch_page(&self, slot: Slot) {
         self.prefetch_place(slot);
-        if self.owns(slot) { self.adjacency.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
+        if self.owns(slot) { self.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
     }
 
     #[inline]
     fn prefetch_list(&self, slot: Slot) {
-        if self.owns(slot) {
-            self.adjacency.lists().prefetch_for_change(slot)
-        } else {
-            self.mirrors.prefetch_for_change(slot)
-        }
+        if self.owns(slot) { self.lists().prefetch_for_change(slot) } else { self.mirrors.prefetch_for_change(slot) }
     }
 }

@@ -121,18 +121,18 @@ mod tests {
     fn change(partition: &mut Partition, (kind, src, dst): (u8, VertexId, VertexId)) {
         let vertex = |id: VertexId| {
             let unknown = VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) };
-            partition.index.slot(id).map_or(unknown, |slot| partition.vertex_ref(slot))
+            partition.index().slot(id).map_or(unknown, |slot| partition.vertex_ref(slot))
         };
         let (src, dst) = (vertex(src), vertex(dst));
-        match (kind, partition.index.slot(src.id)) {
+        match (kind, partition.index().slot(src.id)) {
             (0, _) => {
-                let calls = Edge { src: src.id, dst: dst.id, weight: 1, time: partition.clock.now };
+                let calls = Edge { src: src.id, dst: dst.id, weight: 1, time: partition.clock().now };
                 partition.add_calls(calls, src.place, dst.place);
             }
             (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
             (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
             (3, _) => drop(partition.commit()),
-            (4, _) => partition.advance(partition.clock.now..partition.clock.now + 1, |_, _| {}),
+            (4, _) => partition.advance(partition.clock().now..partition.clock().now + 1, |_, _| {}),
             _ => partition.remove_edge(src, dst),
         }
     }
@@ -183,7 +183,7 @@ mod tests {
             }
             partition.commit();
             let (old, old_slots) = partition.adopt(copy).unwrap();
-            for slot in partition.index.slots_from(0) {
+            for slot in partition.index().slots_from(0) {
                 prop_assert_eq!(describe(&partition, slot), describe(&old, old_slots[slot as usize]));
             }
         }

@@ -18,8 +18,8 @@ pub struct EdgeExpiry {
 
 /// The edge pairs of these callers in which calls end, as they will be.
 pub(super) fn expiring(graph: &Graph, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
-    let (mut changed, Some(window)) = (Vec::new(), graph.clock.window) else { return Vec::new() };
-    callers.iter().for_each(|&caller| graph.index.prefetch_id(caller));
+    let (mut changed, Some(window)) = (Vec::new(), graph.clock().window) else { return Vec::new() };
+    callers.iter().for_each(|&caller| graph.index().prefetch_id(caller));
     // A hub that only receives calls is not scanned.
     for caller in graph.prefetching(callers, |_| {}).filter(|&caller| graph.out_degree(caller) > 0) {
         let [first, next] = [times.start, times.end].map(|time| window.next_tick(graph.id(caller), time.into()));
