@@ -34,7 +34,7 @@ struct Options {
     placement: Strategy,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Of every round: from 0.1 while updates flow to 8 when none do.
+    /// Of every step: from 0.1 while updates flow to 8 when none do.
     #[arg(long, default_value_t = 1.0)]
     effort: f32,
     /// Report after every pass of building.
@@ -48,12 +48,12 @@ fn main() -> Result<()> {
     let mut cluster = Cluster::new(options.placement, options.workers, options.seed, &edges);
     cluster.effort = options.effort;
     let mut passes = 0;
-    while cluster.step() {
+    while cluster.superstep() {
         if options.passes && std::mem::replace(&mut passes, cluster.loads[0].signal.passes) < passes {
             println!(
-                "pass {passes}: cut {:.4} after {} rounds and {} moves",
+                "pass {passes}: cut {:.4} after {} steps and {} moves",
                 cluster.cut(),
-                cluster.rounds,
+                cluster.steps,
                 cluster.moves
             );
         }
@@ -69,15 +69,15 @@ fn main() -> Result<()> {
                 let (src, dst) = ends(row, 4)?;
                 cluster.set_edge(src, dst, row.contains(",insert,"));
             }
-            cluster.step();
+            cluster.superstep();
         }
-        while cluster.step() {}
+        while cluster.superstep() {}
         report(&format!("{} updates", rows.len()), &mut cluster);
     }
 
     if let Some(workers) = options.resize {
         cluster.restart(options.placement, workers, options.seed + 1);
-        while cluster.step() {}
+        while cluster.superstep() {}
         report(&format!("{workers} workers"), &mut cluster);
     }
     Ok(())
@@ -98,12 +98,12 @@ fn report(title: &str, cluster: &mut Cluster) {
     cluster.last_moves.clear();
     println!(
         "{title}: cut {:.4}, imbalance {:.3}, at most {} mirrors, \
-         {moves} moves ({:.2} a vertex, {returns} undone); by now {} rounds, {} passes",
+         {moves} moves ({:.2} a vertex, {returns} undone); by now {} steps, {} passes",
         cluster.cut(),
         cluster.imbalance(),
-        cluster.loads.iter().map(|standing| standing.mirrors).max().unwrap_or(0),
+        cluster.loads.iter().map(|report| report.mirrors).max().unwrap_or(0),
         moves as f64 / cluster.vertices() as f64,
-        cluster.rounds,
+        cluster.steps,
         cluster.loads[0].signal.passes,
     );
 }

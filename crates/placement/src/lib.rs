@@ -1,19 +1,19 @@
 //! Who should move where. Every worker runs its own [`Policy`], which sees that worker's partition and a few numbers
 //! about the others, and never a socket or a clock.
 //!
-//! A *round* of placement happens between two supersteps: workers offer groups of their vertices, each destination
+//! A *migration step* happens between two supersteps: workers offer clusters of their vertices, each destination
 //! grants what it has room for, and the engine moves what was granted. No decision here can change a result.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod adaptive;
 mod classic;
-mod dice;
 mod partition;
 mod policy;
 mod quota;
+mod rating_map;
+mod rng;
 mod strategy;
-mod tally;
 mod worklist;
 
 pub use policy::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot, Stationary};

@@ -1,4 +1,4 @@
-//! The seam between the engine and a placement policy.
+//! The interface between the engine and a placement policy.
 
 use serde::{Deserialize, Serialize};
 pub use tidewater_graph::Slot;
@@ -25,7 +25,7 @@ pub trait LocalGraph {
         self.owner(slot) == Some(rank) && !self.is_hub(slot)
     }
 
-    /// Goes through some slots whose ties, and whose neighbours' owners, are about to be looked at.
+    /// Goes through some slots whose edges, and whose neighbours' owners, are about to be looked at.
     fn prefetching(&self, slots: &[Slot]) -> impl Iterator<Item = Slot> {
         slots.iter().copied()
     }
@@ -58,22 +58,22 @@ pub struct Signal {
 }
 
 impl LoadReport {
-    /// One figure, added up over the cluster.
+    /// One figure, added up over all workers.
     pub(crate) fn total(loads: &[Self], figure: fn(&Self) -> u64) -> u64 {
         loads.iter().map(figure).sum()
     }
 }
 
-/// The circumstances of one round. All but `rank` are the same on every worker.
+/// The circumstances of one migration step. All but `rank` are the same on every worker.
 #[derive(Clone, Copy, Debug)]
 pub struct MigrationStep<'a> {
     /// This worker.
     pub rank: Rank,
     /// Every worker, by rank.
     pub loads: &'a [LoadReport],
-    /// The most load that one worker may offer in this round, if an operator has capped migration.
+    /// The most load that one worker may offer in this step, if an operator has capped migration.
     pub load_allowance: u64,
-    /// How much work to do, where 1 is about a tenth of a second's. Updates wait while a round runs.
+    /// How much work to do, where 1 is about a tenth of a second's. Updates wait while a step runs.
     pub effort: f32,
 }
 
@@ -82,7 +82,7 @@ pub struct MigrationStep<'a> {
 pub struct Offer {
     /// Where to.
     pub to: Rank,
-    /// Owned vertices. None of them is in another offer of the same round.
+    /// Owned vertices. None of them is in another offer of the same step.
     pub vertices: Vec<Slot>,
     /// What the destination is told.
     pub request: Request,
@@ -99,10 +99,10 @@ pub struct Request {
 
 /// One worker's part in deciding the placement. It lives for one epoch.
 pub trait Policy<Graph: LocalGraph>: Send {
-    /// Called in every superstep, with the owned vertices whose ties changed or whose neighbours moved.
+    /// Called in every superstep, with the owned vertices whose edges changed or whose neighbours moved.
     fn notice(&mut self, _graph: &Graph, _changed: &[Slot]) {}
 
-    /// Whether it has any use for the next [`Policy::notice`]. Finding the neighbours of all that moved is dear.
+    /// Whether it has any use for the next [`Policy::notice`]. Finding the neighbours of all that moved is costly.
     fn is_noticing(&self) -> bool {
         true
     }
@@ -115,15 +115,15 @@ pub trait Policy<Graph: LocalGraph>: Send {
         Signal::default()
     }
 
-    /// Called after every superstep: whether a round follows it. The answer must be the same on every worker, so it may
-    /// depend only on the loads, present and past. While it is yes, supersteps go on even with no updates.
+    /// Called after every superstep: whether a migration step follows it. The answer must be the same on every worker,
+    /// so it may depend only on the loads, present and past. While it is yes, supersteps go on even with no updates.
     fn wants_step(&mut self, loads: &[LoadReport]) -> bool;
 
-    /// This worker's offers. The next superstep waits for this, so long work is spread over several rounds.
-    fn offer(&mut self, graph: &Graph, round: MigrationStep<'_>) -> Vec<Offer>;
+    /// This worker's offers. The next superstep waits for this, so long work is spread over several steps.
+    fn offer(&mut self, graph: &Graph, step: MigrationStep<'_>) -> Vec<Offer>;
 
     /// For each request made to this worker, whether it is granted.
-    fn grant(&mut self, requests: &[Request], round: MigrationStep<'_>) -> Vec<bool>;
+    fn grant(&mut self, requests: &[Request], step: MigrationStep<'_>) -> Vec<bool>;
 }
 
 /// Never moves anything.

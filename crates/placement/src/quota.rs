@@ -1,4 +1,4 @@
-//! Why nothing can herd: a destination grants only what fits in its spare room, with no credit for what is leaving.
+//! Why no worker is swamped: a destination grants only what fits in its free room, with no credit for what is leaving.
 
 use crate::Request;
 

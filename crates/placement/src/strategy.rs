@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 use tidewater_model::hash::mix_all;
 
-use crate::adaptive::{Adaptive, Aftercare};
+use crate::adaptive::{Adaptive, Mode};
 use crate::classic::{Classic, Rule};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::{LocalGraph, Policy, Stationary};
 
 /// A policy, by name.
@@ -33,15 +33,15 @@ impl Strategy {
     /// Every strategy.
     pub const ALL: [Self; 5] = [Self::Adaptive, Self::Hash, Self::Frozen, Self::Xdgp, Self::Spinner];
 
-    /// The policy of worker `rank`, with its own stream of coin tosses.
+    /// The policy of worker `rank`, with its own stream of random numbers.
     pub fn policy<Graph: LocalGraph>(self, rank: Rank, seed: u64) -> Box<dyn Policy<Graph>> {
-        let dice = Dice::new(mix_all([seed, rank as u64]));
+        let rng = Rng::new(mix_all([seed, rank as u64]));
         match self {
             Self::Hash => Box::new(Stationary),
-            Self::Adaptive => Box::new(Adaptive::new(rank, Aftercare::Maintain, dice)),
-            Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, dice)),
-            Self::Frozen => Box::new(Adaptive::new(rank, Aftercare::Freeze, dice)),
-            Self::Spinner => Box::new(Classic::new(Rule::Spinner, dice)),
+            Self::Adaptive => Box::new(Adaptive::new(rank, Mode::Maintain, rng)),
+            Self::Xdgp => Box::new(Classic::new(Rule::Xdgp, rng)),
+            Self::Frozen => Box::new(Adaptive::new(rank, Mode::Freeze, rng)),
+            Self::Spinner => Box::new(Classic::new(Rule::Spinner, rng)),
         }
     }
 
@@ -80,7 +80,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn names_round_trip_and_a_wrong_one_lists_the_choices() {
+    fn names_step_trip_and_a_wrong_one_lists_the_choices() {
         for strategy in Strategy::ALL {
             assert_eq!(strategy.to_string().parse(), Ok(strategy));
         }

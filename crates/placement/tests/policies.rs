@@ -9,14 +9,14 @@ use tidewater_placement::Strategy;
 
 type Edges = Vec<(VertexId, VertexId)>;
 
-/// Runs until no round is wanted, and returns the worst imbalance from the time it first fell to 1.15.
+/// Runs until no step is wanted, and returns the worst imbalance from the time it first fell to 1.15.
 fn settle(cluster: &mut Cluster) -> f64 {
-    let (mut worst, limit) = (None::<f64>, cluster.rounds + 5_000);
+    let (mut worst, limit) = (None::<f64>, cluster.steps + 5_000);
     loop {
-        let wants_step = cluster.step();
+        let wants_step = cluster.superstep();
         let imbalance = cluster.imbalance();
         worst = worst.map(|worst| worst.max(imbalance)).or((imbalance <= 1.15).then_some(imbalance));
-        assert!(cluster.rounds < limit, "it never settles");
+        assert!(cluster.steps < limit, "it never settles");
         if !wants_step {
             return worst.unwrap_or(imbalance);
         }
@@ -38,8 +38,8 @@ fn built_with_seed(workers: usize, seed: u64, edges: &Edges) -> Cluster {
 }
 
 /// Someone among the `count` ids from `first`.
-fn pick(first: VertexId, count: u64, luck: [u64; 3]) -> VertexId {
-    first + below(mix_all(luck), count as usize) as u64
+fn pick(first: VertexId, count: u64, seed: [u64; 3]) -> VertexId {
+    first + below(mix_all(seed), count as usize) as u64
 }
 
 /// Towns of households of eight. Everyone calls three of the household and two of the town, and one in four calls
@@ -66,7 +66,7 @@ fn bipartite(first: VertexId, left: u64, right: u64) -> impl Iterator<Item = (Ve
 }
 
 #[test]
-fn groups_find_the_towns_that_single_vertices_miss() {
+fn clusters_find_the_towns_that_single_vertices_miss() {
     let edges = small_towns();
     let cut = built(8, &edges).cut();
     assert!(cut < 0.06, "{cut}");
@@ -122,7 +122,7 @@ fn pairs_meet_on_other_seeds_too() {
 }
 
 #[test]
-fn exact_ties_on_a_grid_are_broken() {
+fn equal_gains_on_a_grid_do_not_stall_it() {
     let side = 150;
     let edges = (0..side * side)
         .flat_map(|cell| [(cell, (cell + side) % (side * side)), (cell, cell - cell % side + (cell + 1) % side)]);
@@ -131,7 +131,7 @@ fn exact_ties_on_a_grid_are_broken() {
 
 #[test]
 fn a_long_chain_falls_into_long_pieces() {
-    assert!(built(8, &(0..30_000).map(|link| (link, link + 1)).collect()).cut() < 0.02);
+    assert!(built(8, &(0..30_000).map(|id| (id, id + 1)).collect()).cut() < 0.02);
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_town_larger_than_a_worker_is_shared_by_few() {
 fn a_flash_crowd_is_absorbed() {
     let mut cluster = built(8, &small_towns());
     (1..20_000).step_by(2).for_each(|caller| cluster.set_edge(caller, 0, true));
-    cluster.step();
+    cluster.superstep();
     assert!(cluster.imbalance() > 1.15);
     let moves = cluster.moves;
     assert!(settle(&mut cluster) <= 1.15 && cluster.imbalance() <= 1.06);
@@ -156,7 +156,7 @@ fn a_hub_that_outweighs_a_worker_gets_one_to_itself() {
     let edges = (1..20_000).map(|caller| (caller, 0)).collect::<Edges>();
     let mut cluster = Cluster::new(Strategy::Adaptive, 8, 1, &edges);
     settle(&mut cluster);
-    let mut loads: Vec<u64> = cluster.loads.iter().map(|standing| standing.load).collect();
+    let mut loads: Vec<u64> = cluster.loads.iter().map(|report| report.load).collect();
     loads.sort_unstable();
     assert!(loads[7] < 20_200 && loads[6] < 8_000, "{loads:?}");
 }
@@ -164,11 +164,11 @@ fn a_hub_that_outweighs_a_worker_gets_one_to_itself() {
 #[test]
 fn a_new_epoch_leaves_a_good_placement_alone() {
     let mut cluster = built(8, &small_towns());
-    let (moves, rounds) = (cluster.moves, cluster.rounds);
+    let (moves, steps) = (cluster.moves, cluster.steps);
     cluster.restart(Strategy::Adaptive, 8, 2);
     settle(&mut cluster);
-    assert_eq!((cluster.moves, cluster.rounds), (moves, rounds + 1));
-    assert!((0..50).all(|_| !cluster.step()));
+    assert_eq!((cluster.moves, cluster.steps), (moves, steps + 1));
+    assert!((0..50).all(|_| !cluster.superstep()));
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn new_workers_fill_up() {
         let mut cluster = built(before, &small_towns());
         cluster.restart(Strategy::Adaptive, after, 2);
         for _ in 0..12 {
-            cluster.step();
+            cluster.superstep();
         }
         assert!(cluster.shares().all(|share| share > 0.6), "{:?}", cluster.shares().collect::<Vec<_>>());
         settle(&mut cluster);
@@ -193,16 +193,16 @@ fn people_who_move_town_are_followed_unless_frozen() {
     let cut_after = |strategy| {
         let mut cluster = Cluster::new(strategy, 8, 1, &before);
         settle(&mut cluster);
-        let (moves, rounds, supersteps) = (cluster.moves, cluster.rounds, cluster.supersteps);
+        let (moves, steps, supersteps) = (cluster.moves, cluster.steps, cluster.supersteps);
         for mover in (0..20_000).step_by(50) {
             for &(src, dst) in before.iter().filter(|&&(src, dst)| src == mover || dst == mover) {
                 cluster.set_edge(moved(src), moved(dst), true);
                 cluster.set_edge(src, dst, false);
             }
-            cluster.step();
+            cluster.superstep();
         }
         assert!(cluster.moves - moves < 600);
-        assert!((cluster.rounds - rounds) * 5 < cluster.supersteps - supersteps, "rounds must be rare");
+        assert!((cluster.steps - steps) * 5 < cluster.supersteps - supersteps, "steps must be rare");
         cluster.cut()
     };
     let (adaptive, frozen) = (cut_after(Strategy::Adaptive), cut_after(Strategy::Frozen));
@@ -223,40 +223,43 @@ fn built_among_visitors(effort: f32) -> Cluster {
     let mut cluster = Cluster::new(Strategy::Adaptive, 2, 1, &edges);
     cluster.effort = effort;
     let mut visitors = (1_000_000..).step_by(500);
-    while cluster.step() {
+    while cluster.superstep() {
         let first = visitors.next().expect("there is no end of them");
         for visitor in first..first + 500 {
             let host = |visitor| pick(0, 320_000, [visitor, 0, 3]);
             cluster.set_edge(visitor - 500, host(visitor - 500), false);
             cluster.set_edge(visitor, host(visitor), true);
         }
-        assert!(cluster.rounds < 2_000 && cluster.imbalance() <= 1.15);
+        assert!(cluster.steps < 2_000 && cluster.imbalance() <= 1.15);
     }
-    assert!(cluster.loads.iter().all(|standing| standing.load > 1_400_000));
+    assert!(cluster.loads.iter().all(|report| report.load > 1_400_000));
     assert!(cluster.cut() < 0.05, "{}", cluster.cut());
     cluster
 }
 
 #[test]
-fn a_large_partition_is_built_in_bounded_instalments_while_its_slots_change_hands() {
-    let Cluster { ties_read_max, offered_max, .. } = built_among_visitors(1.0);
-    assert!(ties_read_max <= 2_100_000 && offered_max <= 128_000, "{ties_read_max}, {offered_max}");
+fn a_large_partition_is_built_in_bounded_steps_while_its_slots_are_reused() {
+    let Cluster { neighbours_read_max, offered_max, .. } = built_among_visitors(1.0);
+    assert!(neighbours_read_max <= 2_100_000 && offered_max <= 128_000, "{neighbours_read_max}, {offered_max}");
 }
 
-/// A partition has about 1,350,000 ties, so only at the lesser effort is it too large to be read in one round.
+/// A partition has about 1,350,000 neighbours, so only at the lesser effort is it too large to be read in one step.
 #[test]
-fn less_effort_makes_smaller_instalments() {
-    for (effort, ties_limit, load_limit) in [(0.4, 2_100_000, 51_200), (0.2, 1_050_000, 25_600)] {
-        let Cluster { ties_read_max, offered_max, .. } = built_among_visitors(effort);
-        assert!(ties_read_max <= ties_limit && offered_max <= load_limit, "{effort}: {ties_read_max}, {offered_max}");
+fn less_effort_makes_smaller_steps() {
+    for (effort, neighbours_limit, load_limit) in [(0.4, 2_100_000, 51_200), (0.2, 1_050_000, 25_600)] {
+        let Cluster { neighbours_read_max, offered_max, .. } = built_among_visitors(effort);
+        assert!(
+            neighbours_read_max <= neighbours_limit && offered_max <= load_limit,
+            "{effort}: {neighbours_read_max}, {offered_max}"
+        );
     }
 }
 
 #[test]
 fn tiny_graphs_settle() {
     for strategy in Strategy::ALL {
-        for (workers, links) in [(1, 5), (3, 0), (3, 1), (16, 5), (2, 40)] {
-            let edges: Edges = (0..links).map(|link| (link, link + 1)).collect();
+        for (workers, length) in [(1, 5), (3, 0), (3, 1), (16, 5), (2, 40)] {
+            let edges: Edges = (0..length).map(|id| (id, id + 1)).collect();
             settle(&mut Cluster::new(strategy, workers, 1, &edges));
         }
     }

@@ -1,41 +1,42 @@
-//! Tidewater's own policy: build a placement by moving *groups*, keep it by moving single vertices.
+//! Tidewater's own policy: build a placement by moving *clusters* of vertices, and maintain it by moving single ones.
 //!
-//! A vertex alone gains nothing by leaving its household, even when the household as a whole is on the wrong worker.
-//! So in a [`pass`] each worker clusters its own vertices, at every scale up to half of itself, and offers the
-//! clusters that would lower the cut. Passes cost as much as the partition is large, so [`steering`] runs them only
-//! when the loads call for it. The rest of the time, [`upkeep`] looks only at vertices whose ties have changed.
+//! A vertex alone gains nothing by leaving its household, even when the household as a whole is on the wrong worker. So
+//! in a [`pass`] each worker coarsens its own partition, as a multilevel partitioner does, and offers the clusters of
+//! any level that would lower the cut. Passes cost as much as the partition is large, so the [`controller`] runs them
+//! only when the load reports call for it. The rest of the time, [`maintenance`] looks only at vertices whose edges
+//! have changed.
 
-mod burden;
-mod grouping;
+mod coarse_graph;
+mod coarsening;
+mod controller;
+mod cost_model;
+mod effective_load;
+mod executor;
 mod hubs;
-mod market;
-mod offering;
+mod maintenance;
 mod pass;
 mod plan;
-mod report;
+mod progress;
 mod resumable;
-mod sketch;
-mod steering;
-mod upkeep;
 
 use tidewater_model::Rank;
 
-use self::market::Market;
+use self::controller::{Controller, Stage};
+use self::cost_model::CostModel;
+use self::maintenance::Maintenance;
 use self::pass::Pass;
-use self::report::Report;
-use self::steering::{Stage, Steering};
-use self::upkeep::Upkeep;
-use crate::dice::Dice;
+use self::progress::Progress;
+use crate::rng::Rng;
 use crate::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot, quota};
 
-/// The ties that a worker looks at in a round with an effort of 1: about a tenth of a second.
-const ROUND_TIES: u64 = 5_000_000;
-/// The load that a worker sends in such a round, and the load that it takes in. That takes about as long.
-const ROUND_LOAD: u64 = 128_000;
+/// The edges that a worker looks at in a step with an effort of 1: about a tenth of a second.
+const STEP_WORK: u64 = 5_000_000;
+/// The load that a worker sends in such a step, and the load that it takes in. That takes about as long.
+const STEP_LOAD: u64 = 128_000;
 
 /// Whether a placement is looked after once it has been built.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Aftercare {
+pub(crate) enum Mode {
     #[default]
     Maintain,
     Freeze,
@@ -44,94 +45,96 @@ pub(crate) enum Aftercare {
 /// One worker's part in the policy.
 pub(crate) struct Adaptive {
     rank: Rank,
-    dice: Dice,
-    steering: Steering,
+    rng: Rng,
+    controller: Controller,
     pass: Pass,
-    upkeep: Upkeep,
-    /// The market by which upkeep judges the next superstep's changes; none while building, which looks at everything.
-    upkeep_market: Option<Market>,
+    maintenance: Maintenance,
+    /// The costs by which maintenance judges the next superstep's changes; none while building, which looks at
+    /// everything.
+    maintenance_costs: Option<CostModel>,
 }
 
 impl Adaptive {
-    pub(crate) fn new(rank: Rank, aftercare: Aftercare, dice: Dice) -> Self {
+    pub(crate) fn new(rank: Rank, mode: Mode, rng: Rng) -> Self {
         Self {
             rank,
-            dice,
-            steering: Steering::new(aftercare),
+            rng,
+            controller: Controller::new(mode),
             pass: Pass::default(),
-            upkeep: Upkeep::default(),
-            upkeep_market: None,
+            maintenance: Maintenance::default(),
+            maintenance_costs: None,
         }
     }
 
-    fn market(&self, loads: &[LoadReport]) -> Market {
-        Market::new(self.rank, loads, self.steering.terms())
+    fn costs(&self, loads: &[LoadReport]) -> CostModel {
+        CostModel::new(self.rank, loads, self.controller.parameters())
     }
 }
 
-fn scaled(work: u64, round: MigrationStep<'_>) -> u64 {
-    (work as f32 * round.effort) as u64
+fn scaled(work: u64, step: MigrationStep<'_>) -> u64 {
+    (work as f32 * step.effort) as u64
 }
 
 impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
     fn notice(&mut self, graph: &Graph, changed: &[Slot]) {
-        if let Some(market) = &self.upkeep_market {
-            self.upkeep.notice(graph, market, changed, &mut self.dice);
+        if let Some(costs) = &self.maintenance_costs {
+            self.maintenance.notice(graph, costs, changed, &mut self.rng);
         }
     }
 
     fn is_noticing(&self) -> bool {
-        self.upkeep_market.is_some()
+        self.maintenance_costs.is_some()
     }
 
     fn forget_slots(&mut self) {
         self.pass.forget_slots();
-        self.upkeep = Upkeep::default();
+        self.maintenance = Maintenance::default();
     }
 
     fn signal(&self) -> Signal {
-        let report = Report {
+        let progress = Progress {
             is_busy: self.pass.is_busy(),
-            has_backlog: self.upkeep.has_backlog(),
-            restless: self.upkeep.restless() as u32,
-            prospect: self.pass.prospect(),
+            has_backlog: self.maintenance.has_backlog(),
+            misplaced: self.maintenance.misplaced() as u32,
+            expected_gain: self.pass.expected_gain(),
             hub_load: self.pass.hub_load(),
-            passes: self.steering.passes(),
+            passes: self.controller.passes(),
         };
-        report.into()
+        progress.into()
     }
 
     fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
-        let passes = self.steering.passes();
-        let wants_step = self.steering.observe(loads);
-        if self.steering.passes() > passes {
-            let stage = self.steering.stage();
-            let is_needed = stage != Stage::Relieving || self.market(loads).excess() > 0;
+        let passes = self.controller.passes();
+        let wants_step = self.controller.observe(loads);
+        if self.controller.passes() > passes {
+            let stage = self.controller.stage();
+            let is_needed = stage != Stage::Rebalancing || self.costs(loads).excess() > 0;
             if is_needed && !self.pass.is_busy() {
-                self.pass.begin(stage == Stage::Surveying);
+                self.pass.begin(stage == Stage::Estimating);
             }
         }
-        self.upkeep_market = self.steering.upkeep_terms().map(|terms| Market::new(self.rank, loads, terms));
-        if self.upkeep_market.is_none() {
-            self.upkeep = Upkeep::default();
+        self.maintenance_costs =
+            self.controller.maintenance_parameters().map(|parameters| CostModel::new(self.rank, loads, parameters));
+        if self.maintenance_costs.is_none() {
+            self.maintenance = Maintenance::default();
         }
         wants_step
     }
 
-    fn offer(&mut self, graph: &Graph, round: MigrationStep<'_>) -> Vec<Offer> {
-        let mut market = self.market(round.loads);
-        let allowance = round.load_allowance.min(scaled(ROUND_LOAD, round));
-        if self.steering.stage() == Stage::Watching {
-            return self.upkeep.offer(graph, &mut market, allowance);
+    fn offer(&mut self, graph: &Graph, step: MigrationStep<'_>) -> Vec<Offer> {
+        let mut costs = self.costs(step.loads);
+        let allowance = step.load_allowance.min(scaled(STEP_LOAD, step));
+        if self.controller.stage() == Stage::Maintaining {
+            return self.maintenance.offer(graph, &mut costs, allowance);
         }
-        match hubs::evict(graph, &mut self.pass.take_hubs(), &market, round) {
+        match hubs::evict(graph, &mut self.pass.take_hubs(), &costs, step) {
             Some(hub) => vec![hub],
-            None => self.pass.resume(graph, &mut market, scaled(ROUND_TIES, round), allowance, &mut self.dice),
+            None => self.pass.resume(graph, &mut costs, scaled(STEP_WORK, step), allowance, &mut self.rng),
         }
     }
 
-    fn grant(&mut self, requests: &[Request], round: MigrationStep<'_>) -> Vec<bool> {
-        let room = self.market(round.loads).room(self.rank).min(scaled(ROUND_LOAD, round));
-        hubs::admit(requests).unwrap_or_else(|| quota::grant_within(requests, room))
+    fn grant(&mut self, requests: &[Request], step: MigrationStep<'_>) -> Vec<bool> {
+        let room = self.costs(step.loads).room(self.rank).min(scaled(STEP_LOAD, step));
+        hubs::grant(requests).unwrap_or_else(|| quota::grant_within(requests, room))
     }
 }

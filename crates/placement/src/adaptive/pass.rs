@@ -1,112 +1,112 @@
-//! One chance for every vertex of a worker to move: draw a sketch, make a plan from it, and offer the plan's groups.
-//! Each step stops when the round's share of work is done, and goes on in the next round.
+//! One chance for every vertex of a worker to move: build a coarse graph, make a plan from it, and offer the plan's
+//! clusters. Each phase stops when the step's share of work is done, and goes on in the next step.
 
-use super::market::Market;
-use super::offering::Offering;
+use super::coarse_graph::CoarseGraphBuilder;
+use super::cost_model::CostModel;
+use super::executor::Executor;
 use super::plan::{Plan, plan};
-use super::resumable::{Meter, Resumable};
-use super::sketch::Drawing;
-use crate::dice::Dice;
+use super::resumable::{Budget, Resumable};
+use crate::rng::Rng;
 use crate::{LocalGraph, Offer, Slot};
 
 #[derive(Default)]
-enum Step {
+enum Phase {
     #[default]
     Done,
     /// About to start, or to start again.
     Ready,
-    Drawing(Drawing),
+    Building(CoarseGraphBuilder),
     Planning(Resumable<Plan>, Vec<Slot>),
-    Offering(Offering),
+    Executing(Executor),
 }
 
 /// A worker's current pass, and what its last one found.
 #[derive(Default)]
 pub(super) struct Pass {
-    step: Step,
-    meter: Meter,
-    /// A dry run finds its prospect, and offers nothing.
+    phase: Phase,
+    budget: Budget,
+    /// A dry run finds its expected gain, and offers nothing.
     is_dry_run: bool,
-    prospect: u64,
+    expected_gain: u64,
     hubs: Vec<Slot>,
     hub_load: u64,
 }
 
 impl Pass {
     pub(super) fn begin(&mut self, is_dry_run: bool) {
-        (self.step, self.is_dry_run) = (Step::Ready, is_dry_run);
+        (self.phase, self.is_dry_run) = (Phase::Ready, is_dry_run);
     }
 
     pub(super) fn forget_slots(&mut self) {
         self.hubs.clear();
         if self.is_busy() {
-            self.step = Step::Ready;
+            self.phase = Phase::Ready;
         }
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        !matches!(self.step, Step::Done)
+        !matches!(self.phase, Phase::Done)
     }
 
     /// The edges that the last plan might uncut.
-    pub(super) fn prospect(&self) -> u64 {
-        self.prospect
+    pub(super) fn expected_gain(&self) -> u64 {
+        self.expected_gain
     }
 
-    /// The load of the hubs that the last sketch came across.
+    /// The load of the hubs that the last coarse graph came across.
     pub(super) fn hub_load(&self) -> u64 {
         self.hub_load
     }
 
-    /// Those hubs, once for each sketch.
+    /// Those hubs, once for each pass.
     pub(super) fn take_hubs(&mut self) -> Vec<Slot> {
         std::mem::take(&mut self.hubs)
     }
 
-    /// Does one round's work.
+    /// Does one step's work.
     pub(super) fn resume(
         &mut self,
         graph: &impl LocalGraph,
-        market: &mut Market,
-        ties: u64,
+        costs: &mut CostModel,
+        work: u64,
         allowance: u64,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> Vec<Offer> {
-        self.meter.refill(ties);
+        self.budget.refill(work);
         let mut offers = Vec::new();
-        let mut is_round_over = false;
-        while !is_round_over {
-            (self.step, is_round_over) = match std::mem::take(&mut self.step) {
-                Step::Done => (Step::Done, true),
-                Step::Ready => (Step::Drawing(Drawing::new(market.rank, market.workers())), false),
-                Step::Drawing(mut drawing) => match drawing.resume(graph, &self.meter) {
-                    false => (Step::Drawing(drawing), true),
-                    true => (self.start_planning(drawing, market, dice), false),
+        let mut is_step_over = false;
+        while !is_step_over {
+            (self.phase, is_step_over) = match std::mem::take(&mut self.phase) {
+                Phase::Done => (Phase::Done, true),
+                Phase::Ready => (Phase::Building(CoarseGraphBuilder::new(costs.rank, costs.workers())), false),
+                Phase::Building(mut builder) => match builder.resume(graph, &self.budget) {
+                    false => (Phase::Building(builder), true),
+                    true => (self.start_planning(builder, costs, rng), false),
                 },
-                Step::Planning(mut planning, vertices) => match planning.resume() {
-                    None => (Step::Planning(planning, vertices), true),
-                    Some(plan) => (self.start_offering(plan, &vertices), false),
+                Phase::Planning(mut planning, vertices) => match planning.resume() {
+                    None => (Phase::Planning(planning, vertices), true),
+                    Some(plan) => (self.start_executing(plan, &vertices), false),
                 },
-                Step::Offering(mut offering) => {
-                    offers = offering.offer(graph, market, allowance, &self.meter, dice);
-                    (if offering.is_finished() { Step::Done } else { Step::Offering(offering) }, true)
+                Phase::Executing(mut executor) => {
+                    offers = executor.offer(graph, costs, allowance, &self.budget, rng);
+                    (if executor.is_finished() { Phase::Done } else { Phase::Executing(executor) }, true)
                 }
             };
         }
         offers
     }
 
-    fn start_planning(&mut self, drawing: Drawing, market: &Market, dice: &mut Dice) -> Step {
-        self.hub_load = drawing.hub_load;
+    fn start_planning(&mut self, builder: CoarseGraphBuilder, costs: &CostModel, rng: &mut Rng) -> Phase {
+        self.hub_load = builder.hub_load;
         if !self.is_dry_run {
-            self.hubs = drawing.hubs;
+            self.hubs = builder.hubs;
         }
-        let planning = plan(drawing.sketch, market.clone(), Dice::new(dice.roll()), self.meter.clone());
-        Step::Planning(Resumable::new(planning), drawing.vertices)
+        let planning = plan(builder.coarse, costs.clone(), Rng::new(rng.next_u64()), self.budget.clone());
+        Phase::Planning(Resumable::new(planning), builder.vertices)
     }
 
-    fn start_offering(&mut self, plan: Plan, vertices: &[Slot]) -> Step {
-        self.prospect = plan.prospect;
-        if self.is_dry_run { Step::Done } else { Step::Offering(Offering::new(plan, vertices)) }
+    fn start_executing(&mut self, plan: Plan, vertices: &[Slot]) -> Phase {
+        self.expected_gain = plan.expected_gain;
+        if self.is_dry_run { Phase::Done } else { Phase::Executing(Executor::new(plan, vertices)) }
     }
 }

@@ -1,7 +1,7 @@
-//! Long computations in short instalments, measured in work and not in time, so that a seed replays them.
+//! Long computations in short slices, measured in work and not in time, so that a seed replays them.
 //!
-//! The computation is an ordinary `async` function that reports its work to a [`Meter`]. The compiler turns it into the
-//! state machine that we would otherwise write by hand; no executor is involved.
+//! The computation is an ordinary `async` function that charges its work to a [`Budget`]. The compiler turns it into
+//! the state machine that we would otherwise write by hand; no executor is involved.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
-/// The work that is left in this instalment, in ties looked at.
+/// The work that is left in this slice, in edges looked at.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Meter(Arc<AtomicI64>);
+pub(super) struct Budget(Arc<AtomicI64>);
 
-impl Meter {
+impl Budget {
     pub(super) fn refill(&self, work: u64) {
         self.0.store(work as i64, Relaxed);
     }
@@ -29,7 +29,7 @@ impl Meter {
         self.0.load(Relaxed) <= 0
     }
 
-    /// Charges for some work, and waits for the next instalment if this one is spent.
+    /// Charges for some work, and waits for the next slice if this one is spent.
     #[inline]
     pub(super) fn spend(&self, work: usize) -> impl Future<Output = ()> {
         self.charge(work);
@@ -37,7 +37,7 @@ impl Meter {
     }
 }
 
-/// A computation that waits for nothing but its meter.
+/// A computation that waits for nothing but its budget.
 pub(super) struct Resumable<T>(Pin<Box<dyn Future<Output = T> + Send>>);
 
 impl<T> Resumable<T> {
@@ -45,7 +45,7 @@ impl<T> Resumable<T> {
         Self(Box::pin(computation))
     }
 
-    /// Runs until the result is there, or the meter is spent.
+    /// Runs until the result is there, or the budget is spent.
     pub(super) fn resume(&mut self) -> Option<T> {
         match self.0.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => Some(result),

@@ -13,11 +13,11 @@ const HUB_NEIGHBOURS: usize = 1024;
 struct Vertex {
     id: VertexId,
     load: u64,
-    ties: Vec<Tie>,
+    neighbours: Vec<Neighbour>,
 }
 
 #[derive(Clone, Copy)]
-struct Tie {
+struct Neighbour {
     /// The neighbour's number in the whole cluster.
     number: u32,
     /// What the vertex's owner calls the neighbour.
@@ -34,8 +34,8 @@ pub struct Partition {
     vertices: Vec<Option<Vertex>>,
     free: Vec<Slot>,
     changed: Vec<Slot>,
-    standing: LoadReport,
-    ties_read: AtomicU64,
+    report: LoadReport,
+    neighbours_read: AtomicU64,
 }
 
 impl Partition {
@@ -62,30 +62,30 @@ impl Partition {
         self.vertices[slot as usize].take().expect("the slot is owned")
     }
 
-    /// Compacts the neighbours of changed vertices, and counts afresh.
+    /// Updates the slots of the neighbours of changed vertices, and counts again.
     fn refresh(&mut self, places: &[Option<(Rank, Slot)>]) {
         self.changed.sort_unstable();
         self.changed.dedup();
         self.changed.retain(|&slot| self.vertices[slot as usize].is_some());
         for &slot in &self.changed {
-            for tie in self.vertices[slot as usize].iter_mut().flat_map(|vertex| &mut vertex.ties) {
-                let (owner, slot) = places[tie.number as usize].expect("a neighbour has a place");
-                tie.slot = if owner == self.rank { slot } else { owner as Slot };
+            for neighbour in self.vertices[slot as usize].iter_mut().flat_map(|vertex| &mut vertex.neighbours) {
+                let (owner, slot) = places[neighbour.number as usize].expect("a neighbour has a place");
+                neighbour.slot = if owner == self.rank { slot } else { owner as Slot };
             }
         }
-        let (mut standing, mut mirrors) = (LoadReport::default(), FixedBitSet::with_capacity(places.len()));
+        let (mut report, mut mirrors) = (LoadReport::default(), FixedBitSet::with_capacity(places.len()));
         for vertex in self.vertices.iter().flatten() {
-            standing.vertices += 1;
-            standing.load += vertex.load;
-            for tie in &vertex.ties {
-                standing.edges += u64::from(tie.outward);
-                if (tie.slot as usize) < self.workers {
-                    standing.cut_edges += u64::from(tie.outward);
-                    standing.mirrors += u64::from(!mirrors.put(tie.number as usize));
+            report.vertices += 1;
+            report.load += vertex.load;
+            for neighbour in &vertex.neighbours {
+                report.edges += u64::from(neighbour.outward);
+                if (neighbour.slot as usize) < self.workers {
+                    report.cut_edges += u64::from(neighbour.outward);
+                    report.mirrors += u64::from(!mirrors.put(neighbour.number as usize));
                 }
             }
         }
-        self.standing = standing;
+        self.report = report;
     }
 }
 
@@ -106,7 +106,7 @@ impl LocalGraph for Partition {
     }
 
     fn is_hub(&self, slot: Slot) -> bool {
-        self.vertices[slot as usize].as_ref().is_some_and(|vertex| vertex.ties.len() > HUB_NEIGHBOURS)
+        self.vertices[slot as usize].as_ref().is_some_and(|vertex| vertex.neighbours.len() > HUB_NEIGHBOURS)
     }
 
     fn load(&self, slot: Slot) -> u64 {
@@ -114,9 +114,9 @@ impl LocalGraph for Partition {
     }
 
     fn for_each_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
-        self.ties_read.fetch_add(self.vertex(slot).ties.len() as u64, Relaxed);
-        for tie in &self.vertex(slot).ties {
-            visit(tie.slot, u32::from(tie.outward) + u32::from(tie.inward));
+        self.neighbours_read.fetch_add(self.vertex(slot).neighbours.len() as u64, Relaxed);
+        for neighbour in &self.vertex(slot).neighbours {
+            visit(neighbour.slot, u32::from(neighbour.outward) + u32::from(neighbour.inward));
         }
     }
 }
@@ -127,25 +127,25 @@ pub struct Cluster {
     policies: Vec<Box<dyn Policy<Partition>>>,
     numbers: Map<VertexId, u32>,
     places: Vec<Option<(Rank, Slot)>>,
-    /// For each vertex that has moved: where from, and in which round.
+    /// For each vertex that has moved: where from, and in which step.
     pub last_moves: Map<u32, (Rank, u64)>,
     /// The operator's cap.
     pub load_allowance: u64,
-    /// Of every round.
+    /// Of every step.
     pub effort: f32,
     /// As of the last superstep.
     pub loads: Vec<LoadReport>,
     pub supersteps: u64,
-    pub rounds: u64,
+    pub steps: u64,
     pub moves: u64,
-    /// Moves that undid the vertex's last one, within `UNDO_ROUNDS` of it.
+    /// Moves that undid the vertex's last one, within `UNDO_STEPS` of it.
     pub returns: u64,
-    /// The most ties that one policy has read in one superstep, and the most load that one has offered.
-    pub ties_read_max: u64,
+    /// The most neighbours that one policy has read in one superstep, and the most load that one has offered.
+    pub neighbours_read_max: u64,
     pub offered_max: u64,
 }
 
-const UNDO_ROUNDS: u64 = 10;
+const UNDO_STEPS: u64 = 10;
 
 impl Cluster {
     /// The edges, placed by hash.
@@ -160,10 +160,10 @@ impl Cluster {
             effort: 1.0,
             loads: Vec::new(),
             supersteps: 0,
-            rounds: 0,
+            steps: 0,
             moves: 0,
             returns: 0,
-            ties_read_max: 0,
+            neighbours_read_max: 0,
             offered_max: 0,
         };
         cluster.restart(strategy, workers, seed);
@@ -184,8 +184,8 @@ impl Cluster {
             vertices: (0..workers).map(|_| None).collect(),
             free: Vec::new(),
             changed: Vec::new(),
-            standing: LoadReport::default(),
-            ties_read: AtomicU64::default(),
+            report: LoadReport::default(),
+            neighbours_read: AtomicU64::default(),
         };
         let mut old = std::mem::replace(&mut self.partitions, (0..workers).map(empty).collect());
         for (owner, slot) in self.places.iter_mut().flatten() {
@@ -202,7 +202,7 @@ impl Cluster {
         });
         self.places[number as usize].get_or_insert_with(|| {
             let rank = worker.unwrap_or(below(mix(id), self.partitions.len()));
-            (rank, self.partitions[rank].insert(Vertex { id, load: 1, ties: Vec::new() }))
+            (rank, self.partitions[rank].insert(Vertex { id, load: 1, neighbours: Vec::new() }))
         });
         number
     }
@@ -225,25 +225,27 @@ impl Cluster {
             let partition = &mut self.partitions[rank];
             partition.changed.push(slot);
             let vertex = partition.vertex_mut(slot);
-            let index = vertex.ties.iter().position(|tie| tie.number == number).unwrap_or_else(|| {
-                vertex.ties.push(Tie { number, slot: 0, outward: false, inward: false });
-                vertex.ties.len() - 1
-            });
-            let tie = &mut vertex.ties[index];
-            let was_present = std::mem::replace(if outward { &mut tie.outward } else { &mut tie.inward }, present);
+            let index =
+                vertex.neighbours.iter().position(|neighbour| neighbour.number == number).unwrap_or_else(|| {
+                    vertex.neighbours.push(Neighbour { number, slot: 0, outward: false, inward: false });
+                    vertex.neighbours.len() - 1
+                });
+            let neighbour = &mut vertex.neighbours[index];
+            let was_present =
+                std::mem::replace(if outward { &mut neighbour.outward } else { &mut neighbour.inward }, present);
             vertex.load = vertex.load + u64::from(present) - u64::from(was_present);
-            if !tie.outward && !tie.inward {
-                vertex.ties.swap_remove(index);
+            if !neighbour.outward && !neighbour.inward {
+                vertex.neighbours.swap_remove(index);
             }
-            if vertex.ties.is_empty() {
+            if vertex.neighbours.is_empty() {
                 partition.remove(slot);
                 self.places[end as usize] = None;
             }
         }
     }
 
-    /// One superstep, and the round after it if the policies want one. Returns whether they did.
-    pub fn step(&mut self) -> bool {
+    /// One superstep, and the step after it if the policies want one. Returns whether they did.
+    pub fn superstep(&mut self) -> bool {
         self.supersteps += 1;
         let workers = self.partitions.par_iter_mut().zip(&mut self.policies);
         self.loads = workers
@@ -251,26 +253,29 @@ impl Cluster {
                 partition.refresh(&self.places);
                 let changed = std::mem::take(&mut partition.changed);
                 policy.notice(partition, &changed);
-                LoadReport { signal: policy.signal(), ..partition.standing }
+                LoadReport { signal: policy.signal(), ..partition.report }
             })
             .collect();
         let answers: Vec<bool> = self.policies.iter_mut().map(|policy| policy.wants_step(&self.loads)).collect();
-        assert!(answers.iter().all(|&answer| answer == answers[0]), "the workers disagree about holding a round");
+        assert!(
+            answers.iter().all(|&answer| answer == answers[0]),
+            "the workers disagree about taking a migration step"
+        );
         if answers[0] {
-            self.hold_round();
+            self.migrate();
         }
-        let ties_read = self.partitions.iter().map(|partition| partition.ties_read.swap(0, Relaxed));
-        self.ties_read_max = ties_read.fold(self.ties_read_max, u64::max);
+        let neighbours_read = self.partitions.iter().map(|partition| partition.neighbours_read.swap(0, Relaxed));
+        self.neighbours_read_max = neighbours_read.fold(self.neighbours_read_max, u64::max);
         answers[0]
     }
 
-    fn hold_round(&mut self) {
-        self.rounds += 1;
+    fn migrate(&mut self) {
+        self.steps += 1;
         let (loads, load_allowance, effort) = (self.loads.clone(), self.load_allowance, self.effort);
-        let round = |rank| MigrationStep { rank, loads: &loads, load_allowance, effort };
+        let step = |rank| MigrationStep { rank, loads: &loads, load_allowance, effort };
         let workers = self.partitions.par_iter().zip(&mut self.policies);
         let offered: Vec<Vec<Offer>> =
-            workers.map(|(partition, policy)| policy.offer(partition, round(partition.rank))).collect();
+            workers.map(|(partition, policy)| policy.offer(partition, step(partition.rank))).collect();
         let mut inboxes = vec![Vec::new(); loads.len()];
         for (from, offers) in offered.iter().enumerate() {
             self.offered_max = self.offered_max.max(offers.iter().map(|offer| offer.request.load).sum());
@@ -281,23 +286,23 @@ impl Cluster {
             }
         }
         // Everything leaves before anything arrives, so a vertex that was offered twice is caught.
-        let mut travellers = Vec::new();
+        let mut migrants = Vec::new();
         for (to, inbox) in inboxes.iter().enumerate() {
             let requests: Vec<_> = inbox.iter().map(|(_, offer)| offer.request).collect();
-            let granted = self.policies[to].grant(&requests, round(to));
+            let granted = self.policies[to].grant(&requests, step(to));
             for (&(from, offer), _) in inbox.iter().zip(granted).filter(|&(_, granted)| granted) {
-                travellers.extend(offer.vertices.iter().map(|&slot| (from, to, self.partitions[from].remove(slot))));
+                migrants.extend(offer.vertices.iter().map(|&slot| (from, to, self.partitions[from].remove(slot))));
             }
         }
         let mut neighbours = Vec::new();
-        for (from, to, vertex) in travellers {
+        for (from, to, vertex) in migrants {
             let number = self.numbers[&vertex.id];
-            neighbours.extend(vertex.ties.iter().map(|tie| tie.number));
+            neighbours.extend(vertex.neighbours.iter().map(|neighbour| neighbour.number));
             self.places[number as usize] = Some((to, self.partitions[to].insert(vertex)));
-            let last = self.last_moves.insert(number, (from, self.rounds));
+            let last = self.last_moves.insert(number, (from, self.steps));
             self.moves += 1;
             self.returns +=
-                u64::from(last.is_some_and(|(origin, when)| origin == to && self.rounds - when <= UNDO_ROUNDS));
+                u64::from(last.is_some_and(|(origin, when)| origin == to && self.steps - when <= UNDO_STEPS));
         }
         let mut is_touched = vec![false; self.places.len()];
         neighbours.into_iter().for_each(|number| is_touched[number as usize] = true);
@@ -313,17 +318,17 @@ impl Cluster {
     }
 
     pub fn vertices(&self) -> u64 {
-        self.total(|standing| standing.vertices)
+        self.total(|report| report.vertices)
     }
 
     pub fn cut(&self) -> f64 {
-        self.total(|standing| standing.cut_edges) as f64 / self.total(|standing| standing.edges) as f64
+        self.total(|report| report.cut_edges) as f64 / self.total(|report| report.edges) as f64
     }
 
     /// Each worker's load, over the mean.
     pub fn shares(&self) -> impl Iterator<Item = f64> {
-        let mean = self.total(|standing| standing.load) as f64 / self.loads.len() as f64;
-        self.loads.iter().map(move |standing| standing.load as f64 / mean)
+        let mean = self.total(|report| report.load) as f64 / self.loads.len() as f64;
+        self.loads.iter().map(move |report| report.load as f64 / mean)
     }
 
     pub fn imbalance(&self) -> f64 {

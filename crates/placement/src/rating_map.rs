@@ -1,18 +1,18 @@
-//! Sums by small dense key, cleared in time proportional to what was added.
+//! The rating map of label propagation: sums by small dense key, cleared in time proportional to what was added.
 
 use crate::{LocalGraph, Slot};
 
-/// How many edges lead to each worker, or to each group.
+/// How many edges lead to each worker, or to each cluster.
 #[derive(Debug, Default)]
-pub(crate) struct Tally {
+pub(crate) struct RatingMap {
     sums: Vec<u32>,
     /// The first `count` are the keys that have a sum. There is always room for one more.
     keys: Vec<u32>,
     count: usize,
 }
 
-impl Tally {
-    /// Empties the tally, and makes room for keys below `keys`.
+impl RatingMap {
+    /// Empties the map, and makes room for keys below `keys`.
     #[inline]
     pub(crate) fn reset(&mut self, keys: usize) {
         for &key in &self.keys[..std::mem::take(&mut self.count)] {
@@ -31,7 +31,7 @@ impl Tally {
         self.sums[key] += amount;
     }
 
-    /// Starts afresh, with the edges from one vertex to each of so many workers.
+    /// Empties the map, and counts the edges from one vertex to each of so many workers.
     pub(crate) fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
         self.reset(workers);
         graph.for_each_neighbour(slot, |neighbour, edges| {

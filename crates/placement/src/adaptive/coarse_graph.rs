@@ -1,0 +1,150 @@
+//! A worker's private, compact copy of its partition, which stays as it is while the real one changes.
+//!
+//! Its *nodes* are owned vertices or, once it has been contracted, clusters of them. A node has *inner* edges to other
+//! nodes, by which it is clustered, and *outer* edges to workers, by which its moves are evaluated. An outer edge to
+//! this worker itself stands for what cannot move with the node, such as a hub.
+
+use tidewater_model::Rank;
+
+use super::resumable::Budget;
+use crate::{LocalGraph, Slot};
+
+/// A node's number.
+pub(super) type Node = u32;
+
+/// An entry is one word: where it leads, and under that its number of edges. More edges take several entries.
+const EDGE_BITS: u32 = 8;
+const ENTRY_EDGES_MAX: u32 = (1 << EDGE_BITS) - 1;
+/// Vertices beyond this many are left where they are.
+const NODES_MAX: usize = 1 << (Node::BITS - EDGE_BITS);
+
+#[derive(Debug, Default)]
+pub(super) struct CoarseGraph {
+    pub(super) loads: Vec<u32>,
+    pub(super) inner: EdgeLists,
+    pub(super) outer: EdgeLists,
+}
+
+impl CoarseGraph {
+    pub(super) fn len(&self) -> usize {
+        self.loads.len()
+    }
+
+    /// Adds a node, which gets the edges that have been added since the last.
+    pub(super) fn end_node(&mut self, load: u32) {
+        self.loads.push(load);
+        for lists in [&mut self.inner, &mut self.outer] {
+            lists.starts.push(lists.words.len() as u32);
+        }
+    }
+}
+
+/// Every node's edges of one kind, in compressed sparse rows.
+#[derive(Debug)]
+pub(super) struct EdgeLists {
+    /// Piece `n` has the words from `starts[n]` to `starts[n + 1]`.
+    starts: Vec<u32>,
+    words: Vec<u32>,
+}
+
+impl Default for EdgeLists {
+    fn default() -> Self {
+        Self { starts: vec![0], words: Vec::new() }
+    }
+}
+
+impl EdgeLists {
+    /// Where each of a node's entries leads, and its number of edges.
+    #[inline]
+    pub(super) fn of(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
+        let words = &self.words[self.starts[node] as usize..self.starts[node + 1] as usize];
+        words.iter().map(|word| ((word >> EDGE_BITS) as usize, word & ENTRY_EDGES_MAX))
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, to: usize, mut edges: u32) {
+        while edges > ENTRY_EDGES_MAX {
+            self.words.push((to as u32) << EDGE_BITS | ENTRY_EDGES_MAX);
+            edges -= ENTRY_EDGES_MAX;
+        }
+        self.words.push((to as u32) << EDGE_BITS | edges);
+    }
+}
+
+/// Builds the finest level, a little in each step. The graph changes meanwhile, so the coarse graph may be wrong in
+/// places: an edge that only one end has, or a slot that has been reused. That is harmless, as it only ever suggests.
+#[derive(Debug)]
+pub(super) struct CoarseGraphBuilder {
+    rank: Rank,
+    workers: usize,
+    /// By slot: the number of workers plus the vertex's node or, if it is no node, its worker's rank.
+    targets: Vec<u32>,
+    is_numbered: bool,
+    /// The slots of the nodes, in rising order.
+    pub(super) vertices: Vec<Slot>,
+    /// The owned hubs, which the coarse graph counts as part of their worker.
+    pub(super) hubs: Vec<Slot>,
+    pub(super) hub_load: u64,
+    pub(super) coarse: CoarseGraph,
+}
+
+impl CoarseGraphBuilder {
+    pub(super) fn new(rank: Rank, workers: usize) -> Self {
+        Self {
+            rank,
+            workers,
+            targets: Vec::new(),
+            is_numbered: false,
+            vertices: Vec::new(),
+            hubs: Vec::new(),
+            hub_load: 0,
+            coarse: CoarseGraph::default(),
+        }
+    }
+
+    /// Builds until the budget is spent. Returns whether the coarse graph is complete.
+    pub(super) fn resume(&mut self, graph: &impl LocalGraph, budget: &Budget) -> bool {
+        while !self.is_numbered && !budget.is_spent() {
+            self.number_next(graph);
+            budget.charge(1);
+        }
+        while self.is_numbered && !budget.is_spent() {
+            let Some(&slot) = self.vertices.get(self.coarse.len()) else { return true };
+            let mut load = 0;
+            if graph.is_movable(slot, self.rank) {
+                load = 1;
+                graph.for_each_neighbour(slot, |neighbour, edges| {
+                    load += edges;
+                    match self.targets.get(neighbour as usize).map(|&target| target as usize) {
+                        Some(rank) if rank < self.workers => self.coarse.outer.add(rank, edges),
+                        Some(target) => self.coarse.inner.add(target - self.workers, edges),
+                        None => {}
+                    }
+                });
+            }
+            self.coarse.end_node(load);
+            budget.charge(load as usize + 1);
+        }
+        false
+    }
+
+    fn number_next(&mut self, graph: &impl LocalGraph) {
+        let slot = self.targets.len() as Slot;
+        if slot >= graph.slot_count() {
+            self.is_numbered = true;
+            return;
+        }
+        let owner = graph.owner(slot);
+        let mut target = owner.unwrap_or(self.rank);
+        if owner == Some(self.rank) {
+            if graph.is_hub(slot) {
+                self.hubs.push(slot);
+                self.hub_load += graph.load(slot);
+            } else if self.vertices.len() < NODES_MAX {
+                target = self.workers + self.vertices.len();
+                self.vertices.push(slot);
+            }
+        }
+        self.targets.push(target as u32);
+    }
+}
