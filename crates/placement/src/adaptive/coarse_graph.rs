@@ -20,14 +20,41 @@ const NODES_MAX: usize = 1 << (Node::BITS - EDGE_BITS);
 
 #[derive(Debug, Default)]
 pub(super) struct CoarseGraph {
-    pub(super) loads: Vec<u32>,
-    pub(super) inner: EdgeLists,
-    pub(super) outer: EdgeLists,
+    loads: Vec<u32>,
+    inner: EdgeLists,
+    outer: EdgeLists,
 }
 
 impl CoarseGraph {
     pub(super) fn len(&self) -> usize {
         self.loads.len()
+    }
+
+    #[inline]
+    pub(super) fn loads(&self) -> &[u32] {
+        &self.loads
+    }
+
+    /// The nodes that a node has edges to, and how many. One may come several times.
+    #[inline]
+    pub(super) fn inner(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
+        self.inner.of(node)
+    }
+
+    /// The same for the workers that it has edges to.
+    #[inline]
+    pub(super) fn outer(&self, node: usize) -> impl ExactSizeIterator<Item = (Rank, u32)> {
+        self.outer.of(node)
+    }
+
+    #[inline]
+    pub(super) fn add_inner(&mut self, to: usize, edges: u32) {
+        self.inner.add(to, edges);
+    }
+
+    #[inline]
+    pub(super) fn add_outer(&mut self, to: Rank, edges: u32) {
+        self.outer.add(to, edges);
     }
 
     /// Adds a node, which gets the edges that have been added since the last.
@@ -41,8 +68,8 @@ impl CoarseGraph {
 
 /// Every node's edges of one kind, in compressed sparse rows.
 #[derive(Debug)]
-pub(super) struct EdgeLists {
-    /// Piece `n` has the words from `starts[n]` to `starts[n + 1]`.
+struct EdgeLists {
+    /// Node `n` has the words from `starts[n]` to `starts[n + 1]`.
     starts: Vec<u32>,
     words: Vec<u32>,
 }
@@ -56,19 +83,30 @@ impl Default for EdgeLists {
 impl EdgeLists {
     /// Where each of a node's entries leads, and its number of edges.
     #[inline]
-    pub(super) fn of(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
+    fn of(&self, node: usize) -> impl ExactSizeIterator<Item = (usize, u32)> {
         let words = &self.words[self.starts[node] as usize..self.starts[node + 1] as usize];
         words.iter().map(|word| ((word >> EDGE_BITS) as usize, word & ENTRY_EDGES_MAX))
     }
 
     #[inline]
-    pub(super) fn add(&mut self, to: usize, mut edges: u32) {
+    fn add(&mut self, to: usize, mut edges: u32) {
         while edges > ENTRY_EDGES_MAX {
             self.words.push((to as u32) << EDGE_BITS | ENTRY_EDGES_MAX);
             edges -= ENTRY_EDGES_MAX;
         }
         self.words.push((to as u32) << EDGE_BITS | edges);
     }
+}
+
+/// A partition with one node for each vertex that may move.
+#[derive(Debug, Default)]
+pub(super) struct FinestLevel {
+    /// The slots of the nodes, in rising order.
+    pub(super) vertices: Vec<Slot>,
+    /// The owned hubs, which the coarse graph counts as part of their worker.
+    pub(super) hubs: Vec<Slot>,
+    pub(super) hub_load: u64,
+    pub(super) coarse: CoarseGraph,
 }
 
 /// Builds the finest level, a little in each step. The graph changes meanwhile, so the coarse graph may be wrong in
@@ -80,26 +118,12 @@ pub(super) struct CoarseGraphBuilder {
     /// By slot: the number of workers plus the vertex's node or, if it is no node, its worker's rank.
     targets: Vec<u32>,
     is_numbered: bool,
-    /// The slots of the nodes, in rising order.
-    pub(super) vertices: Vec<Slot>,
-    /// The owned hubs, which the coarse graph counts as part of their worker.
-    pub(super) hubs: Vec<Slot>,
-    pub(super) hub_load: u64,
-    pub(super) coarse: CoarseGraph,
+    level: FinestLevel,
 }
 
 impl CoarseGraphBuilder {
     pub(super) fn new(rank: Rank, workers: usize) -> Self {
-        Self {
-            rank,
-            workers,
-            targets: Vec::new(),
-            is_numbered: false,
-            vertices: Vec::new(),
-            hubs: Vec::new(),
-            hub_load: 0,
-            coarse: CoarseGraph::default(),
-        }
+        Self { rank, workers, targets: Vec::new(), is_numbered: false, level: FinestLevel::default() }
     }
 
     /// Builds until the budget is spent. Returns whether the coarse graph is complete.
@@ -109,23 +133,27 @@ impl CoarseGraphBuilder {
             budget.charge(1);
         }
         while self.is_numbered && !budget.is_spent() {
-            let Some(&slot) = self.vertices.get(self.coarse.len()) else { return true };
+            let Some(&slot) = self.level.vertices.get(self.level.coarse.len()) else { return true };
             let mut load = 0;
             if graph.is_movable(slot, self.rank) {
                 load = 1;
                 graph.for_each_neighbour(slot, |neighbour, edges| {
                     load += edges;
                     match self.targets.get(neighbour as usize).map(|&target| target as usize) {
-                        Some(rank) if rank < self.workers => self.coarse.outer.add(rank, edges),
-                        Some(target) => self.coarse.inner.add(target - self.workers, edges),
+                        Some(rank) if rank < self.workers => self.level.coarse.add_outer(rank, edges),
+                        Some(target) => self.level.coarse.add_inner(target - self.workers, edges),
                         None => {}
                     }
                 });
             }
-            self.coarse.end_node(load);
+            self.level.coarse.end_node(load);
             budget.charge(load as usize + 1);
         }
         false
+    }
+
+    pub(super) fn finish(self) -> FinestLevel {
+        self.level
     }
 
     fn number_next(&mut self, graph: &impl LocalGraph) {
@@ -138,13 +166,30 @@ impl CoarseGraphBuilder {
         let mut target = owner.unwrap_or(self.rank);
         if owner == Some(self.rank) {
             if graph.is_hub(slot) {
-                self.hubs.push(slot);
-                self.hub_load += graph.load(slot);
-            } else if self.vertices.len() < NODES_MAX {
-                target = self.workers + self.vertices.len();
-                self.vertices.push(slot);
+                self.level.hubs.push(slot);
+                self.level.hub_load += graph.load(slot);
+            } else if self.level.vertices.len() < NODES_MAX {
+                target = self.workers + self.level.vertices.len();
+                self.level.vertices.push(slot);
             }
         }
         self.targets.push(target as u32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn edges_too_many_for_one_entry_take_several() {
+        let mut coarse = CoarseGraph::default();
+        coarse.add_inner(1, 600);
+        coarse.end_node(7);
+        coarse.add_outer(3, 255);
+        coarse.end_node(9);
+        assert_eq!(Vec::from_iter(coarse.inner(0)), [(1, 255), (1, 255), (1, 90)]);
+        assert_eq!(Vec::from_iter(coarse.outer(1)), [(3, 255)]);
+        assert_eq!((coarse.outer(0).len(), coarse.inner(1).len(), coarse.loads()), (0, 0, &[7, 9][..]));
     }
 }

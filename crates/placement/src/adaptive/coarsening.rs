@@ -28,16 +28,16 @@ pub(super) async fn propagate_labels(
     budget: &Budget,
 ) -> Vec<Node> {
     let mut clusters: Vec<Node> = (0..coarse.len() as Node).collect();
-    let mut loads = coarse.loads.clone();
+    let mut loads = coarse.loads().to_vec();
     let mut edges_to = RatingMap::default();
     for _ in 0..ITERATIONS {
         let first = rng.below(coarse.len());
         for node in (first..coarse.len()).chain(0..first) {
             edges_to.reset(coarse.len());
-            for (neighbour, edges) in coarse.inner.of(node) {
+            for (neighbour, edges) in coarse.inner(node) {
                 edges_to.add(clusters[neighbour] as usize, edges);
             }
-            let (load, current) = (coarse.loads[node], clusters[node] as usize);
+            let (load, current) = (coarse.loads()[node], clusters[node] as usize);
             loads[current] -= load;
             // Edges beyond those that chance would give, as in modularity.
             let chance = RESOLUTION * load as f32 / mean_load;
@@ -49,7 +49,7 @@ pub(super) async fn propagate_labels(
             }
             clusters[node] = best.0 as Node;
             loads[best.0] += load;
-            budget.spend(coarse.inner.of(node).len() + 2).await;
+            budget.spend(coarse.inner(node).len() + 2).await;
         }
     }
     number(&mut clusters, coarse);
@@ -60,7 +60,7 @@ pub(super) async fn propagate_labels(
 fn number(clusters: &mut [Node], coarse: &CoarseGraph) {
     let (mut numbers, mut count) = (vec![NO_CLUSTER; clusters.len()], 0);
     for (node, &cluster) in clusters.iter().enumerate() {
-        if numbers[cluster as usize] == NO_CLUSTER && coarse.inner.of(node).len() > 0 {
+        if numbers[cluster as usize] == NO_CLUSTER && coarse.inner(node).len() > 0 {
             numbers[cluster as usize] = count;
             count += 1;
         }
@@ -82,20 +82,18 @@ pub(super) async fn contract(coarse: &CoarseGraph, clusters: &[Node], workers: u
         outer.reset(workers);
         let (mut load, mut next) = (0, firsts[cluster]);
         while let Some(member) = next.map(|member| member as usize) {
-            for (neighbour, edges) in
-                coarse.inner.of(member).filter(|&(neighbour, _)| clusters[neighbour] != NO_CLUSTER)
-            {
+            for (neighbour, edges) in coarse.inner(member).filter(|&(neighbour, _)| clusters[neighbour] != NO_CLUSTER) {
                 inner.add(clusters[neighbour] as usize, edges);
             }
-            coarse.outer.of(member).for_each(|(rank, edges)| outer.add(rank, edges));
-            (load, next) = (load + coarse.loads[member], nexts[member]);
-            budget.spend(coarse.inner.of(member).len() + coarse.outer.of(member).len() + 4).await;
+            coarse.outer(member).for_each(|(rank, edges)| outer.add(rank, edges));
+            (load, next) = (load + coarse.loads()[member], nexts[member]);
+            budget.spend(coarse.inner(member).len() + coarse.outer(member).len() + 4).await;
         }
         inner
             .iter()
             .filter(|&(other, _)| other != cluster)
-            .for_each(|(other, edges)| contracted.inner.add(other, edges));
-        outer.iter().for_each(|(rank, edges)| contracted.outer.add(rank, edges));
+            .for_each(|(other, edges)| contracted.add_inner(other, edges));
+        outer.iter().for_each(|(rank, edges)| contracted.add_outer(rank, edges));
         contracted.end_node(load);
     }
     contracted

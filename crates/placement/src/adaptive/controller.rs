@@ -42,8 +42,7 @@ const PROGRESS_PASSES: usize = 3;
 /// No stage has more passes than this, whatever the graph does meanwhile.
 const STAGE_PASSES_MAX: usize = 80;
 
-/// While building, one worker in this many may still be moving its largest clusters when the next pass begins without
-/// it.
+/// While building, one worker in this many may still be moving its largest clusters when the next pass begins.
 const STRAGGLER_RARITY: usize = 10;
 
 /// Misplaced vertices wait for this many supersteps, unless they are many, since a step costs four exchanges.
@@ -128,8 +127,7 @@ pub(super) struct Controller {
     known: Quality,
     /// The quality before each pass of this stage.
     history: Vec<Quality>,
-    /// For each worker, the share at which it is rebalanced. It is higher for one that could not be rebalanced last
-    /// time.
+    /// For each worker, the share at which it is rebalanced. It is higher for one where that failed last time.
     limits: Vec<f32>,
     passes: u64,
     steps: u64,
@@ -174,7 +172,7 @@ impl Controller {
         Parameters { slack, cost_per_load, gain_min, step: self.steps, pass: self.passes }
     }
 
-    /// Takes in one superstep's loads, and returns whether a step follows.
+    /// Takes in one superstep's load reports, and returns whether a step follows.
     pub(super) fn observe(&mut self, loads: &[LoadReport]) -> bool {
         let progress = || loads.iter().map(|report| Progress::from(report.signal));
         let stragglers_max = if self.is_another_pass_certain() { loads.len() / STRAGGLER_RARITY } else { 0 };

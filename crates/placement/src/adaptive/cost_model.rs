@@ -56,8 +56,8 @@ pub(super) struct Move {
 /// One step's penalties and room, as one worker sees them. It keeps count of what that worker offers.
 #[derive(Clone, Debug)]
 pub(super) struct CostModel {
-    pub(super) rank: Rank,
-    pub(super) mean_load: f32,
+    rank: Rank,
+    mean_load: f32,
     parameters: Parameters,
     rooms: Vec<u64>,
     penalties: Vec<f32>,
@@ -67,7 +67,7 @@ pub(super) struct CostModel {
     excess: u64,
     /// The load that it may give up for a lower penalty alone.
     sheddable: u64,
-    /// The largest cluster that it gives up so. A larger one would only turn the imbalance astep.
+    /// The largest cluster that it gives up so. A larger one would only turn the imbalance around.
     sheddable_cluster_max: u64,
 }
 
@@ -100,6 +100,14 @@ impl CostModel {
             sheddable: if may_shed { as_load(own - 1.0) / SHEDDING_STEPS } else { 0 },
             sheddable_cluster_max: as_load(own - kept),
         }
+    }
+
+    pub(super) fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    pub(super) fn mean_load(&self) -> f32 {
+        self.mean_load
     }
 
     pub(super) fn workers(&self) -> usize {
@@ -187,5 +195,43 @@ impl CostModel {
     fn is_open(&self, to: Rank, period: u64) -> bool {
         let pair = mix_all([self.rank.min(to) as u64, self.rank.max(to) as u64, self.parameters.pass / 2]);
         (pair ^ period ^ u64::from(self.rank < to)) & 1 == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn costs(rank: Rank, loads: [u64; 2], step: u64) -> CostModel {
+        let parameters = Parameters { slack: 0.1, cost_per_load: 0.1, gain_min: 1.0, step, pass: 0 };
+        CostModel::new(rank, &loads.map(|load| LoadReport { load, ..LoadReport::default() }), parameters)
+    }
+
+    fn best_move(costs: &CostModel, load: u64, edges: [u32; 2]) -> Option<Move> {
+        let mut edges_to = RatingMap::default();
+        edges_to.reset(2);
+        edges.into_iter().enumerate().for_each(|(rank, edges)| edges_to.add(rank, edges));
+        costs.best_move(load, &edges_to, 0)
+    }
+
+    #[test]
+    fn a_move_must_gain_more_than_its_migration_cost_unless_the_worker_is_overfull() {
+        let accepts = |costs: CostModel, edges| best_move(&costs, 20, edges).is_some_and(|best| costs.accepts(best));
+        assert!(accepts(costs(0, [1_000, 1_000], 0), [5, 9]));
+        assert!(!accepts(costs(0, [1_000, 1_000], 0), [5, 7]));
+        assert!(accepts(costs(0, [1_150, 850], 0), [18, 1]));
+    }
+
+    #[test]
+    fn moves_use_up_the_room_at_their_destination() {
+        let mut costs = costs(0, [1_000, 1_000], 0);
+        costs.count_move(best_move(&costs, 60, [1, 50]).unwrap());
+        assert!(best_move(&costs, 60, [1, 50]).is_none());
+    }
+
+    #[test]
+    fn one_direction_between_two_workers_is_open_at_a_time() {
+        let is_open = |from: Rank, step| costs(from, [1_000, 1_000], step).is_open_this_step(1 - from);
+        assert!((0..4).all(|step| is_open(0, step) != is_open(1, step) && is_open(0, step) != is_open(0, step + 1)));
     }
 }

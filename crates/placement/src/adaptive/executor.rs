@@ -113,7 +113,7 @@ impl Executor {
     fn check_pending(&mut self, graph: &impl LocalGraph, costs: &CostModel) {
         for PendingOffer { candidate, positions, rest, first_id } in std::mem::take(&mut self.pending) {
             let first = self.slots[positions[0] as usize];
-            if graph.owner(first) == Some(costs.rank) && graph.id(first) == first_id {
+            if graph.owner(first) == Some(costs.rank()) && graph.id(first) == first_id {
                 positions
                     .iter()
                     .for_each(|&position| self.positions[self.slots[position as usize] as usize] = position);
@@ -133,7 +133,7 @@ impl Executor {
     /// The vertex at a position, if it is still here to be offered.
     fn member(&self, graph: &impl LocalGraph, position: u32, costs: &CostModel) -> Option<Slot> {
         let slot = self.slots[position as usize];
-        (self.positions[slot as usize] == position && graph.is_movable(slot, costs.rank)).then_some(slot)
+        (self.positions[slot as usize] == position && graph.is_movable(slot, costs.rank())).then_some(slot)
     }
 
     /// A cluster too large for one step is judged by a sample of its vertices.

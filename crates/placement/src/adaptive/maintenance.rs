@@ -41,7 +41,7 @@ impl Maintenance {
             let batch = Vec::from_iter(std::iter::from_fn(|| self.changed.pop()).take(BATCH_VERTICES));
             for slot in graph.prefetching(&batch) {
                 work += 1;
-                let Some(load) = movable_load(graph, costs.rank, slot) else { continue };
+                let Some(load) = movable_load(graph, costs.rank(), slot) else { continue };
                 if load > ALWAYS_CHECKED_LOAD_MAX && rng.below(load as usize) as u64 >= ALWAYS_CHECKED_LOAD_MAX {
                     continue;
                 }
@@ -62,7 +62,7 @@ impl Maintenance {
                 break;
             }
             let Some(slot) = self.misplaced.pop() else { break };
-            let Some(load) = movable_load(graph, costs.rank, slot) else { continue };
+            let Some(load) = movable_load(graph, costs.rank(), slot) else { continue };
             work += load;
             self.edges_to.count_edges(graph, slot, costs.workers());
             let Some(proposal) =

@@ -1,7 +1,7 @@
 //! One chance for every vertex of a worker to move: build a coarse graph, make a plan from it, and offer the plan's
 //! clusters. Each phase stops when the step's share of work is done, and goes on in the next step.
 
-use super::coarse_graph::CoarseGraphBuilder;
+use super::coarse_graph::{CoarseGraphBuilder, FinestLevel};
 use super::cost_model::CostModel;
 use super::executor::Executor;
 use super::plan::{Plan, plan};
@@ -15,7 +15,7 @@ enum Phase {
     Done,
     /// About to start, or to start again.
     Ready,
-    Building(CoarseGraphBuilder),
+    Copying(CoarseGraphBuilder),
     Planning(Resumable<Plan>, Vec<Slot>),
     Executing(Executor),
 }
@@ -78,10 +78,10 @@ impl Pass {
         while !is_step_over {
             (self.phase, is_step_over) = match std::mem::take(&mut self.phase) {
                 Phase::Done => (Phase::Done, true),
-                Phase::Ready => (Phase::Building(CoarseGraphBuilder::new(costs.rank, costs.workers())), false),
-                Phase::Building(mut builder) => match builder.resume(graph, &self.budget) {
-                    false => (Phase::Building(builder), true),
-                    true => (self.start_planning(builder, costs, rng), false),
+                Phase::Ready => (Phase::Copying(CoarseGraphBuilder::new(costs.rank(), costs.workers())), false),
+                Phase::Copying(mut builder) => match builder.resume(graph, &self.budget) {
+                    false => (Phase::Copying(builder), true),
+                    true => (self.start_planning(builder.finish(), costs, rng), false),
                 },
                 Phase::Planning(mut planning, vertices) => match planning.resume() {
                     None => (Phase::Planning(planning, vertices), true),
@@ -96,13 +96,13 @@ impl Pass {
         offers
     }
 
-    fn start_planning(&mut self, builder: CoarseGraphBuilder, costs: &CostModel, rng: &mut Rng) -> Phase {
-        self.hub_load = builder.hub_load;
+    fn start_planning(&mut self, level: FinestLevel, costs: &CostModel, rng: &mut Rng) -> Phase {
+        self.hub_load = level.hub_load;
         if !self.is_dry_run {
-            self.hubs = builder.hubs;
+            self.hubs = level.hubs;
         }
-        let planning = plan(builder.coarse, costs.clone(), Rng::new(rng.next_u64()), self.budget.clone());
-        Phase::Planning(Resumable::new(planning), builder.vertices)
+        let planning = plan(level.coarse, costs.clone(), Rng::new(rng.next_u64()), self.budget.clone());
+        Phase::Planning(Resumable::new(planning), level.vertices)
     }
 
     fn start_executing(&mut self, plan: Plan, vertices: &[Slot]) -> Phase {

@@ -50,7 +50,7 @@ pub(super) struct Candidate {
 struct Cluster {
     load: u32,
     vertices: u32,
-    /// Its cluster, which is a node of the next level. With nothing left to join it has none, and this is out of range.
+    /// The node of the next level that it joins. With nothing left to join it has none, and this is out of range.
     parent: Node,
     /// Where it would go, with the gain and the net gain.
     best_move: Option<(u16, f32, f32)>,
@@ -73,9 +73,9 @@ pub(super) async fn plan(coarse: CoarseGraph, costs: CostModel, mut rng: Rng, bu
 async fn coarsen(mut coarse: CoarseGraph, costs: &CostModel, rng: &mut Rng, budget: &Budget) -> Vec<Vec<Cluster>> {
     let mut levels = Vec::new();
     let mut level = vec![Cluster { vertices: 1, ..Cluster::default() }; coarse.len()];
-    for load_max in load_limits(costs.mean_load) {
+    for load_max in load_limits(costs.mean_load()) {
         evaluate(&coarse, &mut level, costs, rng, budget).await;
-        let clusters = propagate_labels(&coarse, load_max, costs.mean_load, rng, budget).await;
+        let clusters = propagate_labels(&coarse, load_max, costs.mean_load(), rng, budget).await;
         coarse = contract(&coarse, &clusters, costs.workers(), budget).await;
         let mut parents = vec![Cluster::default(); coarse.len()];
         for (cluster, parent) in level.iter_mut().zip(clusters) {
@@ -104,15 +104,15 @@ async fn evaluate(coarse: &CoarseGraph, level: &mut [Cluster], costs: &CostModel
     let mut edges_to = RatingMap::default();
     for (node, cluster) in level.iter_mut().enumerate() {
         edges_to.reset(costs.workers());
-        coarse.outer.of(node).for_each(|(rank, edges)| edges_to.add(rank, edges));
-        let inner_edges = coarse.inner.of(node).map(|(_, edges)| edges).sum();
+        coarse.outer(node).for_each(|(rank, edges)| edges_to.add(rank, edges));
+        let inner_edges = coarse.inner(node).map(|(_, edges)| edges).sum();
         if inner_edges > 0 {
-            edges_to.add(costs.rank, inner_edges);
+            edges_to.add(costs.rank(), inner_edges);
         }
-        cluster.load = coarse.loads[node];
+        cluster.load = coarse.loads()[node];
         let best_move = costs.best_move(cluster.load.into(), &edges_to, rng.next_u64());
         cluster.best_move = best_move.map(|Move { to, gain, net_gain, .. }| (to as u16, gain, net_gain));
-        budget.spend(coarse.outer.of(node).len() + 4).await;
+        budget.spend(coarse.outer(node).len() + 4).await;
     }
 }
 
@@ -127,7 +127,7 @@ async fn choose(levels: Vec<Vec<Cluster>>, costs: &CostModel, budget: &Budget) -
     let mut plan = Plan::default();
     let mut expected_gain = ExpectedGain::new(costs);
     let mut reserves = BinaryHeap::new();
-    let reserve_load_max = costs.excess() + (REBALANCING_OVERSHOOT * costs.mean_load) as u64;
+    let reserve_load_max = costs.excess() + (REBALANCING_OVERSHOOT * costs.mean_load()) as u64;
     let (mut parents, mut root) = (Vec::new(), Parent::default());
     for level in levels.into_iter().rev() {
         let mut children = Vec::with_capacity(level.len());

@@ -1,7 +1,7 @@
 //! Long computations in short slices, measured in work and not in time, so that a seed replays them.
 //!
 //! The computation is an ordinary `async` function that charges its work to a [`Budget`]. The compiler turns it into
-//! the state machine that we would otherwise write by hand; no executor is involved.
+//! the state machine that we would otherwise write by hand; no runtime is involved.
 
 use std::future::poll_fn;
 use std::pin::Pin;
