@@ -13,6 +13,22 @@ use crate::order::owned_by_closeness;
 use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
 
 /// One worker's vertices, edges and mirrors. A clone is a pinned view: it shares whatever has not changed since.
+///
+/// ```
+/// # use tidewater_graph::{Graph, Partition, Place};
+/// # use tidewater_model::{Edge, Weights};
+/// let (mut partition, here) = (Partition::new(Graph::new(0), None), Place::new(0, false));
+/// partition.add_calls(Edge { src: 7, dst: 8, weight: 3, time: 0 }, here, here);
+/// let view = Graph::clone(&partition);
+/// partition.add_calls(Edge { src: 8, dst: 7, weight: 1, time: 0 }, here, here);
+///
+/// // The view is not affected, and can be saved as the base of a checkpoint.
+/// let parts: Vec<Vec<u8>> = view.into_parts(1 << 20).collect();
+/// let graph = Graph::from_parts(&[&parts[0]])?.checked(0)?;
+/// let [caller, callee] = [7, 8].map(|id| graph.index().slot(id).unwrap());
+/// assert_eq!(graph.weights(caller, callee), Weights { made: 3, received: 0 });
+/// # Ok::<(), tidewater_model::format::FormatError>(())
+/// ```
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
     rank: Rank,

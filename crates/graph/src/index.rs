@@ -18,6 +18,13 @@ const BUCKETS_MIN: usize = 16;
 const FREE_SLOTS_TOLERATED: usize = 32;
 
 /// A two-way map between ids and slots, copied on write.
+///
+/// ```
+/// let mut index = tidewater_graph::IdIndex::from_ids([700, 800].into_iter());
+/// assert_eq!((index.slot(800), index.id(0)), (Some(1), 700));
+/// index.remove(0);
+/// assert_eq!(index.insert(900), (0, true)); // The free slot is reused.
+/// ```
 #[derive(Clone, Debug)]
 pub struct IdIndex {
     ids: Column<VertexId>,

@@ -21,6 +21,20 @@ pub(crate) enum Entry {
 }
 
 /// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
+///
+/// ```
+/// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
+/// let mut partition = Partition::new(Graph::new(0), None);
+/// let mut restored = Graph::clone(&partition);
+/// partition.journal().restart(1 << 20);
+/// partition.set_flag(VertexRef { id: 7, place: Place::new(0, false) }, true);
+///
+/// for part in partition.journal().restart(1 << 20).expect("it is within its bound") {
+///     restored.replay(&part)?;
+/// }
+/// assert!(restored.index().slot(7).is_some_and(|slot| restored.is_flagged(slot)));
+/// # Ok::<(), tidewater_model::format::FormatError>(())
+/// ```
 #[derive(Debug, Default)]
 pub struct Journal {
     /// `None` while nothing is being recorded.

@@ -30,6 +30,25 @@ pub struct VertexRef {
 }
 
 /// One worker's share of the graph. It reads as a [`Graph`].
+///
+/// ```
+/// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
+/// # use tidewater_model::Edge;
+/// let (here, there) = (Place::new(0, false), Place::new(1, false));
+/// let mut partition = Partition::new(Graph::new(0), None);
+/// partition.add_calls(Edge { src: 7, dst: 8, weight: 3, time: 0 }, here, there);
+/// let [caller, callee] = [7, 8].map(|id| partition.index().slot(id).unwrap());
+/// assert_eq!(partition.commit(), [caller]);
+///
+/// // The callee is another worker's, so it is only mirrored, and the edge is cut.
+/// assert!(partition.mirror_neighbours(callee).eq([caller]));
+/// assert_eq!(partition.counts().edges_cut, 1);
+///
+/// // Both ends go with their last edge.
+/// partition.remove_edge(VertexRef { id: 7, place: here }, VertexRef { id: 8, place: there });
+/// partition.commit();
+/// assert_eq!(partition.index().used_count(), 0);
+/// ```
 #[derive(Debug)]
 pub struct Partition {
     graph: Graph,

@@ -5,6 +5,13 @@ use fixedbitset::FixedBitSet;
 use crate::Slot;
 
 /// A set of slots. Emptying it costs what it holds, not what it could hold.
+///
+/// ```
+/// let mut active = tidewater_graph::SlotSet::default();
+/// active.extend([9, 2, 9]);
+/// assert_eq!(active.take_sorted(), [2, 9]);
+/// assert!(!active.contains(2));
+/// ```
 #[derive(Debug, Default)]
 pub struct SlotSet {
     bits: FixedBitSet,

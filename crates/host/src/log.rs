@@ -44,6 +44,27 @@ pub trait Log: Send + Sync {
 }
 
 /// A place in a log. It sees only durable records.
+///
+/// ```
+/// # use bytes::Bytes;
+/// # use futures::FutureExt;
+/// # use tidewater_host::{Entry, LogError, LogReader};
+/// /// Reads a log to which nothing more will be appended.
+/// struct Replay(std::vec::IntoIter<Entry>);
+///
+/// #[async_trait::async_trait]
+/// impl LogReader for Replay {
+///     async fn next(&mut self) -> Result<Entry, LogError> {
+///         let Some(entry) = self.0.next() else { return std::future::pending().await };
+///         Ok(entry)
+///     }
+/// }
+///
+/// let entry = Entry { position: 1, payload: Bytes::from("first") };
+/// let mut reader = Replay(vec![entry.clone()].into_iter());
+/// assert_eq!(reader.next().now_or_never(), Some(Ok(entry)));
+/// assert_eq!(reader.next().now_or_never(), None); // The end is no error: a reader waits there.
+/// ```
 #[async_trait]
 pub trait LogReader: Send {
     /// Waits for the next record, through any outage. Dropping the future loses nothing.

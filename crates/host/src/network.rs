@@ -30,6 +30,24 @@ pub trait Network: Send + Sync {
 }
 
 /// The receiving side of a node.
+///
+/// ```
+/// # use bytes::Bytes;
+/// # use futures::FutureExt;
+/// # use tidewater_host::Service;
+/// struct Echo;
+///
+/// #[async_trait::async_trait]
+/// impl Service for Echo {
+///     fn receive(&self, _: Bytes) {}
+///
+///     async fn answer(&self, request: Bytes) -> Bytes {
+///         request
+///     }
+/// }
+///
+/// assert_eq!(Echo.answer("hello".into()).now_or_never().unwrap(), "hello");
+/// ```
 #[async_trait]
 pub trait Service: Send + Sync {
     /// Takes a message from [`Network::send`]. It never blocks.

@@ -7,6 +7,35 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 
 /// Time and tasks. Time only paces work and raises suspicion: no promise rests on it.
+///
+/// ```
+/// # use std::time::Duration;
+/// # use futures::future::{BoxFuture, FutureExt, pending, ready};
+/// # use tidewater_host::Runtime;
+/// /// Every wait is over at once, and all work is done on the spot.
+/// struct Immediate;
+///
+/// impl Runtime for Immediate {
+///     fn sleep(&self, _: Duration) -> BoxFuture<'static, ()> {
+///         ready(()).boxed()
+///     }
+///
+///     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+///         work();
+///     }
+///
+///     // And so on.
+/// #   fn now(&self) -> Duration { Duration::ZERO }
+/// #   fn unix_time(&self) -> Duration { Duration::ZERO }
+/// #   fn spawn(&self, task: BoxFuture<'static, ()>) { task.now_or_never(); }
+/// #   fn wait_while_computing(&self, _: Duration) -> BoxFuture<'static, Duration> { ready(Duration::ZERO).boxed() }
+/// #   fn resident_bytes(&self) -> u64 { 0 }
+/// }
+///
+/// let runtime: &dyn Runtime = &Immediate;
+/// assert_eq!(runtime.offload(|| 6 * 7).now_or_never(), Some(42));
+/// assert_eq!(runtime.within(Duration::from_secs(1), pending::<()>()).now_or_never(), Some(None));
+/// ```
 pub trait Runtime: Send + Sync {
     /// The time since some moment before this node started. It never goes back.
     fn now(&self) -> Duration;

@@ -13,6 +13,14 @@ const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 1 };
 
 /// One record of the update log.
+///
+/// ```
+/// # use tidewater_model::{Batch, Change, Record, Source};
+/// let record = Record::Batch(Batch::numbered(Source::new("analyst").unwrap(), 1, [Change::Flag(8)]));
+/// let bytes = record.encode();
+/// assert_eq!(Record::decode(&bytes), Ok(record));
+/// assert!(Record::decode(&bytes[..bytes.len() - 1]).is_err());
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Ordinary updates.
@@ -57,6 +65,14 @@ impl Record {
 ///
 /// A chunk with any new row leaves stream time at `latest` or above. That differs from a batch only if the chunk's
 /// latest row has an id that was used before for some other update.
+///
+/// ```
+/// # use tidewater_model::{BulkChunk, Edge, Source};
+/// let edges = [Edge { src: 7, dst: 8, weight: 3, time: 1_700_000_000 }];
+/// let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 1, &edges);
+/// assert_eq!(chunk.unpack(&object).unwrap(), edges);
+/// assert!(chunk.unpack(b"another object").is_err());
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkChunk {
     /// The source of every row.

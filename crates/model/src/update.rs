@@ -61,6 +61,15 @@ pub struct Update {
 }
 
 /// Updates that enter the log together or not at all.
+///
+/// ```
+/// # use tidewater_model::{Batch, Change, Edge, Source};
+/// let call = Change::Insert(Edge { src: 7, dst: 8, weight: 1, time: 1_700_000_000 });
+/// let batch = Batch::numbered(Source::new("switch-1")?, 40, [call, Change::Flag(8)]);
+/// let (source, seqs, _) = batch.runs().next().unwrap();
+/// assert_eq!((source.as_str(), seqs), ("switch-1", 40..=41));
+/// # Ok::<(), tidewater_model::InvalidSource>(())
+/// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// The sources that the updates refer to.

@@ -98,6 +98,31 @@ pub struct Request {
 }
 
 /// One worker's part in deciding the placement. It lives for one epoch.
+///
+/// ```
+/// # use tidewater_graph::{Graph, Partition, Place};
+/// # use tidewater_model::Edge;
+/// # use tidewater_placement::{LoadReport, MigrationStep, Strategy};
+/// // Worker 0 has one vertex, and its five neighbours are all on worker 1.
+/// let mut partition = Partition::new(Graph::new(0), None);
+/// for dst in 1..=5 {
+///     partition.add_calls(Edge { src: 0, dst, weight: 1, time: 0 }, Place::new(0, false), Place::new(1, false));
+/// }
+/// let [mut sender, mut receiver] = [0, 1].map(|rank| Strategy::Adaptive.policy::<Partition>(rank, 42));
+///
+/// // Every worker sees the same load reports. These are of a larger graph, placed by hash.
+/// let report = LoadReport { vertices: 200, load: 1_000, edges: 400, cut_edges: 200, ..LoadReport::default() };
+/// let (mut loads, mut offers) = ([report; 2], Vec::new());
+/// while offers.is_empty() {
+///     loads[0].signal = sender.signal();
+///     assert!(sender.wants_step(&loads) && receiver.wants_step(&loads));
+///     offers = sender.offer(&partition, MigrationStep { rank: 0, loads: &loads, load_allowance: 100, effort: 1.0 });
+/// }
+/// assert_eq!((offers[0].to, partition.id(offers[0].vertices[0])), (1, 0));
+///
+/// let step = MigrationStep { rank: 1, loads: &loads, load_allowance: 100, effort: 1.0 };
+/// assert_eq!(receiver.grant(&[offers[0].request], step), [true]);
+/// ```
 pub trait Policy<Graph: LocalGraph>: Send {
     /// Called in every superstep, with the owned vertices whose edges changed or whose neighbours moved.
     fn notice(&mut self, _graph: &Graph, _changed: &[Slot]) {}

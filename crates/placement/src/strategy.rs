@@ -13,6 +13,11 @@ use crate::rng::Rng;
 use crate::{LocalGraph, Policy, Stationary};
 
 /// A policy, by name.
+///
+/// ```
+/// # use tidewater_placement::Strategy;
+/// assert_eq!("adaptive".parse(), Ok(Strategy::default()));
+/// ```
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Strategy {
