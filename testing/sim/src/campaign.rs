@@ -52,7 +52,7 @@ impl Report {
         });
         world.observer.count("seeds", 1_u64);
         world.observer.count("virtual seconds", world.now().as_secs());
-        Self { violation: verdict.err(), digest: world.end(), coverage: world.observer.coverage.lock().clone() }
+        Self { violation: verdict.err(), digest: world.end(), coverage: world.observer.coverage() }
     }
 }
 

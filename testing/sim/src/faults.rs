@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -122,9 +121,9 @@ impl Fault {
             Self::Stutter(nodes, stop) => hamper(cluster, &processes(&nodes), true, stop, meanwhile).await,
             Self::Starve(nodes) => {
                 let processes = processes(&nodes);
-                processes.iter().for_each(|process| _ = process.rivals.fetch_add(RIVALS, Ordering::Relaxed));
+                processes.iter().for_each(|process| process.add_rivals(RIVALS));
                 let output = hamper(cluster, &processes, false, MOMENT_MS * u64::from(RIVALS), meanwhile).await;
-                processes.iter().for_each(|process| _ = process.rivals.fetch_sub(RIVALS, Ordering::Relaxed));
+                processes.iter().for_each(|process| process.remove_rivals(RIVALS));
                 output
             }
             Self::Network(conditions) => {
@@ -141,12 +140,12 @@ impl Fault {
                 Either::Right((never, _)) => match never {},
             },
             // With several at once, most of the nodes that are asked could be wrong.
-            Self::PrivateStore { .. } if cluster.world.private_store.lock().is_some() => meanwhile.await,
+            Self::PrivateStore { .. } if cluster.world.has_private_store() => meanwhile.await,
             Self::PrivateStore { nodes, is_copy } => {
                 let bucket = if is_copy { cluster.world.store.copy() } else { Bucket::default() };
-                *cluster.world.private_store.lock() = Some((Parties::nodes(nodes), Arc::new(bucket)));
+                cluster.world.set_private_store(Some((Parties::nodes(nodes), Arc::new(bucket))));
                 let output = meanwhile.await;
-                *cluster.world.private_store.lock() = None;
+                cluster.world.set_private_store(None);
                 output
             }
             Self::FullDisk(node) => outage(&cluster.node(node).disk, meanwhile).await,
@@ -156,15 +155,15 @@ impl Fault {
             }
             Self::FullMemory(node) => {
                 let process = cluster.node(node).process;
-                process.iter().for_each(|process| process.resident_bytes.store(MEMORY_LIMIT, Ordering::Relaxed));
+                process.iter().for_each(|process| process.set_resident_bytes(MEMORY_LIMIT));
                 let output = meanwhile.await;
-                process.iter().for_each(|process| process.resident_bytes.store(0, Ordering::Relaxed));
+                process.iter().for_each(|process| process.set_resident_bytes(0));
                 output
             }
             Self::WrongClock(node, seconds) => {
-                cluster.world.clock_errors.lock().insert(node, seconds);
+                cluster.world.set_clock_error(node, seconds);
                 let output = meanwhile.await;
-                cluster.world.clock_errors.lock().remove(&node);
+                cluster.world.set_clock_error(node, 0);
                 output
             }
             Self::Retirement(node) => {
@@ -257,7 +256,7 @@ fn crash(cluster: &Cluster, node: usize, fate: Disk) {
 /// Once the log is trimmed, checkpoints are the only copy. All that is promised then is to outlive one bad object.
 fn damage_checkpoints(cluster: &Cluster) {
     let (world, mut rng) = (&cluster.world, cluster.world.rng());
-    let is_first = world.observer.coverage.lock()[DAMAGED_CHECKPOINTS] == 1;
+    let is_first = world.observer.times(DAMAGED_CHECKPOINTS) == 1;
     let count = if cluster.setup.lock().settings.trim_after.is_some() { is_first.into() } else { rng.usize(1..20) };
     (0..count).for_each(|_| damage_one(&world.store, &mut rng));
     // Otherwise the workers' own copies would nearly always hide the damage.
@@ -300,18 +299,8 @@ async fn hamper<T>(
 }
 
 async fn outage<T>(bucket: &Bucket, meanwhile: impl Future<Output = T>) -> T {
-    bucket.outages.fetch_add(1, Ordering::Relaxed);
-    let _outage = Outage(bucket);
+    let _outage = bucket.begin_outage();
     meanwhile.await
-}
-
-/// Ends an outage, even one that is cut short.
-struct Outage<'a>(&'a Bucket);
-
-impl Drop for Outage<'_> {
-    fn drop(&mut self) {
-        self.0.outages.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 async fn blink(cluster: &Cluster) -> Infallible {

@@ -67,7 +67,7 @@ pub(crate) use require;
 pub(crate) fn judge(cluster: &Cluster) -> Verdict {
     let (world, reads) = (&cluster.world, cluster.history.reads.lock());
     durable(&cluster.history.acknowledgements.lock(), &world.updates.records())?;
-    saved(&world.control.records(), &world.store.past.lock())?;
+    saved(&world.control.records(), &world.store.past())?;
     tagged(&reads, &world.control.records())?;
     forwards(&reads)?;
     let mut by_cutoff: Vec<_> = reads.iter().map(|read| &read.answer).collect();
@@ -96,9 +96,9 @@ pub(crate) fn present(cluster: &Cluster) -> Verdict {
 /// Checks that the nodes complained only of what was done to them.
 pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
     let observer = &cluster.world.observer;
-    let is_store_damaged = observer.coverage.lock().contains_key(DAMAGED_CHECKPOINTS);
-    let had_private_store = observer.coverage.lock().contains_key(PRIVATE_STORE);
-    for warning in observer.warnings.lock().iter() {
+    let is_store_damaged = observer.times(DAMAGED_CHECKPOINTS) > 0;
+    let had_private_store = observer.times(PRIVATE_STORE) > 0;
+    for warning in &observer.warnings() {
         let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
         let is_unexplained_fallback =
             warning.contains("falling back") && !is_store_damaged && !warning.contains("the store is unavailable");

@@ -13,8 +13,8 @@ use tidewater_model::Position;
 use super::observer::copy_for_record;
 use super::{Parties, World};
 
-/// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
 pub(crate) const RECORDS_READ: &str = "records read from the update log";
+/// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
 const FETCH_TIME: Duration = Duration::from_millis(2);
 const LATE_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
 

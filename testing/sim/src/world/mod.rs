@@ -48,13 +48,13 @@ pub(crate) struct World {
     pub link_faults: LinkFaults,
     pub mutator: Mutator,
     /// By node, how many seconds its clock is ahead.
-    pub clock_errors: Mutex<BTreeMap<usize, i64>>,
+    clock_errors: Mutex<BTreeMap<usize, i64>>,
     sockets: Sockets,
     pub updates: Arc<SimLog>,
     pub control: Arc<SimLog>,
     pub store: Arc<Bucket>,
     /// What some nodes have instead of the store, without knowing it.
-    pub private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
+    private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
     pub observer: Arc<Observer>,
     /// Notified by every frame, append and put, so that a fault can be aimed between any two of them.
     activity: Event,
@@ -104,6 +104,18 @@ impl World {
     /// What a right clock says.
     pub(crate) fn unix_time(&self) -> Duration {
         BEGINNING + self.now()
+    }
+
+    pub(crate) fn set_clock_error(&self, node: usize, seconds: i64) {
+        self.clock_errors.lock().insert(node, seconds);
+    }
+
+    pub(crate) fn has_private_store(&self) -> bool {
+        self.private_store.lock().is_some()
+    }
+
+    pub(crate) fn set_private_store(&self, store: Option<(Parties, Arc<Bucket>)>) {
+        *self.private_store.lock() = store;
     }
 
     fn unix_time_at(&self, node: usize) -> Duration {

@@ -47,8 +47,8 @@ pub(crate) struct Observer {
     scheduler: Scheduler,
     is_traced: bool,
     /// The warnings and errors that were logged.
-    pub warnings: Mutex<Vec<String>>,
-    pub coverage: Mutex<Coverage>,
+    warnings: Mutex<Vec<String>>,
+    coverage: Mutex<Coverage>,
 }
 
 impl Observer {
@@ -59,6 +59,28 @@ impl Observer {
 
     pub(crate) fn count(&self, what: &'static str, amount: impl Into<u64>) {
         *self.coverage.lock().entry(what).or_default() += amount.into();
+    }
+
+    /// How often this has been counted.
+    pub(crate) fn times(&self, what: &str) -> u64 {
+        self.coverage.lock().get(what).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn coverage(&self) -> Coverage {
+        self.coverage.lock().clone()
+    }
+
+    pub(crate) fn warnings(&self) -> Vec<String> {
+        self.warnings.lock().clone()
+    }
+
+    pub(crate) fn has_warned(&self, words: &str) -> bool {
+        self.warnings.lock().iter().any(|warning| warning.contains(words))
+    }
+
+    /// Removes the warnings with these words, which a scenario expects, and returns how many there were.
+    pub(crate) fn take_warnings(&self, words: &str) -> usize {
+        self.warnings.lock().extract_if(.., |warning| warning.contains(words)).count()
     }
 }
 

@@ -26,9 +26,9 @@ pub(crate) struct Process {
     networking: Thread,
     /// No two processes' clocks agree.
     clock_offset: Duration,
-    pub resident_bytes: AtomicU64,
+    resident_bytes: AtomicU64,
     /// How many other programs share its processor.
-    pub rivals: AtomicU32,
+    rivals: AtomicU32,
 }
 
 impl Process {
@@ -64,6 +64,18 @@ impl Process {
 
     pub(crate) fn compute(&self, work: impl Future<Output = ()> + Send + 'static) {
         self.run_on(self.computing, work.boxed());
+    }
+
+    pub(crate) fn set_resident_bytes(&self, bytes: u64) {
+        self.resident_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn add_rivals(&self, count: u32) {
+        self.rivals.fetch_add(count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn remove_rivals(&self, count: u32) {
+        self.rivals.fetch_sub(count, Ordering::Relaxed);
     }
 
     /// Stops the computing thread, and the network's too if `is_total`, until the guard is dropped.

@@ -20,11 +20,12 @@ const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::f
 /// The objects themselves.
 #[derive(Default)]
 pub(crate) struct Bucket {
+    /// Faults and scenarios change these at will, behind the nodes' backs.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// While there are any, everything fails.
-    pub outages: AtomicUsize,
+    outages: AtomicUsize,
     /// Everything that was ever put, and when, in order.
-    pub past: Mutex<Vec<(Duration, String, Bytes)>>,
+    past: Mutex<Vec<(Duration, String, Bytes)>>,
 }
 
 impl Bucket {
@@ -38,6 +39,24 @@ impl Bucket {
         let past = self.past.lock();
         *self.objects.lock() =
             past[..rng.usize(..=past.len())].iter().cloned().map(|(_, key, object)| (key, object)).collect();
+    }
+
+    pub(crate) fn past(&self) -> Vec<(Duration, String, Bytes)> {
+        self.past.lock().clone()
+    }
+
+    pub(crate) fn begin_outage(&self) -> Outage<'_> {
+        self.outages.fetch_add(1, Ordering::Relaxed);
+        Outage(self)
+    }
+}
+
+/// Ends an outage when it is dropped, even one that is cut short.
+pub(crate) struct Outage<'a>(&'a Bucket);
+
+impl Drop for Outage<'_> {
+    fn drop(&mut self) {
+        self.0.outages.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

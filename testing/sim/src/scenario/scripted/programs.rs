@@ -33,7 +33,7 @@ pub(crate) async fn misfit(load: &Load) -> Verdict {
     load.during(world.sleep(A_WHILE * 4)).await;
     require!("one epoch", cluster.control().epoch_number() == halted.epoch_number(), "it tries again and again");
 
-    world.observer.warnings.lock().retain(|warning| !warning.contains(words));
+    world.observer.take_warnings(words);
     cluster.setup.lock().settings.programs.pop();
     restart().await;
     recovery(load).await

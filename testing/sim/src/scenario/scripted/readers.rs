@@ -33,7 +33,7 @@ pub(crate) async fn greedy_reader(load: &Load) -> Verdict {
     let pin = pins.into_iter().flatten().next().expect("all were granted");
 
     world.sleep(A_MOMENT).await;
-    let jobs = || world.observer.coverage.lock().get(BACKGROUND_JOBS).copied().unwrap_or(0);
+    let jobs = || world.observer.times(BACKGROUND_JOBS);
     let before = jobs();
     world.within(Duration::from_millis(20), join_all((0..ABANDONED_SCANS).map(|_| pin.digest()))).await;
     world.sleep(10 * A_MOMENT).await;

@@ -53,7 +53,7 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         let is_in =
             members.iter().any(|member| member.name == name(node)) || control.coordinator == Some(address(node, 0));
         require!("left out", !is_in, "node {node} still takes part");
-        let says_so = world.observer.warnings.lock().iter().any(|warning| warning.contains(FOREIGN_STORE));
+        let says_so = world.observer.has_warned(FOREIGN_STORE);
         require!("left out", says_so, "nobody said that a {FOREIGN_STORE}");
         Ok(())
     };
@@ -89,7 +89,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     let (halted, words) = (cluster.control().replica.halted, chunk.key());
     require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
-    world.observer.warnings.lock().retain(|warning| !warning.contains(&words));
+    world.observer.take_warnings(&words);
     world.store.objects.lock().insert(chunk.key(), object);
     Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
     recovery(load).await
@@ -131,11 +131,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     require!("skips", is_careful && client::skip(cluster, position, true).await.is_ok(), "it says {outcomes:?}");
     world.store.objects.lock().insert(chunk.key(), object);
     progress(load, GATEWAYS[0]).await?;
-    world
-        .observer
-        .warnings
-        .lock()
-        .retain(|warning| !warning.contains(&format!("position {position} of the update log")));
+    world.observer.take_warnings(&format!("position {position} of the update log"));
     restart().await;
     recovery(load).await
 }
@@ -182,7 +178,7 @@ pub(crate) async fn long_recovery(load: &Load) -> Verdict {
         }
     };
     slow_store().during(cluster, flickering).await;
-    let has_fallen_back = world.observer.warnings.lock().iter().any(|warning| warning.contains("falling back"));
+    let has_fallen_back = world.observer.has_warned("falling back");
     require!("patient", !has_fallen_back, "a sound checkpoint was given up");
     recovery(load).await
 }
@@ -208,7 +204,7 @@ pub(crate) async fn store_outage(load: &Load) -> Verdict {
         return recovery(load).await;
     }
     let workers = Parties::nodes(cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare)));
-    let records_read = || world.observer.coverage.lock()[RECORDS_READ];
+    let records_read = || world.observer.coverage()[RECORDS_READ];
     let before = records_read();
     let blinking = async {
         Fault::DeadStore.during(cluster, wipe().then(|()| world.sleep(A_WHILE * 2))).await;
@@ -238,7 +234,7 @@ async fn tampered(cluster: &Arc<Cluster>, log: &SimLog, change: impl FnOnce(&mut
     let wanted = Wanted { wait: PATIENCE, ..Wanted::default() };
     let outcome = client::read(cluster, GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
     require!("halts", outcome.is_err(), "it answered {outcome:?}");
-    let complaints = world.observer.warnings.lock().extract_if(.., |warning| warning.contains(words)).count();
+    let complaints = world.observer.take_warnings(words);
     require!("halts", complaints > 0, "nobody said that {words}");
     everything.during(cluster, async { log.tamper(|records| *records = original) }).await;
     Ok(())
