@@ -18,11 +18,11 @@ def grid(side):
 
 def towns(sizes):
     """Everyone calls three of a household of eight and two of the town, and one in four calls anyone at all."""
-    dice, person = numpy.random.default_rng(0), numpy.arange(sum(sizes))
+    rng, person = numpy.random.default_rng(0), numpy.arange(sum(sizes))
     first, size = numpy.repeat(numpy.cumsum([0, *sizes[:-1]]), sizes), numpy.repeat(sizes, sizes)
-    household = [person - person % 8 + dice.integers(8, size=len(person)) for _ in range(3)]
-    town = [first + dice.integers(size) for _ in range(2)]
-    anyone = dice.integers(len(person), size=len(person[::4]))
+    household = [person - person % 8 + rng.integers(8, size=len(person)) for _ in range(3)]
+    town = [first + rng.integers(size) for _ in range(2)]
+    anyone = rng.integers(len(person), size=len(person[::4]))
     return numpy.concatenate([*[person] * 5, person[::4]]), numpy.concatenate([*household, *town, anyone])
 
 

@@ -140,10 +140,10 @@ impl Contacts {
         let mut yesterday = yesterday.iter().peekable();
         for slot in 0..=caller.slots {
             let then = Moment { day: moment.day - caller.age(slot, moment.day), ..moment };
-            let standing =
+            let existing =
                 yesterday.next_if(|contact| contact.slot == slot).filter(|contact| contact.drawn == then.day);
             // Only a draw that was turned down as a duplicate could go another way today.
-            match standing.filter(|contact| !contact.is_contested && is_new(contact.with, contacts)) {
+            match existing.filter(|contact| !contact.is_contested && is_new(contact.with, contacts)) {
                 Some(&contact) => contacts.push(contact),
                 None => contacts.extend(self.fill(caller, slot, then, contacts)),
             }

@@ -75,9 +75,9 @@ class Honest:
         self.faults = [{"machine": n, "role": "broker", "fault": "freeze", "start": 90, "end": 99} for n in range(3)]
         self.exchange("stalled", "write", batch="calls", status=None, start=91, end=92)
         flags = [row for name in ("flags", "repeat") for row in self.events[name]["rows"] if row[2] != "insert"]
-        self.trail = [{"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags]
-        self.trail += [{"action": "export", "table": table} for table in HEADERS]
-        self.trail += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5, 5)]
+        self.audit_log = [{"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags]
+        self.audit_log += [{"action": "export", "table": table} for table in HEADERS]
+        self.audit_log += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5, 5)]
         self.events["end"] = {"kind": "end"}
 
     def save(self, folder):
@@ -90,7 +90,7 @@ class Honest:
                 event["file"] = recording.keep(b"".join(framed))
             recording.add(**event)
         recording.close()
-        for name, lines in ("faults.jsonl", self.faults), ("gateway-0.audit", self.trail):
+        for name, lines in ("faults.jsonl", self.faults), ("gateway-0.audit", self.audit_log):
             (folder / name).write_text("".join(json.dumps(line) + "\n" for line in lines))
 
     def download(self, label, after, upto):

@@ -243,13 +243,13 @@ class Checks(unittest.TestCase):
         self.events["stalled"] |= {"status": 200, "body": {"position": 1}}
         self.found("replicas", "positions")
 
-    def test_a_flag_that_left_no_trail(self):
-        del self.record.trail[3]
-        self.found("trail")
+    def test_a_flag_that_left_no_audit_log(self):
+        del self.record.audit_log[3]
+        self.found("audit_log")
 
-    def test_an_export_that_left_no_trail(self):
-        del self.record.trail[4]
-        self.found("trail")
+    def test_an_export_that_left_no_audit_log(self):
+        del self.record.audit_log[4]
+        self.found("audit_log")
 
     def test_a_fault_counts_for_a_moment_only_if_the_record_agrees(self):
         self.events["epoch"] = {

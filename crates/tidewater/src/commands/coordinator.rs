@@ -17,16 +17,16 @@ pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::CommonFlags,
+    common: settings::CommonFlags,
     #[command(flatten)]
     coordinator: settings::Coordinator,
     #[command(flatten)]
     engine: settings::Engine,
 }
 
-pub async fn run(Arguments { shared, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
+pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
     let stop = stop_requested()?;
-    let settings = shared.resolve(Settings { coordinator, engine, ..Settings::default() })?;
+    let settings = common.resolve(Settings { coordinator, engine, ..Settings::default() })?;
     let own = &settings.coordinator;
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;

@@ -18,14 +18,14 @@ const LISTEN_BACKLOG: u32 = 4096;
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::CommonFlags,
+    common: settings::CommonFlags,
     #[command(flatten)]
     gateway: settings::Gateway,
 }
 
-pub async fn run(Arguments { shared, gateway }: Arguments) -> Result<()> {
+pub async fn run(Arguments { common, gateway }: Arguments) -> Result<()> {
     let stop = stop_requested()?;
-    let settings = shared.resolve(Settings { gateway, ..Settings::default() })?;
+    let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
     let config = config(settings.gateway.clone(), settings.security.insecure == Some(true))?;
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();

@@ -21,12 +21,12 @@ pub struct Arguments {
     /// What `tidewater backup` wrote
     file: PathBuf,
     #[command(flatten)]
-    shared: settings::CommonFlags,
+    common: settings::CommonFlags,
 }
 
-pub async fn run(Arguments { file, shared }: Arguments) -> Result<()> {
+pub async fn run(Arguments { file, common }: Arguments) -> Result<()> {
     let Heading { window, cutoff } = Backup::check(&file).with_context(|| format!("cannot use {}", file.display()))?;
-    let host = node::host(&shared.resolve(Settings::default())?, None)?;
+    let host = node::host(&common.resolve(Settings::default())?, None)?;
     let wanted = window.map_or("no --window".into(), |seconds| format!("--window {seconds}s"));
     let found = tokio::time::timeout(START_LIMIT, window_of(&host)).await.context("start the new cluster first")??;
     ensure!(found == window, "this backup needs a new cluster with {wanted}");

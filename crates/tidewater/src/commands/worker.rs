@@ -15,7 +15,7 @@ use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    shared: settings::CommonFlags,
+    common: settings::CommonFlags,
     #[command(flatten)]
     worker: settings::Worker,
     /// Which of its machine's `--processes` this one is
@@ -23,8 +23,8 @@ pub struct Arguments {
     ordinal: Option<u16>,
 }
 
-pub async fn run(Arguments { shared, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
-    let settings = shared.resolve(Settings { worker, ..Settings::default() })?;
+pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
+    let settings = common.resolve(Settings { worker, ..Settings::default() })?;
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,

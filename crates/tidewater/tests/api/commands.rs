@@ -88,7 +88,7 @@ async fn an_analyst_flags_looks_and_exports() {
     assert_eq!(json(&cluster, &["rings"])["rings"][0]["label"], 5);
     assert!(run(&cluster, &["status", "--workers"]).unwrap().contains("8 vertices, 10 edges"));
 
-    let digests = || json(&cluster, &["verify", "--afresh"]);
+    let digests = || json(&cluster, &["verify", "--full-run"]);
     let flagged = digests();
     assert_eq!(flagged["incremental_digest"], flagged["full_run_digest"]);
     await_position(&cluster, json(&cluster, &["unflag", "6"])["position"].as_u64().unwrap()).await;

@@ -70,7 +70,7 @@ impl Guarded {
     }
 
     /// The first gateway's audit log.
-    fn trail(&self) -> Vec<Value> {
+    fn audit_log(&self) -> Vec<Value> {
         let text = fs::read_to_string(self.cluster.dir().join("data/gateway-0.audit")).unwrap();
         text.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(|line| line.parse().unwrap()).collect()
     }
@@ -162,7 +162,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     Reply::to(stray).await.assert_refused(404, "no such path");
 
     let audit = cluster.dir().join("data/gateway-0.audit");
-    let lines = Vec::from_iter(guarded.trail().into_iter().filter(|line| line["action"] != "request"));
+    let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| line["action"] != "request"));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
     assert_eq!(actions, [["Wil", "flag"], ["Wil", "unflag"], ["Rae", "export"]]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
@@ -183,7 +183,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     let caller = format!("/v1/subscribers/1?min_cutoff={}", written.json()["position"]);
     assert_eq!(Reply::to(guarded.request(Method::GET, &caller, reader)).await.status, 200);
     fs::remove_dir(&audit).unwrap();
-    let is_counted = async || audit.exists() && guarded.trail().iter().any(|line| line["action"] == "expire");
+    let is_counted = async || audit.exists() && guarded.audit_log().iter().any(|line| line["action"] == "expire");
     eventually("the expiry is recorded once it can be", is_counted).await;
 }
 
@@ -260,10 +260,10 @@ async fn every_route_that_shows_or_changes_the_graph_is_audited() {
             let request = guarded.request(method.parse().unwrap(), target, admin);
             Reply::to(request.header("content-type", "application/json").body(body)).await;
             let is_it = |line: &Value| line["who"] == "Ada" && (line["route"] == *route || line["action"] == action);
-            eventually(&route, async || guarded.trail().iter().any(is_it)).await;
+            eventually(&route, async || guarded.audit_log().iter().any(is_it)).await;
         }
     }
-    assert!(guarded.trail().iter().any(|line| line["action"] == "expire" && line["edges"] == 2));
+    assert!(guarded.audit_log().iter().any(|line| line["action"] == "expire" && line["edges"] == 2));
 
     // Reading one subscriber after another is counted in full, in few lines, even if the gateway then stops.
     let client = guarded.client(Some(&guarded.tokens[0]));
@@ -271,7 +271,8 @@ async fn every_route_that_shows_or_changes_the_graph_is_audited() {
         client.subscriber(id, Wanted::LATEST).await.unwrap();
     }
     guarded.cluster.supervisor().stop();
-    let counts = guarded.trail().into_iter().filter(|line| line["who"] == "Rae").map(|line| line["requests"].as_u64());
+    let counts =
+        guarded.audit_log().into_iter().filter(|line| line["who"] == "Rae").map(|line| line["requests"].as_u64());
     let counts = Vec::from_iter(counts.flatten());
     assert!(counts.iter().sum::<u64>() >= 500 && counts.len() < 50, "{counts:?}");
 }

@@ -111,10 +111,10 @@ fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_log_whole() {
     in_namespaces(|| {
         let folder = tempfile::tempdir().unwrap();
         let (disk, cluster) = (SmallDisk::under(folder.path()), Cluster::start(BINARY, &["--workers=1"]));
-        let (ports, trail) = (Ports::reserve(), disk.0.join("trail"));
+        let (ports, audit_log) = (Ports::reserve(), disk.0.join("audit_log"));
         let address = format!("127.0.0.1:{}", ports.at(0));
         let arguments = ["gateway", "--config", "tidewater.toml", "--listen", &address, "--audit"];
-        let _gateway = Process::spawn(Command::new(BINARY).args(arguments).arg(&trail).current_dir(cluster.dir()));
+        let _gateway = Process::spawn(Command::new(BINARY).args(arguments).arg(&audit_log).current_dir(cluster.dir()));
         let send = |rows: &str| {
             let request = agent().post(format!("http://{address}/v1/updates")).content_type("text/csv");
             request.send(format!("source,seq,op,src,dst,weight,time\n{rows}")).ok().map(|answer| answer.status())
@@ -126,7 +126,7 @@ fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_log_whole() {
         assert_eq!([&*flags, "b,1,insert,1,2,,"].map(|rows| send(rows).unwrap()), [503, 200]);
         disk.free();
         assert_eq!(send(&flags).unwrap(), 200);
-        for line in fs::read_to_string(trail).unwrap().lines() {
+        for line in fs::read_to_string(audit_log).unwrap().lines() {
             assert!(serde_json::from_str::<serde_json::Value>(line).is_ok(), "{line}");
         }
     });

@@ -19,9 +19,9 @@ CHECKS = [
     "log",
     "breaks",
     "replicas",
-    "trail",
+    "audit_log",
 ]
-OPTIONAL = "breaks", "replicas", "trail"  # they need faults, or files that are added to the record
+OPTIONAL = "breaks", "replicas", "audit_log"  # they need faults, or files that are added to the record
 
 
 class Verdict:

@@ -112,15 +112,15 @@ impl Load {
     /// The first contact is a hub or a busy number, the second anyone at all, and the rest are in the caller's circle,
     /// where they may be the caller. A fifth of the subscribers have two circles, one for each `side`.
     fn contact(&self, caller: u64, side: u64, which: u64) -> u64 {
-        let dice = scramble(caller * CONTACTS + which);
-        let among = |one_in: u64| (dice >> 8) % (self.subscribers / one_in + 1);
+        let draw = scramble(caller * CONTACTS + which);
+        let among = |one_in: u64| (draw >> 8) % (self.subscribers / one_in + 1);
         match which {
-            0 if dice.is_multiple_of(2) => among(4000),
+            0 if draw.is_multiple_of(2) => among(4000),
             0 => among(200),
             1 => among(1),
             _ => {
                 let near = if side == 1 && caller.is_multiple_of(5) { scramble(caller) } else { caller };
-                near % self.subscribers / CIRCLE * CIRCLE + dice % CIRCLE
+                near % self.subscribers / CIRCLE * CIRCLE + draw % CIRCLE
             }
         }
     }

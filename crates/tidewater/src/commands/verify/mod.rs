@@ -43,7 +43,7 @@ pub struct Arguments {
     /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests.
     /// Stop the writers first
     #[arg(long, conflicts_with_all = ["cutoff", "min_cutoff"])]
-    afresh: bool,
+    full_run: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -55,7 +55,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if let Some((cutoff, out)) = arguments.cutoff.zip(arguments.out) {
         return recompute(&client, cutoff, arguments.program.as_deref(), &out).await;
     }
-    if arguments.afresh {
+    if arguments.full_run {
         let both = client.recompute().await?;
         arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, full_run_digest }| {
             format!("At cutoff {cutoff} the results' digest was {incremental_digest}, and from scratch it is {full_run_digest}.")

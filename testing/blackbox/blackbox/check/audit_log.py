@@ -19,7 +19,7 @@ def judge(history, verdict):
         noted = Counter(_noted(lines))
         for event, action in _actions(history):
             if event.get("gateway") == gateway:
-                verdict.expect("trail", noted[action] > 0, event, f"{gateway} has no line for {action}")
+                verdict.expect("audit_log", noted[action] > 0, event, f"{gateway} has no line for {action}")
                 noted[action] -= 1
 
 
