@@ -1,5 +1,15 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
 //! Such a program implements [`programs::Program`]; `examples/hops` is a whole one.
+//!
+//! ```
+//! use tidewater::programs::PageRank;
+//!
+//! // A binary's `main` would return `tidewater::main(catalog)`.
+//! let catalog = tidewater::Catalog::default().with(|rounds| PageRank { rounds: rounds.unwrap_or(20) });
+//! assert_eq!(catalog.schemas(&["pagerank".into()])?[0].name, "pagerank");
+//! assert!(catalog.schemas(&["fraud".into()]).is_err());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod allocator;
 mod commands;

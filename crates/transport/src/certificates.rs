@@ -18,6 +18,19 @@ pub struct Credentials {
 }
 
 /// Signs certificates. Its own key is never written down, so nobody can sign more of them later.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// use tidewater_transport::{Authority, Credentials, Tls};
+///
+/// let (ours, theirs) = (Authority::new(Duration::from_secs(3600))?, Authority::new(Duration::from_secs(3600))?);
+/// let Credentials { certificate, key } = ours.node()?;
+/// assert!(Tls::new(ours.certificate().as_bytes(), certificate.as_bytes(), key.as_bytes()).is_ok());
+/// // A key must be its certificate's own.
+/// assert!(Tls::new(ours.certificate().as_bytes(), certificate.as_bytes(), theirs.node()?.key.as_bytes()).is_err());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: String,
