@@ -75,7 +75,9 @@ class Honest:
         self.faults = [{"machine": n, "role": "broker", "fault": "freeze", "start": 90, "end": 99} for n in range(3)]
         self.exchange("stalled", "write", batch="calls", status=None, start=91, end=92)
         flags = [row for name in ("flags", "repeat") for row in self.events[name]["rows"] if row[2] != "insert"]
-        self.audit_log = [{"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags]
+        self.audit_log = [
+            {"action": op, "subscriber": v, "source": source, "seq": seq} for source, seq, op, v, *_ in flags
+        ]
         self.audit_log += [{"action": "export", "table": table} for table in HEADERS]
         self.audit_log += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5, 5)]
         self.events["end"] = {"kind": "end"}

@@ -75,7 +75,9 @@ class Replay:
             passed = [outcome for outcome in outcomes if not outcome[1].violations]
             if passed:
                 self.graph.advance(min(t for t, of_time in by_time.items() if any(it in passed for it in of_time)))
-            verdict.merge(min((found for _, found, _ in outcomes), key=lambda it: sum(map(len, it.violations.values()))))
+            verdict.merge(
+                min((found for _, found, _ in outcomes), key=lambda it: sum(map(len, it.violations.values())))
+            )
             verdict.notes["Cutoffs judged"] += 1
             verdict.notes["Those with a lost answer in doubt"] += bool(in_doubt)
             self.possible = {frozenset(held) for held, _, _ in passed or outcomes}

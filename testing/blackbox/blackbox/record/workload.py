@@ -48,7 +48,9 @@ class Population:
         """Calls in every substream, of every age."""
         calls = [self.call(rng, rng.randrange(self.substreams)) for _ in range(edges)]
         for substream in range(self.substreams):
-            calls += [(star, self.ray(substream, ray)) for star, degree in self.stars(substream) for ray in range(degree)]
+            calls += [
+                (star, self.ray(substream, ray)) for star, degree in self.stars(substream) for ray in range(degree)
+            ]
         return self.dated(rng, calls, self.window)
 
     def dated(self, rng, calls, ages):
