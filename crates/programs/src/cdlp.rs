@@ -29,8 +29,8 @@ impl Program for Cdlp {
     }
 
     #[inline]
-    fn vote(&self, calls: Weights, label: VertexId) -> Vote {
-        Vote { key: label, amount: calls.edges().into() }
+    fn vote(&self, weights: Weights, label: VertexId) -> Vote {
+        Vote { key: label, amount: weights.edges().into() }
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<VertexId>) -> VertexId {
@@ -59,7 +59,7 @@ impl Program for Cdlp {
         margin: Margin,
         change: NeighbourChange<VertexId>,
     ) -> Margin {
-        Winner { key: label, margin }.margin_after(change.map(|calls, label| self.vote(calls, label)))
+        Winner { key: label, margin }.margin_after(change.map(|weights, label| self.vote(weights, label)))
     }
 
     #[inline]

@@ -45,8 +45,8 @@ impl Program for PageRank {
     }
 
     #[inline]
-    fn vote(&self, calls: Weights, share: u64) -> Vote {
-        Vote { key: 0, amount: if calls.received > 0 { share } else { 0 } }
+    fn vote(&self, weights: Weights, share: u64) -> Vote {
+        Vote { key: 0, amount: if weights.received > 0 { share } else { 0 } }
     }
 
     #[inline]

@@ -22,8 +22,8 @@ pub type Totals = [u64; 2];
 pub enum Hubs {
     /// Their values, like any other vertex. Always right, but the hub is scanned whenever one of them changes.
     Scanned,
-    /// Only [`VertexContext::winner`] and [`VertexContext::vote_total`], which the engine keeps up to date for a hub from
-    /// changes that each worker has combined.
+    /// Only [`VertexContext::winner`] and [`VertexContext::vote_total`], which the engine keeps up to date for a hub
+    /// from changes that each worker has combined.
     Tallied,
     /// Nothing: a vertex with more neighbours than this never looks at them.
     IgnoredAbove(usize),
@@ -65,7 +65,7 @@ pub trait Vertex {
 pub trait VertexContext<Value>: Vertex {
     /// Its own value.
     fn value(&self) -> Value;
-    /// Its neighbours' values, with its calls to and from each. Their order must not matter.
+    /// Its neighbours' values, with the weights of its edges to and from each. Their order must not matter.
     fn neighbours(&self) -> impl Iterator<Item = (Weights, Value)>;
     /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
     fn winner(&self) -> Option<Winner>;
@@ -83,6 +83,49 @@ pub trait VertexContext<Value>: Vertex {
 /// one, and in the last it [finishes](Program::finish) with an outcome, which becomes the vertex's published
 /// [row](Program::row). On the way, outcomes can be gathered by a [key](Program::group) and
 /// [summarised](Program::summarise).
+///
+/// This program finds the smallest id within a few hops of each vertex. The engine's `Catalog` makes it available to a
+/// cluster, and the example of the engine's `Programs` runs one in memory.
+///
+/// ```
+/// use tidewater_programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
+///
+/// struct Smallest {
+///     hops: usize,
+/// }
+///
+/// impl Program for Smallest {
+///     type Value = u64;
+///     type Outcome = u64;
+///
+///     fn schema(&self) -> Schema {
+///         let columns = vec![Column::new("smallest", Meaning::Id, 8)];
+///         Schema { name: "smallest".into(), rounds: self.hops, columns, group_columns: Vec::new() }
+///     }
+///
+///     fn start(&self, vertex: &impl Vertex) -> u64 {
+///         vertex.id()
+///     }
+///
+///     fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
+///         self.finish(vertex)
+///     }
+///
+///     fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
+///         vertex.neighbours().map(|(_weights, id)| id).fold(vertex.value(), u64::min)
+///     }
+///
+///     fn row(&self, smallest: u64, _summary: &Row) -> Row {
+///         row([smallest])
+///     }
+/// }
+///
+/// // A row travels and is kept in as few bytes as the schema allows.
+/// let (program, mut bytes) = (Smallest { hops: 2 }, Vec::new());
+/// program.schema().pack(&program.row(7, &Row::default()), &mut bytes)?;
+/// assert_eq!(program.schema().unpack(&bytes), row([7]));
+/// # Ok::<(), tidewater_programs::Misfit>(())
+/// ```
 pub trait Program: Send + Sync + 'static {
     /// What a vertex shows to its neighbours. One is kept for every round, so smaller is better.
     type Value: Word;
@@ -107,8 +150,8 @@ pub trait Program: Send + Sync + 'static {
     /// What is published for a vertex, given its group's summary (all zero if it has no group).
     fn row(&self, outcome: Self::Outcome, summary: &Row) -> Row;
 
-    /// The vote that a vertex gets from a neighbour with this value, given the vertex's calls to and from it.
-    fn vote(&self, _calls: Weights, _neighbour: Self::Value) -> Vote {
+    /// The vote that a vertex gets from a neighbour with this value, given its weights to and from that neighbour.
+    fn vote(&self, _weights: Weights, _neighbour: Self::Value) -> Vote {
         Vote::default()
     }
 
@@ -127,12 +170,12 @@ pub trait Program: Send + Sync + 'static {
         Row::default()
     }
 
-    /// A group's standing in the published ranking: highest first, then by key. Groups at 0 are left out.
+    /// A group's score in the published ranking: highest first, then by key. Groups at 0 are left out.
     fn rank(&self, _summary: &Row) -> u64 {
         0
     }
 
-    /// Whether the program can tell apart two ties that both exist. Saying no saves work on repeated calls.
+    /// Whether the program can tell apart two weights of a neighbour that stays. Saying no saves work on repeated calls.
     fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         before != after
     }

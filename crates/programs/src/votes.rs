@@ -24,7 +24,7 @@ pub struct Vote {
 pub struct Winner {
     /// The key.
     pub key: u64,
-    /// It takes at least this many votes, lost by the winner or gained by another key, to unseat it.
+    /// It takes at least this many votes, lost by the winner or gained by another key, to change the winner.
     pub margin: Margin,
 }
 
@@ -59,9 +59,9 @@ pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
 ///
 /// The table is not keyed. It is so small that keys which all collide cost at most 64 probes each on average, in the
 /// nearest cache.
-fn count_few(votes: &mut [Vote]) -> Race {
+fn count_few(votes: &mut [Vote]) -> TopTwo {
     const NONE: u8 = u8::MAX;
-    let (mut firsts, mut race) = ([NONE; BUCKETS], Race::START);
+    let (mut firsts, mut top) = ([NONE; BUCKETS], TopTwo::START);
     for index in 0..votes.len() {
         let Vote { key, amount } = votes[index];
         let mut bucket = (key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8;
@@ -75,38 +75,38 @@ fn count_few(votes: &mut [Vote]) -> Race {
         firsts[usize::from(bucket)] = first;
         votes[index].amount = 0;
         votes[usize::from(first)].amount += amount;
-        race.advance(key, votes[usize::from(first)].amount);
+        top.advance(key, votes[usize::from(first)].amount);
     }
-    race
+    top
 }
 
-fn count_many(votes: &[Vote]) -> Race {
-    let (mut totals, mut race) = (Map::with_capacity_and_hasher(votes.len(), Default::default()), Race::START);
+fn count_many(votes: &[Vote]) -> TopTwo {
+    let (mut totals, mut top) = (Map::with_capacity_and_hasher(votes.len(), Default::default()), TopTwo::START);
     for &Vote { key, amount } in votes {
         let total = totals.entry(key).or_insert(0);
         *total += amount;
-        race.advance(key, *total);
+        top.advance(key, *total);
     }
-    race
+    top
 }
 
-/// The two leading keys. A standing is one number, a key's votes and then its inverse, so that it settles draws too.
-struct Race {
+/// The two leading keys' scores. A score is one number, a key's votes and then its inverse, so it settles draws too.
+struct TopTwo {
     first: u128,
     second: u128,
 }
 
-impl Race {
-    /// The highest standing that a key with no votes can have.
+impl TopTwo {
+    /// The highest score that a key with no votes can have.
     const UNSEEN: u128 = u64::MAX as u128;
     const START: Self = Self { first: Self::UNSEEN, second: Self::UNSEEN };
 
     /// Notes that a key's votes have risen to `total`.
     #[inline]
     fn advance(&mut self, key: u64, total: u64) {
-        let standing = u128::from(total) << 64 | u128::from(!key);
-        let beaten = select_unpredictable(self.first as u64 == !key, 0, self.first.min(standing));
-        (self.first, self.second) = (self.first.max(standing), self.second.max(beaten));
+        let score = u128::from(total) << 64 | u128::from(!key);
+        let beaten = select_unpredictable(self.first as u64 == !key, 0, self.first.min(score));
+        (self.first, self.second) = (self.first.max(score), self.second.max(beaten));
     }
 
     #[inline]

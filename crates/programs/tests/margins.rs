@@ -10,7 +10,7 @@ use tidewater_programs::{Cdlp, Margin, NeighbourChange, Program, Totals, Vertex,
 
 const NEIGHBOURS: usize = 9;
 
-/// A vertex and its possible neighbours, of which those with no calls are not tied to it.
+/// A vertex and its possible neighbours, of which those with weights of zero are not neighbours now.
 struct Star<'a, P: Program> {
     program: &'a P,
     is_flagged: bool,
@@ -33,7 +33,7 @@ impl<P: Program> Vertex for Star<'_, P> {
     }
 
     fn out_degree(&self) -> u32 {
-        self.neighbours().filter(|(calls, _)| calls.made > 0).count() as u32
+        self.neighbours().filter(|(weights, _)| weights.made > 0).count() as u32
     }
 }
 
@@ -43,15 +43,15 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
     }
 
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
-        self.neighbours.into_iter().filter(|(calls, _)| calls.total() > 0)
+        self.neighbours.into_iter().filter(|(weights, _)| weights.total() > 0)
     }
 
     fn winner(&self) -> Option<Winner> {
-        plurality(self.neighbours().map(|(calls, value)| self.program.vote(calls, value)))
+        plurality(self.neighbours().map(|(weights, value)| self.program.vote(weights, value)))
     }
 
     fn vote_total(&self) -> u64 {
-        self.neighbours().map(|(calls, value)| self.program.vote(calls, value).amount).sum()
+        self.neighbours().map(|(weights, value)| self.program.vote(weights, value).amount).sum()
     }
 
     fn totals(&self) -> Totals {
@@ -63,15 +63,15 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
     }
 }
 
-/// A neighbour's number, and its new calls or value, or both.
+/// A neighbour's number, and its new weights or value, or both.
 type Change<Value> = (usize, Option<Weights>, Option<Value>);
 
 fn changes<Value: Clone + std::fmt::Debug>(
     value: impl Strategy<Value = Value>,
 ) -> impl Strategy<Value = Vec<Change<Value>>> {
     let weight = || prop_oneof![4 => Just(0), 4 => 1..3_u32, 2 => 3..20_u32, 1 => Just(u32::MAX)];
-    let calls = (weight(), weight()).prop_map(|(made, received)| Weights { made, received });
-    prop::collection::vec((0..NEIGHBOURS, prop::option::of(calls), prop::option::of(value)), 60)
+    let weights = (weight(), weight()).prop_map(|(made, received)| Weights { made, received });
+    prop::collection::vec((0..NEIGHBOURS, prop::option::of(weights), prop::option::of(value)), 60)
 }
 
 fn check<P: Program>(program: &P, is_flagged: bool, own: P::Value, changes: &[Change<P::Value>]) -> TestCaseResult {
@@ -93,9 +93,9 @@ fn follow<P: Program, T: PartialEq>(
     update_margin: impl Fn(&mut T, Margin, NeighbourChange<P::Value>) -> Margin,
 ) -> TestCaseResult {
     let (mut result, mut margin) = (compute(&star), star.margin.take());
-    for &(number, calls, value) in changes {
+    for &(number, weights, value) in changes {
         let before = star.neighbours[number];
-        let after = (calls.unwrap_or(before.0), value.unwrap_or(before.1));
+        let after = (weights.unwrap_or(before.0), value.unwrap_or(before.1));
         star.neighbours[number] = after;
         if margin > 0 {
             margin = update_margin(&mut result, margin, NeighbourChange { before, after });

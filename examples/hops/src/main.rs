@@ -30,7 +30,7 @@ impl Program for Hops {
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<u8>) -> u8 {
-        vertex.neighbours().map(|(_calls, hops)| hops.saturating_add(1)).fold(vertex.value(), u8::min)
+        vertex.neighbours().map(|(_weights, hops)| hops.saturating_add(1)).fold(vertex.value(), u8::min)
     }
 
     fn finish(&self, vertex: &impl VertexContext<u8>) -> u8 {
