@@ -11,10 +11,23 @@ use crate::epoch::Homes;
 
 const ROUNDS_MAX: usize = u8::MAX as usize;
 
-/// Makes a program's computation from any rounds named after the colon, its position and the number of workers.
+/// Makes a program's computation from any rounds named after the colon, its position in the settings, and the homes.
 type Maker = dyn Fn(Option<usize>, u8, Homes) -> Box<dyn Computation> + Send + Sync;
 
 /// The programs that can be named in the settings, as `name` or `name:rounds`. It starts empty.
+///
+/// ```
+/// use tidewater_engine::{Catalog, CatalogError};
+/// use tidewater_programs::Cdlp;
+///
+/// let catalog = Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(10) });
+/// assert_eq!(catalog.schemas(&["cdlp".into()])?[0].rounds, 10);
+/// assert_eq!(catalog.schemas(&["cdlp:3".into()])?[0].rounds, 3);
+///
+/// let refusal = catalog.schemas(&["wcc".into()]).unwrap_err();
+/// assert_eq!(refusal.to_string(), r#"there is no program "wcc"; this binary has cdlp"#);
+/// # Ok::<(), CatalogError>(())
+/// ```
 #[derive(Clone, Default)]
 pub struct Catalog(BTreeMap<String, Arc<Maker>>);
 
@@ -73,5 +86,23 @@ impl Catalog {
             made.push(computation);
         }
         if made.is_empty() { Err(CatalogError::Empty) } else { Ok(made) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compute::fixture::ByDegree;
+
+    #[test]
+    fn a_list_that_cannot_be_run_is_refused_with_the_reason() {
+        let catalog = Catalog::default().with(|_| ByDegree);
+        let check = |names: &[&str]| catalog.schemas(&names.iter().map(ToString::to_string).collect::<Vec<_>>()).err();
+        assert_eq!(check(&["by-degree:1"]), None);
+        assert_eq!(check(&[]), Some(CatalogError::Empty));
+        assert_eq!(check(&["by-degree", "by-degree:1"]), Some(CatalogError::Repeated("by-degree".into())));
+        for name in ["by-degree:0", "by-degree:2", "by-degree:256", "by-degree:x"] {
+            assert_eq!(check(&[name]), Some(CatalogError::Rounds(name.into())));
+        }
     }
 }
