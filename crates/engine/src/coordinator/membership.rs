@@ -77,19 +77,15 @@ impl Membership {
         pool.excuse_shared_restart(now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let members = self.choose(pool, state, fault.is_some() || state.replica.epoch.is_none(), now);
-        let decision =
-            match fault.or_else(|| Self::improvement(pool, state, &members, is_recovering)).filter(|_| !is_held) {
-                Some(_) if self.should_wait(pool, state, &members, now) => return Decision::Wait,
-                Some(reason) => {
-                    // An epoch's second declaration is the log's first sign that it has completed a superstep.
-                    self.recovery =
-                        Recovery { superstep: state.replica.declared.superstep + 2, deadline: now + RECOVERY_MAX };
-                    Decision::Claim { members, reason }
-                }
-                None => Decision::Wait,
-            };
+        let reason = fault.or_else(|| Self::improvement(pool, state, &members, is_recovering)).filter(|_| !is_held);
+        if reason.is_some() && self.should_wait(pool, state, &members, now) {
+            return Decision::Wait;
+        }
         self.waiting_since = now;
-        decision
+        let Some(reason) = reason else { return Decision::Wait };
+        // An epoch's second declaration is the log's first sign that it has completed a superstep.
+        self.recovery = Recovery { superstep: state.replica.declared.superstep + 2, deadline: now + RECOVERY_MAX };
+        Decision::Claim { members, reason }
     }
 
     /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or larger.
@@ -146,11 +142,10 @@ impl Membership {
             self.fill(state, pool.detector().responsive(now).filter(|heartbeat| is_eligible(&heartbeat.member)))
         };
         let (well, able) = (at_least(Fitness::Well), at_least(Fitness::Slow));
+        let can_carry = |count| pool.has_memory(state.replica.members(), count);
         match (well.len(), able.len()) {
             (_, 0) => at_least(Fitness::Unfit),
-            (count, most) if count < most && (count * 2 < most || !pool.has_memory(state.replica.members(), count)) => {
-                able
-            }
+            (count, most) if count < most && (count * 2 < most || !can_carry(count)) => able,
             _ => well,
         }
     }

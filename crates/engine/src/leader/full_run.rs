@@ -1,7 +1,7 @@
 //! When to compute everything from scratch, and how much to take in first.
 //!
-//! A full run costs the same however much was applied before it. So it takes in whatever arrives
-//! while it is applying, and waits a little for the rest of an import, rather than pay that cost again and again.
+//! A full run costs the same however much was applied before it. So it takes in whatever arrives while it is
+//! applying, and waits a little for the rest of an import, rather than pay that cost again and again.
 
 use std::time::Duration;
 
