@@ -1,7 +1,7 @@
 //! The graph engine: three roles, written against the [host's interfaces](tidewater_host) alone.
 //!
 //! - A [`Worker`] owns one partition and computes. Start reading at `worker/superstep.rs`, then `worker/recovery.rs`.
-//!   Worker 0 is also the *lead*: it reads the update log, and declares each superstep.
+//!   Worker 0 is also the *leader*: it reads the update log, and declares each superstep.
 //! - A [`Coordinator`] decides which workers make up the cluster. Whenever anything goes wrong it ends the *epoch* and
 //!   claims a new one, which starts from a checkpoint and the log. It takes no part in supersteps.
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back. A [`Monitor`] beside it says
@@ -19,7 +19,8 @@ mod coordinator;
 mod epoch;
 mod error;
 mod health;
-mod leader;
+mod in_memory;
+pub mod leader;
 pub mod peers;
 mod protocol;
 mod publish;
@@ -42,6 +43,7 @@ pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
 pub use health::{Dependency, Health, Monitor};
+pub use in_memory::example_cluster;
 pub use peers::{Route, Traffic};
 pub use publish::{
     Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, StreamTime, Summary, Threshold, VertexResult,

@@ -35,6 +35,19 @@ pub enum ControlError {
 }
 
 /// A live view of the control log. Clones share it.
+///
+/// ```
+/// use tidewater_engine::Control;
+///
+/// let cluster = tidewater_host::MemoryCluster::default();
+/// let one = cluster.block_on(Control::connect(&cluster.host()))?;
+/// cluster.block_on(one.change_orders(|orders| orders.migration_bytes_per_s = Some(0)))?;
+///
+/// // Whoever connects later has read everything that was logged before.
+/// let another = cluster.block_on(Control::connect(&cluster.host()))?;
+/// assert_eq!(another.read(|state| state.orders.migration_bytes_per_s), Some(0));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct Control {
     host: Host,

@@ -69,6 +69,29 @@ fn describe(window: Option<Time>) -> String {
 }
 
 /// One coordinator.
+///
+/// ```
+/// use futures::FutureExt;
+/// use tidewater_engine::{Control, Coordinator, CoordinatorConfig, Settings};
+///
+/// let cluster = tidewater_host::MemoryCluster::default();
+/// let config = CoordinatorConfig {
+///     address: "coordinator".into(),
+///     expected_workers: 3,
+///     failure_timeout: std::time::Duration::from_secs(2),
+///     settings: Settings::default(),
+///     seed: 7,
+/// };
+/// let coordinator = Coordinator::new(cluster.host(), config);
+/// cluster.serve("coordinator".into(), coordinator.service());
+/// cluster.host().runtime.spawn(coordinator.run().map(drop).boxed());
+///
+/// // With no other, it becomes the active one. It will claim the first epoch once it hears from workers.
+/// let control = cluster.block_on(Control::connect(&cluster.host()))?;
+/// let active = cluster.block_on(control.until(|state| state.coordinator.clone()))?;
+/// assert_eq!((&*active, control.read(|state| state.epoch_number())), ("coordinator", 0));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Coordinator {
     host: Host,
     config: CoordinatorConfig,

@@ -95,6 +95,20 @@ impl fmt::Display for Dependency {
 }
 
 /// Keeps a [`Health`] at hand, so that asking for it never waits and never loads the cluster.
+///
+/// ```
+/// use tidewater_engine::{Health, Monitor, Reader, Wanted, example_cluster};
+///
+/// let cluster = example_cluster(2);
+/// let reader = cluster.block_on(Reader::connect(cluster.host()))?;
+/// let monitor = Monitor::start(&cluster.host(), &reader);
+/// assert_eq!(monitor.health(), Health::Starting);
+///
+/// let wanted = Wanted { wait: std::time::Duration::from_secs(10), ..Wanted::default() };
+/// cluster.block_on(reader.summary(wanted))?;
+/// assert_eq!(monitor.health(), Health::Running);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Monitor {
     prober: Arc<Prober>,
     _probes: Task,

@@ -22,11 +22,12 @@ use tidewater_model::Position;
 
 pub(crate) use self::applier::address;
 use self::applier::{Applied, LogApplier};
-pub(crate) use self::pacing::Placing;
+pub use self::pacing::Placing;
 pub(crate) use self::plan::{SuperstepPlan, Wave};
-pub(crate) use self::requests::LeaderRequests;
+pub use self::requests::LeaderRequests;
 use self::scheduler::Scheduler;
-pub(crate) use self::sequencer::{AdmittedChunk, Sequencer};
+pub(crate) use self::sequencer::AdmittedChunk;
+pub use self::sequencer::Sequencer;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
 use crate::tasks::{Task, race};
@@ -39,7 +40,30 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 ///
 /// In each superstep its worker calls [`next_wave`](Self::next_wave) until a wave brings the plan, and then
 /// [`confirm`](Self::confirm), [`conclude`](Self::conclude) and [`note_placement`](Self::note_placement).
-pub(crate) struct Leader {
+///
+/// ```
+/// use std::sync::Arc;
+/// use tidewater_engine::leader::{Leader, Sequencer};
+/// use tidewater_engine::{Control, ControlRecord, ControlState, Settings, peers};
+/// use tidewater_model::Record;
+///
+/// peers::in_memory(1, Settings::default(), async |peers| {
+///     let (host, epoch) = (peers.host(), peers.epoch());
+///     host.updates.append(Record::Advance(60).encode()).await?;
+///     host.control.append(ControlRecord::Claim(Arc::clone(epoch)).encode()).await?;
+///     let state = Control::connect(host).await?.read(ControlState::clone);
+///
+///     // So little fits in one wave, which therefore fixes the first superstep's cutoff.
+///     let mut leader = Leader::new(host, epoch, state, Sequencer::default(), 0, &Arc::default());
+///     leader.next_wave().await?;
+///     leader.confirm().await?;
+///     let declared = Control::connect(host).await?.read(|state| state.replica.declared);
+///     assert_eq!((declared.superstep, declared.cutoff), (1, 1));
+///     Ok(())
+/// })?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Leader {
     host: Host,
     epoch: u64,
     control: Control,
@@ -54,7 +78,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// Goes on from a checkpoint that had this sequencer, and about so many edges.
-    pub(crate) fn new(
+    pub fn new(
         host: &Host,
         epoch: &Arc<Epoch>,
         state: ControlState,
@@ -77,23 +101,23 @@ impl Leader {
     }
 
     /// How long the leader has waited for work and for the control log.
-    pub(crate) fn waited(&self) -> Duration {
+    pub fn waited(&self) -> Duration {
         self.waited
     }
 
     /// The last record that has been sent to the workers.
-    pub(crate) fn position(&self) -> Position {
+    pub fn position(&self) -> Position {
         self.applier.sequencer().position()
     }
 
     /// The sequencer's state as of the last cutoff.
-    pub(crate) fn sequencer(&self) -> Sequencer {
+    pub fn sequencer(&self) -> Sequencer {
         self.applier.sequencer().clone()
     }
 
     /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
     /// there is something to do.
-    pub(crate) async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
+    pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
         // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
         if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_epoch_after(self.epoch).await? {
@@ -103,7 +127,7 @@ impl Leader {
     }
 
     /// Waits until the present superstep's declaration has been read back with no later claim before it.
-    pub(crate) async fn confirm(&mut self) -> Result<(), EpochError> {
+    pub async fn confirm(&mut self) -> Result<(), EpochError> {
         let verdict = |state: &ControlState| match state.replica.epoch_number() {
             number if number > self.epoch => Some(Err(EpochError::Superseded)),
             _ => (state.replica.declared == self.scheduler.declared()).then_some(Ok(())),
@@ -115,14 +139,14 @@ impl Leader {
     }
 
     /// Follows up a completed superstep, given the inbox with the workers' reports.
-    pub(crate) fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox) {
+    pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox) {
         if let Some(record) = self.scheduler.conclude(summary, reports.sum()) {
             self.committing = Some(self.propose_in_background(record));
         }
     }
 
     /// Takes note of what became of migration after the superstep.
-    pub(crate) fn note_placement(&mut self, placing: Placing) {
+    pub fn note_placement(&mut self, placing: Placing) {
         self.scheduler.note_placement(placing, self.now());
     }
 

@@ -23,7 +23,8 @@ const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 
 /// What became of placement after a superstep.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Placing {
+#[allow(missing_docs)]
+pub enum Placing {
     /// The policy was asked, and there was a migration step if it wanted one.
     Asked { is_at_work: bool, has_moved: bool },
     /// It was not asked, for want of allowance.

@@ -18,7 +18,7 @@ pub(super) struct PinRequest {
 /// What a worker's service shares with its leader. It outlives epochs, but takes requests only for the one that this
 /// worker leads.
 #[derive(Default)]
-pub(crate) struct LeaderRequests {
+pub struct LeaderRequests {
     pins: Watched<(Option<u64>, Vec<PinRequest>)>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,

@@ -34,7 +34,7 @@ fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
 
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sequencer {
+pub struct Sequencer {
     position: Position,
     /// Of the record at `position`, and of all records up to it.
     last_checksum: u64,

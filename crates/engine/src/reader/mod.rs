@@ -85,6 +85,25 @@ pub enum ReadError {
 }
 
 /// One gateway's way of reading. Clones share its floor.
+///
+/// ```
+/// use std::time::Duration;
+/// use tidewater_engine::{Reader, Wanted, example_cluster};
+/// use tidewater_model::{Batch, Change, Edge, Record, Source};
+///
+/// let cluster = example_cluster(3);
+/// let host = cluster.host();
+/// let insert = Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 });
+/// let record = Record::Batch(Batch::numbered(Source::new("example")?, 0, [insert]));
+/// let position = cluster.block_on(host.updates.append(record.encode()))?;
+///
+/// // To read one's own write, ask for a superstep whose cutoff has reached it.
+/// let reader = cluster.block_on(Reader::connect(host))?;
+/// let wanted = Wanted { min_cutoff: position, wait: Duration::from_secs(10), ..Wanted::default() };
+/// let answer = cluster.block_on(reader.vertex(2, wanted))?;
+/// assert_eq!((answer.stamp.vertices, answer.value.map(|vertex| vertex.id)), (2, Some(2)));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct Reader(Arc<ReaderState>);
 

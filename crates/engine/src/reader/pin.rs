@@ -33,6 +33,24 @@ const WORKERS_PER_ASKED: usize = 16;
 pub type Pages<T> = BoxStream<'static, Result<Vec<T>, ReadError>>;
 
 /// One completed superstep, which the workers keep until the last clone of this is dropped.
+///
+/// ```
+/// # use tidewater_engine::{Reader, Wanted, example_cluster};
+/// # use tidewater_model::{Batch, Change, Edge, Record, Source};
+/// let cluster = example_cluster(2);
+/// let host = cluster.host();
+/// let reader = cluster.block_on(Reader::connect(host.clone()))?;
+/// let wanted = Wanted { wait: std::time::Duration::from_secs(10), ..Wanted::default() };
+/// let pin = cluster.block_on(reader.pin(wanted))?;
+///
+/// // A later superstep has an edge, and the pinned one still has none.
+/// let insert = Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 });
+/// let record = Record::Batch(Batch::numbered(Source::new("example")?, 0, [insert]));
+/// let min_cutoff = cluster.block_on(host.updates.append(record.encode()))?;
+/// assert!(cluster.block_on(reader.vertex(1, Wanted { min_cutoff, ..wanted }))?.value.is_some());
+/// assert_eq!(cluster.block_on(pin.lookup(&[1]))?, [None]);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct Pin {
     handle: Handle,

@@ -33,6 +33,22 @@ const REPLACED: &str = "it has none of the checkpoints behind which the log is t
 const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they all reach the same store?";
 
 /// A node's store, which fails as unavailable wherever the cluster's store would have answered differently.
+///
+/// ```
+/// use tidewater_engine::{Reader, example_cluster};
+/// use tidewater_host::{Host, MemoryCluster, Store};
+///
+/// let cluster = example_cluster(3);
+/// let sound = cluster.block_on(Reader::connect(cluster.host()))?;
+/// cluster.block_on(sound.control().until(|state| state.replica.epoch.clone()))?;
+/// cluster.block_on(sound.store().put("imports/a", "rows".into()))?;
+///
+/// // This node writes to a store that nobody else reads, and is not told that its object is saved.
+/// let host = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
+/// let mistaken = cluster.block_on(Reader::connect(host))?;
+/// assert!(cluster.block_on(mistaken.store().put("imports/b", "rows".into())).is_err());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct SharedStore {
     /// With the store as it is, unchecked.
     host: Host,

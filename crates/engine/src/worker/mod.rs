@@ -67,6 +67,30 @@ pub struct WorkerConfig {
 }
 
 /// One worker.
+///
+/// ```
+/// use futures::FutureExt;
+/// use tidewater_engine::{Catalog, Control, Member, Worker, WorkerConfig, example_cluster};
+/// use tidewater_programs::Cdlp;
+///
+/// let cluster = example_cluster(2);
+/// let config = WorkerConfig {
+///     member: Member { name: "third".into(), machine: "m".into(), address: "third".into(), incarnation: 7 },
+///     coordinators: vec!["coordinator".into()],
+///     is_spare: false,
+///     memory_limit: None,
+///     catalog: Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(3) }),
+///     policy: None,
+/// };
+/// let worker = Worker::new(cluster.host(), config);
+/// cluster.serve("third".into(), worker.service());
+/// cluster.host().runtime.spawn(worker.run().map(drop).boxed());
+///
+/// // The coordinator hears its heartbeats, and claims an epoch that has it.
+/// let control = cluster.block_on(Control::connect(&cluster.host()))?;
+/// cluster.block_on(control.until(|state| (state.replica.members().len() == 3).then_some(())))?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Worker(Arc<Shared>);
 
 /// What the computing thread shares with the network's. All of it outlives epochs.
