@@ -77,6 +77,14 @@ def test_alerts_resume_on_another_gateway_and_admit_to_a_gap(cluster: Cluster) -
     assert isinstance(next(events), Gap)
 
 
+def test_alerts_watch_any_column(cluster: Cluster) -> None:
+    client = cluster.client()
+    events = client.alerts_for(1, program="fraud", column="flagged")
+    client.flag(77)
+    alerts = next(event.alerts for event in events if isinstance(event, Alerts))
+    assert [(alert["id"], alert["previous_flagged"], alert["flagged"]) for alert in alerts] == [(77, False, True)]
+
+
 def test_the_example_investigates_a_ring(cluster: Cluster, client: Client) -> None:
     client.status()
     command = [sys.executable, str(Path(__file__).parents[1] / "examples/investigate.py")]

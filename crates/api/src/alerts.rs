@@ -1,14 +1,41 @@
 //! The feed of alerts.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Health, Profile};
+
+/// What to be told of.
+///
+/// ```
+/// use tidewater_api::Subscription;
+///
+/// let risks = Subscription { column: Some("risk".into()), ..Subscription::at(500) };
+/// assert_eq!((risks.program, risks.threshold), (None, 500));
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Subscription {
+    /// Whose results to watch. By default the first of the cluster's programs that gives scores, or else its first.
+    pub program: Option<String>,
+    /// Which column. By default the program's score, or else its first column that holds no ids.
+    pub column: Option<String>,
+    /// Tell of values that reach this, and of those that fall below it again. It is an integer as `raw` shows them.
+    #[param(minimum = 1)]
+    pub threshold: u64,
+}
+
+impl Subscription {
+    /// To the scores that cross a threshold.
+    pub fn at(threshold: u64) -> Self {
+        Self { program: None, column: None, threshold }
+    }
+}
 
 /// One event of the feed. Its `type` is the event's name too, and its `superstep` is the event's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "lowercase")]
-pub enum AlertEvent {
+pub enum AlertEvent<A = Alert> {
     /// Every crossing of the threshold in one superstep.
     Alerts {
         /// The superstep.
@@ -16,7 +43,7 @@ pub enum AlertEvent {
         /// The last position of the log that it includes.
         cutoff: u64,
         /// By number.
-        alerts: Vec<Alert>,
+        alerts: Vec<A>,
     },
     /// There is nothing more to tell up to here. The feed opens with this, and repeats it while it is quiet and
     /// results are up to date.
@@ -41,7 +68,7 @@ pub enum AlertEvent {
     },
 }
 
-impl AlertEvent {
+impl<A> AlertEvent<A> {
     /// Where to resume after this event.
     pub fn superstep(&self) -> u64 {
         let (Self::Alerts { superstep, .. }
@@ -63,6 +90,8 @@ impl AlertEvent {
 }
 
 /// A score that has reached the threshold, or fallen below it. Outside the graph, a subscriber's results are all 0.
+///
+/// For another program or column, the fields are `id`, that program's columns, and `previous_` with the column's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alert {
     /// The subscriber, as of this superstep.

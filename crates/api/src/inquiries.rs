@@ -1,6 +1,7 @@
 //! What analysts ask, to get from a number that looks odd to its ring and the reasons for its score.
 //!
-//! The terms are those of `docs/scoring.md`.
+//! The terms are those of `docs/scoring.md`. Where a shape depends on the program it is a parameter, and the
+//! default is `fraud`'s.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -36,26 +37,26 @@ pub struct Profile {
 
 /// The answer to a lookup. Both lists keep the order of the ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Found {
+pub struct Found<P = Profile> {
     /// Those that are in the graph.
-    pub subscribers: Vec<Profile>,
+    pub subscribers: Vec<P>,
     /// Those with no calls in the graph, and no flag.
     pub missing: Vec<u64>,
 }
 
 /// The unflagged subscribers with the highest scores.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Suspects {
+pub struct Suspects<P = Profile> {
     /// Highest first, and then by number. Nobody who scores 0 is listed.
-    pub suspects: Vec<Profile>,
+    pub suspects: Vec<P>,
 }
 
 /// Someone whom a subscriber has called, or been called by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Contact {
+pub struct Contact<P = Profile> {
     /// Who.
     #[serde(flatten)]
-    pub profile: Profile,
+    pub profile: P,
     /// The weight of the edge to this contact.
     pub calls_made: u32,
     /// The weight of the edge from this contact.
@@ -66,11 +67,11 @@ pub struct Contact {
 
 /// A page of a subscriber's contacts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Contacts {
+pub struct Contacts<P = Profile> {
     /// How many contacts there are in all.
     pub degree: u64,
     /// In the order of their numbers.
-    pub contacts: Vec<Contact>,
+    pub contacts: Vec<Contact<P>>,
     /// Pass this as `from` for the next page. It is null on the last.
     pub next: Option<u64>,
 }
@@ -108,21 +109,21 @@ pub struct RingParts {
     pub size: u64,
     /// How many of them are flagged.
     pub flagged: u64,
-    /// The strength of the members' live ties with each other, counted at both ends.
+    /// The strength of the members' live contacts with each other, counted at both ends.
     pub inside: u64,
-    /// The strength of all their live ties.
+    /// The strength of all their live contacts.
     pub total: u64,
 }
 
 /// A community's members, and the calls among them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Community {
+pub struct Community<P = Profile, R = RingParts> {
     /// Its label, which can change while it lives on.
     pub label: u64,
     /// Null if it scores 0, and so is not on the ring list.
-    pub ring: Option<RingParts>,
+    pub ring: Option<R>,
     /// Highest score first, and then by number.
-    pub members: Vec<Profile>,
+    pub members: Vec<P>,
     /// Whether there are more members than were asked for.
     pub truncated: bool,
     /// Every edge between two of the listed members, in order.
@@ -154,13 +155,13 @@ pub struct Explanation {
     pub ring_share: u64,
     /// Its community, if that is on the ring list.
     pub ring: Option<RingParts>,
-    /// The strength of its live ties within its community.
+    /// The strength of its live contacts within its community.
     pub inside: u64,
-    /// The strength of all its live ties.
+    /// The strength of all its live contacts.
     pub total: u64,
     /// How many contacts it has.
     pub degree: u64,
-    /// How many of those ties are live.
+    /// How many of those are live.
     pub live_ties: u64,
     /// The live contacts that contribute most: by `points`, and then by number.
     pub contributors: Vec<Contributor>,
@@ -172,7 +173,7 @@ pub struct Contributor {
     /// Who.
     #[serde(flatten)]
     pub contact: Contact,
-    /// The tie's strength: 1 for a single call, and 2 for more.
+    /// The contact's strength: 1 for a single call, and 2 for more.
     pub strength: u64,
     /// That strength times the contact's value, from 0 to 250, going into the last round of risk.
     pub exposure: u64,

@@ -12,7 +12,7 @@ mod timeline;
 mod writes;
 
 pub use admin::{LogEnd, MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped};
-pub use alerts::{Alert, AlertEvent};
+pub use alerts::{Alert, AlertEvent, Subscription};
 pub use health::{Health, State};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
@@ -24,9 +24,6 @@ pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQ
 pub use status::{ProgramInfo, Status, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{Acknowledgement, StoredChunk};
-
-/// The program that reads are about, unless they name another or the cluster does not run it.
-pub const MAIN_PROGRAM: &str = "fraud";
 
 /// The header that names the superstep of an answer.
 pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";

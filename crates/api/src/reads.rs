@@ -162,7 +162,7 @@ pub enum ExportFormat {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct ExportOptions {
-    /// Whose results to export. By default the fraud program's, or else those of the cluster's first.
+    /// Whose results to export. By default those of the cluster's first program, or its first that finds rings.
     pub program: Option<String>,
     /// CSV or Parquet.
     #[param(inline)]

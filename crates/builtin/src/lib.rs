@@ -5,6 +5,7 @@
 
 use tidewater_engine::Catalog;
 use tidewater_fraud::Fraud;
+use tidewater_inquiry::Scorers;
 use tidewater_programs::{Cdlp, PageRank};
 
 /// What a cluster computes unless it is told otherwise.
@@ -24,4 +25,9 @@ pub fn catalog() -> Catalog {
         .with(|_| Fraud)
         .with(|rounds| Cdlp { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
         .with(|rounds| PageRank { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
+}
+
+/// The scorers of those that give scores.
+pub fn scorers() -> Scorers {
+    Scorers::default().with(Fraud)
 }

@@ -1,12 +1,14 @@
 //! The feed of alerts, resumed on any gateway whenever its connection ends.
 
+use std::marker::PhantomData;
 use std::time::Duration;
 
 use eventsource_stream::{Event, EventStreamError, Eventsource};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use reqwest::Method;
-use tidewater_api::{AlertEvent, Wanted};
+use serde::de::DeserializeOwned;
+use tidewater_api::{Alert, AlertEvent, Subscription, Wanted};
 use tidewater_model::Superstep;
 
 use crate::reads::answer_limit;
@@ -15,24 +17,30 @@ use crate::{Client, Error};
 /// A gateway says something every few seconds, so one that is silent for this long is gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 
-/// The scores that cross a threshold: each crossing once and in order, or else a gap that covers it.
-pub struct Alerts {
+/// The values that cross a threshold: each crossing once and in order, or else a gap that covers it.
+pub struct Alerts<A = Alert> {
     client: Client,
-    threshold: u64,
+    subscription: Subscription,
     after: Superstep,
     events: Option<BoxStream<'static, Result<Event, EventStreamError<reqwest::Error>>>>,
+    alert: PhantomData<fn() -> A>,
 }
 
 impl Client {
     /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
     pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
-        Alerts { client: self.clone(), threshold, after, events: None }
+        self.alerts_for(Subscription::at(threshold), after)
+    }
+
+    /// The same for any program and column. `A` has `id`, the program's columns and `previous_COLUMN` as fields.
+    pub fn alerts_for<A>(&self, subscription: Subscription, after: Superstep) -> Alerts<A> {
+        Alerts { client: self.clone(), subscription, after, events: None, alert: PhantomData }
     }
 }
 
-impl Alerts {
+impl<A: DeserializeOwned> Alerts<A> {
     /// Waits for the next event. After an error it can be called again, and goes on where it left off.
-    pub async fn next(&mut self) -> Result<AlertEvent, Error> {
+    pub async fn next(&mut self) -> Result<AlertEvent<A>, Error> {
         loop {
             let events = match &mut self.events {
                 Some(events) => events,
@@ -42,7 +50,7 @@ impl Alerts {
                 self.events = None;
                 continue;
             };
-            let event = serde_json::from_str::<AlertEvent>(&data).map_err(|error| {
+            let event = serde_json::from_str::<AlertEvent<A>>(&data).map_err(|error| {
                 self.events = None;
                 Error::Unexpected(error.to_string())
             })?;
@@ -52,10 +60,10 @@ impl Alerts {
         }
     }
 
-    fn connect(&self) -> impl Future<Output = Result<reqwest::Response, Error>> + use<'_> {
-        let query = [("threshold", self.threshold), ("after", self.after)];
+    fn connect(&self) -> impl Future<Output = Result<reqwest::Response, Error>> + use<'_, A> {
+        let (subscription, after) = (&self.subscription, [("after", self.after)]);
         self.client.persist(answer_limit(Wanted::LATEST), move |gateway| async move {
-            gateway.send(gateway.request(Method::GET, "/v1/alerts").query(&query)).await
+            gateway.send(gateway.request(Method::GET, "/v1/alerts").query(subscription).query(&after)).await
         })
     }
 }

@@ -10,7 +10,7 @@ use tidewater_api::{Export, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, 
 use tidewater_model::{Superstep, VertexId};
 
 use crate::gateways::{ANSWER_LIMIT, Gateways};
-use crate::{Client, Download, Error, MAIN_PROGRAM};
+use crate::{Client, Download, Error};
 
 /// Pinning takes a superstep of its own, which may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(30);
@@ -27,10 +27,10 @@ pub struct Pin {
 impl Client {
     /// What the fraud program says of a subscriber, if the graph has it.
     pub async fn subscriber(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Option<Subscriber>>, Error> {
-        self.results(id, Some(MAIN_PROGRAM), wanted).await
+        self.results(id, Some("fraud"), wanted).await
     }
 
-    /// What any program says of a vertex, by default the main one. `T` has the program's columns as fields.
+    /// What any program says of a vertex, by default the cluster's first. `T` has the program's columns as fields.
     pub async fn results<T: DeserializeOwned>(
         &self,
         id: VertexId,

@@ -5,13 +5,14 @@
 use std::convert::Infallible;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use indexmap::IndexMap;
 use rdkafka::consumer::{CommitMode, Consumer, DefaultConsumerContext, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
 use rdkafka::util::Timeout;
 use rdkafka::{Offset, TopicPartitionList};
 use serde::Serialize;
-use tidewater_client::{Alert, AlertEvent, Client, Wanted};
+use tidewater_client::{AlertEvent, Client, Subscription, Wanted};
 use tidewater_model::{Position, Superstep};
 
 use crate::kafka::{QUESTION_LIMIT, insist};
@@ -19,7 +20,10 @@ use crate::{Error, Kafka, persist};
 
 const SENDS_AT_ONCE: usize = 10_000;
 
-/// A feed of the scores that cross one threshold. Run only one for each group.
+/// The fields of an alert of any program, in the gateway's order.
+type Alert = IndexMap<String, serde_json::Value>;
+
+/// A feed of the values that cross one threshold. Run only one for each group.
 pub struct AlertFeed {
     /// Where the topic is.
     pub kafka: Kafka,
@@ -27,18 +31,18 @@ pub struct AlertFeed {
     pub topic: String,
     /// The consumer group in which the feed keeps its place. Nothing else may use it.
     pub group: String,
-    /// A score from 1 to 1000.
-    pub threshold: u64,
+    /// The program, its column and the threshold.
+    pub subscription: Subscription,
 }
 
 /// One crossing, as a record of its own.
 #[derive(Serialize)]
 #[serde(tag = "type", rename = "alert")]
-struct Crossing {
+struct Crossing<'a> {
     superstep: Superstep,
     cutoff: Position,
     #[serde(flatten)]
-    alert: Alert,
+    alert: &'a Alert,
 }
 
 impl AlertFeed {
@@ -68,7 +72,7 @@ impl AlertFeed {
         producer: &FutureProducer,
         group: &StreamConsumer,
     ) -> Result<Infallible, Error> {
-        let mut alerts = client.alerts(self.threshold, after);
+        let mut alerts = client.alerts_for(self.subscription.clone(), after);
         loop {
             let event = match alerts.next().await {
                 Err(error) if error.is_temporary() => {
@@ -83,7 +87,7 @@ impl AlertFeed {
     }
 
     /// A subscriber's alerts share a partition, and so stay in order. A gap concerns the readers of every partition.
-    async fn publish(&self, producer: &FutureProducer, event: &AlertEvent) -> Result<(), Error> {
+    async fn publish(&self, producer: &FutureProducer, event: &AlertEvent<Alert>) -> Result<(), Error> {
         let records: Vec<_> = match *event {
             AlertEvent::Progress { .. } => Vec::new(),
             AlertEvent::Delayed { ref health, .. } => {
@@ -92,7 +96,7 @@ impl AlertFeed {
             }
             AlertEvent::Alerts { superstep, cutoff, ref alerts } => {
                 let record =
-                    |&alert: &Alert| (None, alert.profile.id.to_string(), json(&Crossing { superstep, cutoff, alert }));
+                    |alert: &Alert| (None, json(&alert.get("id")), json(&Crossing { superstep, cutoff, alert }));
                 alerts.iter().map(record).collect()
             }
             AlertEvent::Gap { .. } => {

@@ -8,12 +8,12 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_model::Weights;
 use tidewater_model::hash::{mix, unmix};
 
+use crate::rows::{RingRow, SubscriberRow};
 use crate::scoring::{
     self, BUSY_CALLS_MIN, BUSY_DEGREE, FLAGGED_RISK, HUB_DEGREE, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR,
 };
 use tidewater_programs::{
-    Column, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote, Winner,
-    plurality, row,
+    Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote, Winner, plurality,
 };
 
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
@@ -56,7 +56,7 @@ pub struct Outcome {
 /// The calls that count, and the neighbour's value.
 type Contact = (u64, Value);
 
-/// No calls count over a tie that is not live. A busy subscriber keeps only repeated contacts.
+/// No calls count with a contact that is not live. A busy subscriber keeps only repeated contacts.
 #[inline]
 fn contact(own_class: u8, calls: Weights, neighbour: Value) -> Contact {
     let class = own_class.max(neighbour.class);
@@ -98,7 +98,7 @@ fn strengths(label: u64, (calls, neighbour): Contact) -> (u16, u16) {
 }
 
 /// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. The margin is
-/// the number of binary digits in those calls, since a tie with fewer has no say.
+/// the number of binary digits in those calls, since a contact with fewer has no say.
 fn first_label(vertex: &impl VertexContext<Value>) -> Winner {
     let own = vertex.value().label;
     // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
@@ -113,7 +113,7 @@ fn elected_label(vertex: &impl VertexContext<Value>) -> Winner {
     plurality(contacts(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
 }
 
-/// The risk, and whether the exposure is so slight that it would be 0 whatever the other ties were.
+/// The risk, and whether the exposure is so slight that it would be 0 whatever the other contacts were.
 fn spread_risk(vertex: &impl VertexContext<Value>) -> (u8, bool) {
     let (exposed, total) = contacts(vertex)
         .fold((0, 0), |(exposed, total), contact| (exposed + exposure(contact), total + strength(contact.0)));
@@ -127,22 +127,11 @@ impl Program for Fraud {
     const HUBS: Hubs = Hubs::IgnoredAbove(HUB_DEGREE);
 
     fn schema(&self) -> Schema {
-        let number = |name, bytes| Column::new(name, Meaning::Number, bytes);
-        let (community, label) = (Column::new("community", Meaning::Id, 8), Column::new("label", Meaning::Id, 8));
-        let counts = ["score", "size", "flagged", "inside", "total"].map(|name| number(name, 8));
-        Schema {
-            name: Self::NAME.into(),
-            rounds: 6,
-            columns: vec![
-                community,
-                number("risk", 2),
-                number("score", 2),
-                Column::new("flagged", Meaning::Boolean, 1),
-            ],
-            group_columns: [label].into_iter().chain(counts).collect(),
-        }
+        let (columns, group_columns) = (SubscriberRow::columns(), RingRow::columns());
+        Schema { name: Self::NAME.into(), rounds: 6, columns, group_columns }
     }
 
+    #[inline]
     fn start(&self, vertex: &impl Vertex) -> Value {
         let class = match vertex.degree() {
             degree if degree > HUB_DEGREE => HUB,
@@ -172,11 +161,12 @@ impl Program for Fraud {
         let add = |sum: (u16, u16), (inside, total)| (sum.0 + inside, sum.1 + total);
         let (inside, total) =
             if class == HUB { (0, 0) } else { contacts(vertex).map(|it| strengths(label, it)).fold((0, 0), add) };
-        // The sums can follow any change without a scan, given the class. So the margin holds that, and never wears.
+        // The sums can follow any change without a scan, given the class. So the margin holds that, and never falls.
         vertex.set_margin(class + 1);
         Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
     }
 
+    #[inline]
     fn group(&self, outcome: Outcome) -> Option<u64> {
         Some(outcome.community)
     }
@@ -189,20 +179,24 @@ impl Program for Fraud {
             inside += u64::from(member.inside);
             total += u64::from(member.total);
         }
-        let ring = scoring::evidence(flagged, size) * scoring::cohesion(inside, total) / 1000;
-        [label, ring, size, flagged, inside, total]
+        let score = scoring::evidence(flagged, size) * scoring::cohesion(inside, total) / 1000;
+        RingRow { label, score, size, flagged, inside, total }.to_row()
     }
 
-    fn rank(&self, &[_label, ring, ..]: &Row) -> u64 {
-        ring
+    #[inline]
+    fn rank(&self, summary: &Row) -> u64 {
+        RingRow::from_row(*summary).score
     }
 
+    #[inline]
     fn row(&self, outcome: Outcome, summary: &Row) -> Row {
         let risk = RISK_SCALE * u64::from(outcome.risk);
         let share_of_ring = scoring::share_of_ring(self.rank(summary), outcome.inside.into(), outcome.total.into());
-        row([outcome.community, risk, (risk + share_of_ring).min(SCORE_MAX), outcome.flagged.into()])
+        let score = (risk + share_of_ring).min(SCORE_MAX);
+        SubscriberRow { community: outcome.community, risk, score, flagged: outcome.flagged == 1 }.to_row()
     }
 
+    #[inline]
     fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         let seen = |calls: Weights| (calls.total().leading_zeros(), calls.total().min(BUSY_CALLS_MIN));
         seen(before) != seen(after)

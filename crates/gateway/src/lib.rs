@@ -30,6 +30,7 @@ mod streaming;
 mod table;
 mod timeline;
 mod view;
+mod watch;
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -38,6 +39,7 @@ use std::time::SystemTime;
 
 use tidewater_engine::ControlError;
 use tidewater_host::Host;
+use tidewater_inquiry::Scorers;
 use tidewater_model::Time;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -88,13 +90,13 @@ pub struct Gateway {
 
 impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
-    pub fn new(host: Host, config: &GatewayConfig) -> Result<Self, FileError> {
+    pub fn new(host: Host, config: &GatewayConfig, scorers: Scorers) -> Result<Self, FileError> {
         let tokens = config.tokens_file.as_deref().map(TokenFile::open).transpose()?;
         let budgets = Budgets::new(config.token_request_rate.unwrap_or(limits::TOKEN_REQUEST_RATE));
         Ok(Self {
             tls: config.tls.as_ref().map(TlsFiles::acceptor).transpose()?,
             insecure: config.insecure,
-            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?, budgets)),
+            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?, budgets, scorers)),
         })
     }
 

@@ -155,10 +155,8 @@ pub const PIN_IDLE_LIMIT: Duration = Duration::from_secs(120);
 pub const QUEUEING_LIMIT: Duration = Duration::from_secs(5);
 /// How long an inquiry may work once it has its superstep.
 pub const INQUIRY_LIMIT: Duration = Duration::from_secs(30);
-/// The longest list in its answer. It has room for all the contacts of anyone but a hub.
-pub const INQUIRY_ITEMS_MAX: usize = tidewater_programs::HUB_DEGREE;
-/// The ties that are read to explain one score.
-pub const EXPLANATION_TIES_MAX: usize = 250_000;
+/// The longest list in its answer.
+pub const INQUIRY_ITEMS_MAX: usize = 1024;
 
 /// What one token may add to the audit trail at once, which is about a million flags,
 pub const AUDIT_BURST_BYTES: u64 = 128 << 20;

@@ -5,8 +5,9 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tidewater_api::Problem;
-use tidewater_engine::{ReadError, Stamp};
+use tidewater_engine::ReadError;
 use tidewater_host::{LogError, StoreError};
+use tidewater_inquiry::InquiryError;
 use tidewater_model::{Position, Superstep};
 
 use crate::stamps::stamp_headers;
@@ -36,15 +37,6 @@ impl Refusal {
         Self { row: Some(row), ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail) }
     }
 
-    /// This superstep does not have what was asked for.
-    pub fn absent(stamp: Stamp, detail: &str) -> Self {
-        Self { stamp: Some((stamp.superstep, stamp.cutoff)), ..Self::new(StatusCode::NOT_FOUND, detail) }
-    }
-
-    pub fn unknown_subscriber(stamp: Stamp) -> Self {
-        Self::absent(stamp, "this subscriber has no calls in the graph, and no flag")
-    }
-
     /// There is too much to do at the moment.
     pub fn busy(why: impl std::fmt::Display) -> Self {
         Self::new(StatusCode::TOO_MANY_REQUESTS, format!("{why}; try again shortly"))
@@ -70,6 +62,26 @@ impl From<ReadError> for Refusal {
         match error {
             ReadError::UnknownProgram(_) => Self::malformed(format!("{error}; /v1/status lists those that it does")),
             _ => Self::unavailable(format!("{error}; try again")),
+        }
+    }
+}
+
+impl From<InquiryError> for Refusal {
+    fn from(error: InquiryError) -> Self {
+        match error {
+            InquiryError::Read(error) => error.into(),
+            InquiryError::NoScorer(_) | InquiryError::NoColumn { .. } => {
+                Self::malformed(format!("{error}; /v1/status lists the programs and their columns"))
+            }
+            InquiryError::UnknownSubscriber(stamp) | InquiryError::UnknownCommunity(stamp) => {
+                Self { stamp: Some((stamp.superstep, stamp.cutoff)), ..Self::new(StatusCode::NOT_FOUND, error) }
+            }
+            InquiryError::TooLarge(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            InquiryError::Inconsistent(_) => {
+                tracing::error!("a pinned superstep contradicts itself: {error}");
+                let detail = format!("{error}; please report this, and run `tidewater verify`");
+                Self::new(StatusCode::INTERNAL_SERVER_ERROR, detail)
+            }
         }
     }
 }

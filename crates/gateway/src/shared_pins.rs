@@ -7,12 +7,13 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidewater_api::Wanted;
-use tidewater_engine::{Pin, ReadError, VertexResult};
+use tidewater_api::{Suspects, Wanted};
+use tidewater_engine::{Pin, ReadError};
+use tidewater_inquiry::{Inquiry, InquiryError, Profile};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::timeout;
 
-use crate::limits::WAIT_MAX;
+use crate::limits::{INQUIRY_ITEMS_MAX, WAIT_MAX};
 use crate::refusal::Refusal;
 
 /// Even a request that wants no wait is given the time that another's pin takes.
@@ -25,9 +26,25 @@ pub struct SharedPins {
 
 /// A pin, which is released when its last user is done.
 pub struct Lent {
-    pub pin: Pin,
-    /// Every open console asks for these, and one scan serves all who share the pin.
-    pub suspects: OnceCell<Vec<VertexResult>>,
+    pin: Pin,
+    /// By program. Every open console asks for these, and one scan serves all who share the pin.
+    suspects: Vec<OnceCell<Suspects<Profile>>>,
+}
+
+impl Lent {
+    fn new(pin: Pin) -> Self {
+        Self { suspects: vec![OnceCell::new(); pin.layout().schemas.len()], pin }
+    }
+
+    pub fn pin(&self) -> &Pin {
+        &self.pin
+    }
+
+    /// The suspects of an inquiry into this pin.
+    pub async fn suspects(&self, inquiry: &Inquiry, limit: usize) -> Result<Suspects<Profile>, InquiryError> {
+        let all = self.suspects[inquiry.program()].get_or_try_init(|| inquiry.suspects(INQUIRY_ITEMS_MAX)).await?;
+        Ok(Suspects { suspects: all.suspects.iter().take(limit).cloned().collect() })
+    }
 }
 
 impl SharedPins {
@@ -42,7 +59,7 @@ impl SharedPins {
         if let Some(lent) = newest.upgrade().filter(|lent| lent.pin.stamp().superstep >= wanted.min_superstep) {
             return Ok(lent);
         }
-        let lent = Arc::new(Lent { pin: new_pin.await?, suspects: OnceCell::new() });
+        let lent = Arc::new(Lent::new(new_pin.await?));
         *newest = Arc::downgrade(&lent);
         Ok(lent)
     }

@@ -12,6 +12,7 @@ use tidewater_engine::{
     Summary,
 };
 use tidewater_host::Host;
+use tidewater_inquiry::Scorers;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +36,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Shared {
     pub host: Host,
+    pub scorers: Scorers,
     pub tokens: Option<TokenFile>,
     pub audit: Audit,
     pub metrics: Metrics,
@@ -54,10 +56,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(host: Host, tokens: Option<TokenFile>, audit: Audit, budgets: Budgets) -> Self {
+    pub fn new(host: Host, tokens: Option<TokenFile>, audit: Audit, budgets: Budgets, scorers: Scorers) -> Self {
         let metrics = Metrics::new();
         Self {
             host,
+            scorers,
             tokens,
             audit,
             budgets,

@@ -1,16 +1,12 @@
 //! How a program's rows of integers are shown to clients.
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use tidewater_api::MAIN_PROGRAM;
 use tidewater_engine::{Layout, ReadError, Stamp};
+use tidewater_inquiry::Scorers;
 use tidewater_programs::{self as programs, Meaning, Row};
 
 use crate::refusal::Refusal;
 use crate::table::Column;
-
-/// The fraud program's further columns are shown only on request, so that its plain answers keep a fixed shape.
-const FRAUD_COLUMNS_SHOWN: usize = 3;
-const RING_COLUMNS_SHOWN: usize = 4;
 
 /// The first columns of some rows, as a client sees them.
 pub struct View {
@@ -20,22 +16,34 @@ pub struct View {
 }
 
 impl View {
-    /// Of the rows that a program publishes for vertices.
-    pub fn of_vertices(layout: &Layout, stamp: Stamp, name: Option<&str>, raw: bool) -> Result<Self, Refusal> {
-        let program = find(layout, name)?;
+    /// Of the rows that a program publishes for vertices. Without a name it is the cluster's first.
+    pub fn of_vertices(
+        layout: &Layout,
+        stamp: Stamp,
+        scorers: &Scorers,
+        name: Option<&str>,
+        raw: bool,
+    ) -> Result<Self, Refusal> {
+        let program = name.map_or(Ok(0), |name| find(layout, name))?;
         let schema = &layout.schemas[program];
-        let shown = if schema.name == MAIN_PROGRAM && !raw { FRAUD_COLUMNS_SHOWN } else { usize::MAX };
+        let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_columns);
         Ok(Self { program, columns: schema.columns.iter().take(shown).map(|it| show(it, stamp, raw)).collect() })
     }
 
-    /// Of the rows of its ranking.
-    pub fn of_groups(layout: &Layout, stamp: Stamp, name: Option<&str>, raw: bool) -> Result<Self, Refusal> {
-        let program = find(layout, name)?;
+    /// Of the rows of its ranking. Without a name it is the first that has one.
+    pub fn of_groups(
+        layout: &Layout,
+        stamp: Stamp,
+        scorers: &Scorers,
+        name: Option<&str>,
+        raw: bool,
+    ) -> Result<Self, Refusal> {
+        let program = name.map_or(Ok(first_with_groups(layout)), |name| find(layout, name))?;
         let schema = &layout.schemas[program];
         if schema.group_columns.is_empty() {
-            return Err(Refusal::malformed(format!("the program {} finds no rings; only fraud does", schema.name)));
+            return Err(Refusal::malformed(format!("the program {} finds no rings", schema.name)));
         }
-        let shown = if schema.name == MAIN_PROGRAM && !raw { RING_COLUMNS_SHOWN } else { usize::MAX };
+        let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_ring_columns);
         Ok(Self { program, columns: schema.group_columns.iter().take(shown).map(|it| show(it, stamp, raw)).collect() })
     }
 
@@ -45,11 +53,13 @@ impl View {
     }
 }
 
-fn find(layout: &Layout, name: Option<&str>) -> Result<usize, Refusal> {
-    match name {
-        None => Ok(layout.program(MAIN_PROGRAM).unwrap_or(0)),
-        Some(name) => Ok(layout.program(name).ok_or_else(|| ReadError::UnknownProgram(name.into()))?),
-    }
+/// The first program that finds rings, or else the first.
+pub fn first_with_groups(layout: &Layout) -> usize {
+    layout.schemas.iter().position(|schema| !schema.group_columns.is_empty()).unwrap_or(0)
+}
+
+fn find(layout: &Layout, name: &str) -> Result<usize, ReadError> {
+    layout.program(name).ok_or_else(|| ReadError::UnknownProgram(name.into()))
 }
 
 fn show(column: &programs::Column, stamp: Stamp, raw: bool) -> Column {

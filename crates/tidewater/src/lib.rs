@@ -28,8 +28,12 @@ use clap::Parser;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 pub use tidewater_engine::Catalog;
+use tidewater_inquiry::Scorers;
 use tidewater_model::hash::TableKey;
-pub use {tidewater_builtin as builtin, tidewater_model as model, tidewater_programs as programs};
+pub use {
+    tidewater_builtin as builtin, tidewater_inquiry as inquiry, tidewater_model as model,
+    tidewater_programs as programs,
+};
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]
@@ -41,13 +45,13 @@ struct CommandLine {
     logging: logging::Options,
 }
 
-/// Does what this process's command line asks, with the vertex programs in `catalog`.
-pub fn main(catalog: Catalog) -> ExitCode {
+/// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`.
+pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install();
     keep_files_private();
     allow_more_files();
-    match key_tables().and_then(|()| command.run(catalog)) {
+    match key_tables().and_then(|()| command.run(catalog, scorers)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::last_words(&error);

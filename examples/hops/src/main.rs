@@ -7,6 +7,7 @@
 //!
 //! It says only what one vertex does in one round. The engine keeps that exact as calls and flags come and go.
 
+use tidewater::builtin;
 use tidewater::programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
 
 /// Further than the program looks.
@@ -43,5 +44,5 @@ impl Program for Hops {
 }
 
 fn main() -> std::process::ExitCode {
-    tidewater::main(tidewater::builtin::catalog().with(|rounds| Hops { rounds: rounds.unwrap_or(3) }))
+    tidewater::main(builtin::catalog().with(|rounds| Hops { rounds: rounds.unwrap_or(3) }), builtin::scorers())
 }

@@ -1,6 +1,6 @@
 """A client for Tidewater that retries safely, fails over between gateways and never reads backwards."""
 
-from .alerts import Alert, Alerts, Delayed, Event, Gap, Progress
+from .alerts import Alert, Alerts, ColumnEvent, Delayed, Event, Gap, Progress
 from .answers import (
     Community,
     Contact,
@@ -30,6 +30,7 @@ __all__ = [
     "Alert",
     "Alerts",
     "Client",
+    "ColumnEvent",
     "Community",
     "Contact",
     "Contacts",

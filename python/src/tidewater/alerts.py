@@ -1,6 +1,7 @@
 """The feed of alerts. After any event, it can be resumed from that event's `superstep`."""
 
 from collections.abc import Iterator
+from typing import Generic, TypeVar
 
 import msgspec
 import urllib3
@@ -15,12 +16,18 @@ class Alert(Profile, frozen=True):
     previous_score: int
 
 
-class Alerts(msgspec.Struct, frozen=True, tag="alerts"):
+Fields = dict[str, int | bool]
+"""An alert of any program: `id`, the program's columns, and `previous_` with the watched column's name."""
+
+_A = TypeVar("_A")
+
+
+class Alerts(msgspec.Struct, Generic[_A], frozen=True, tag="alerts"):
     """Every crossing of the threshold in one superstep."""
 
     superstep: int
     cutoff: int
-    alerts: list[Alert]
+    alerts: list[_A]
 
 
 class Progress(msgspec.Struct, frozen=True, tag="progress"):
@@ -44,19 +51,23 @@ class Gap(msgspec.Struct, frozen=True, tag="gap"):
     superstep: int
 
 
-Event = Alerts | Progress | Delayed | Gap
+Event = Alerts[Alert] | Progress | Delayed | Gap
+ColumnEvent = Alerts[Fields] | Progress | Delayed | Gap
 
-_DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+_E = TypeVar("_E", Event, ColumnEvent)
+
+_SCORES: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+_COLUMNS: msgspec.json.Decoder[ColumnEvent] = msgspec.json.Decoder(ColumnEvent)
 
 
-def _follow(gateways: Gateways, threshold: int, after: int) -> Iterator[Event]:
+def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int) -> Iterator[_E]:
     while True:
-        response = gateways.request("/v1/alerts", {"threshold": threshold, "after": after}, streamed=True)
+        response = gateways.request("/v1/alerts", {**query, "after": after}, streamed=True)
         try:
             for line in response:
                 # A gateway writes each event's data as one line.
                 if line.startswith(b"data:") and line.endswith(b"\n"):
-                    event = _DECODER.decode(line.removeprefix(b"data:"))
+                    event = decoder.decode(line.removeprefix(b"data:"))
                     after = event.superstep
                     yield event
         except urllib3.exceptions.HTTPError:

@@ -13,7 +13,7 @@ import msgspec
 import urllib3
 
 from ._gateways import Gateways, Query
-from .alerts import Event, _follow
+from .alerts import _COLUMNS, _E, _SCORES, ColumnEvent, Event, _follow
 from .answers import (
     Community,
     Contacts,
@@ -152,7 +152,7 @@ class Client:
 
     def subscriber(self, id: int) -> Subscriber | None:
         """One score, or None for a number with no calls and no flag. This is by far the cheapest read."""
-        return self._find(Subscriber, f"/v1/subscribers/{operator.index(id)}", {})
+        return self._find(Subscriber, f"/v1/subscribers/{operator.index(id)}", {"program": "fraud"})
 
     def lookup(self, ids: Iterable[int]) -> Found:
         """Up to 10,000 subscribers, all from one superstep."""
@@ -187,9 +187,19 @@ class Client:
 
         Each crossing comes once and in order, or else a `Gap` covers it. Any gateway can take the feed over.
         """
-        events = _follow(self._gateways, threshold, self.status().superstep if after is None else after)
+        return self._alerts(_SCORES, {"threshold": threshold}, after)
 
-        def seen(event: Event) -> Event:
+    def alerts_for(
+        self, threshold: int, *, program: str | None = None, column: str | None = None, after: int | None = None
+    ) -> Iterator[ColumnEvent]:
+        """The same for any program and column. Each alert is a dictionary with that program's columns."""
+        named = {key: name for key, name in [("program", program), ("column", column)] if name is not None}
+        return self._alerts(_COLUMNS, {"threshold": threshold, **named}, after)
+
+    def _alerts(self, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int | None) -> Iterator[_E]:
+        events = _follow(self._gateways, decoder, query, self.status().superstep if after is None else after)
+
+        def seen(event: _E) -> _E:
             self._raise_floor(event.superstep, 0)
             return event
 

@@ -9,61 +9,58 @@ use std::time::{Duration, Instant};
 use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::sse::{Event, Sse};
+use axum::response::sse::{self, Sse};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Alert, AlertEvent, Wanted};
-use tidewater_engine::{self as engine, Crossing, Crossings, Health, Layout, ReadError, Reader, Threshold};
-use tidewater_fraud::scoring::SCORE_MAX;
+use tidewater_api::{self as api, Subscription, Wanted};
+use tidewater_engine::{self as engine, Crossings, Health, ReadError, Reader};
+use tidewater_inquiry::Alert;
 use tidewater_model::Superstep;
 use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
 use crate::health::describe;
 use crate::http::Query;
-use crate::inquiry::{SCORE, fraud_program, profile};
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::refusal::Refusal;
 use crate::state::Shared;
+use crate::watch::Watch;
+
+type Event = api::AlertEvent<Alert>;
 
 /// A quiet feed reports its progress about this often, by which a client tells it from a dead connection.
 const QUIET_LIMIT: Duration = Duration::from_secs(2);
 
-/// What to be told of.
+/// Where a feed starts.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub struct Subscription {
-    /// Tell of scores that reach this, and of those that fall below it again.
-    #[param(minimum = 1, maximum = 1000)]
-    threshold: u64,
+pub struct Resumption {
     /// Start after this superstep, and not after the newest. The header `Last-Event-ID` overrides it.
     after: Option<u64>,
 }
 
-/// A feed of the scores that cross a threshold
+/// A feed of the scores, or other results, that cross a threshold
 ///
 /// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes,
 /// and clients then resume it. It also ends, and is refused, while this gateway cannot hear from every worker, so
 /// that clients try another.
 #[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
-    params(Subscription, ("Last-Event-ID" = Option<u64>, Header), Wanted),
-    responses((status = OK, description = "The events", content((AlertEvent = "text/event-stream")))),
+    params(Subscription, Resumption, ("Last-Event-ID" = Option<u64>, Header), Wanted),
+    responses((status = OK, description = "The events", content((api::AlertEvent = "text/event-stream")))),
 )]
 pub async fn alerts(
     State(shared): State<Arc<Shared>>,
     Extension(account): Extension<Arc<Account>>,
-    Query(Subscription { threshold, after }): Query<Subscription>,
+    Query(subscription): Query<Subscription>,
+    Query(Resumption { after }): Query<Resumption>,
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
-    if !(1..=SCORE_MAX).contains(&threshold) {
-        return Err(Refusal::malformed(format!("threshold is from 1 to {SCORE_MAX}")));
-    }
     let after = last_event_id(&headers)?.or(after);
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    fraud_program(&newest.layout)?;
+    let watch = Watch::new(&subscription, &newest.layout, &shared.scorers)?;
     let health = shared.health();
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
@@ -74,15 +71,15 @@ pub async fn alerts(
         _lease: lease,
         reader: shared.reader(wanted.wait()).await?.clone(),
         shared: Arc::clone(&shared),
-        threshold,
+        watch,
         told: after.unwrap_or(newest.stamp.superstep),
         opened: Instant::now(),
     };
-    let opening = [AlertEvent::Progress { superstep: feed.told }].into_iter().chain(feed.delay(&health)).collect();
+    let opening = [Event::Progress { superstep: feed.told }].into_iter().chain(feed.delay(&health)).collect();
     let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
     let events = stream::iter([opening]).chain(rest).flat_map(stream::iter);
     let frame =
-        |event: AlertEvent| Event::default().event(event.name()).id(event.superstep().to_string()).json_data(event);
+        |event: Event| sse::Event::default().event(event.name()).id(event.superstep().to_string()).json_data(event);
     Ok(Sse::new(events.map(frame)).into_response())
 }
 
@@ -100,7 +97,7 @@ fn can_follow(health: &Health) -> bool {
 struct Feed {
     shared: Arc<Shared>,
     reader: Reader,
-    threshold: u64,
+    watch: Watch,
     /// The client has been told all that there is to tell up to here.
     told: Superstep,
     opened: Instant,
@@ -109,13 +106,12 @@ struct Feed {
 
 impl Feed {
     /// The next events, or `None` at the end. A recovery only makes it wait.
-    async fn next(&mut self) -> Option<Vec<AlertEvent>> {
-        let (value, began) = (self.threshold, Instant::now());
-        let threshold = |layout: &Layout| Ok(Threshold { program: fraud_program(layout)?, column: SCORE, value });
+    async fn next(&mut self) -> Option<Vec<Event>> {
+        let began = Instant::now();
         let wanted = engine::Wanted { wait: QUIET_LIMIT, ..engine::Wanted::default() };
         while self.opened.elapsed() < FEED_LIFE {
             tokio::time::sleep(FEED_PAUSE).await;
-            let outcome = self.reader.crossings(self.told, wanted, threshold).await;
+            let outcome = self.reader.crossings(self.told, wanted, |layout| self.watch.threshold(layout)).await;
             let events = match &outcome {
                 Ok(run) => self.tell(run),
                 Err(ReadError::NotYet | ReadError::Unavailable | ReadError::PinLost) => Vec::new(),
@@ -127,7 +123,7 @@ impl Feed {
             if began.elapsed() >= QUIET_LIMIT {
                 let health = Some(self.shared.health()).filter(can_follow)?;
                 // Homes that withhold their crossings are no sign of progress, whatever the probes have found so far.
-                let progress = || AlertEvent::Progress { superstep: self.told };
+                let progress = || Event::Progress { superstep: self.told };
                 let is_heard = !matches!(outcome, Err(ReadError::Unavailable));
                 return self.delay(&health).or_else(|| is_heard.then(progress)).map(|event| vec![event]);
             }
@@ -135,17 +131,16 @@ impl Feed {
         None
     }
 
-    fn delay(&self, health: &Health) -> Option<AlertEvent> {
-        (*health != Health::Running).then(|| AlertEvent::Delayed { superstep: self.told, health: describe(health) })
+    fn delay(&self, health: &Health) -> Option<Event> {
+        (*health != Health::Running).then(|| Event::Delayed { superstep: self.told, health: describe(health) })
     }
 
-    fn tell(&mut self, run: &Crossings) -> Vec<AlertEvent> {
-        let gap = (run.after > self.told).then_some(AlertEvent::Gap { after: self.told, superstep: run.after });
+    fn tell(&mut self, run: &Crossings) -> Vec<Event> {
+        let gap = (run.after > self.told).then_some(Event::Gap { after: self.told, superstep: run.after });
         self.told = run.through;
-        let alert = |it: &Crossing| Alert { profile: profile(it.id, &it.after), previous_score: it.before[SCORE] };
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
             let engine::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
-            AlertEvent::Alerts { superstep, cutoff, alerts: crossings.iter().map(alert).collect() }
+            Event::Alerts { superstep, cutoff, alerts: crossings.iter().map(|it| self.watch.alert(it)).collect() }
         });
         gap.into_iter().chain(supersteps).collect()
     }

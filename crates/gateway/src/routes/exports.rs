@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
 use tidewater_engine::{Pages, Pin, ReadError};
+use tidewater_inquiry::Scorers;
 
 use crate::budget::Account;
 use crate::http::{Query, Segment};
@@ -49,7 +50,7 @@ pub async fn export(
         Some(pin) => pin,
         None => shared.new_pin(&account, wanted).await?,
     };
-    let (columns, mut pages) = cells(&pin, table, &options)?;
+    let (columns, mut pages) = cells(&pin, &shared.scorers, table, &options)?;
     let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
     // The first page is fetched while a failure can still be put in words.
     let timer = account.scans.timer();
@@ -92,12 +93,17 @@ fn held_pin(shared: &Shared, name: &str, wanted: Wanted) -> Result<Pin, Refusal>
 }
 
 /// A table's columns, and pages of its cells, row after row.
-fn cells(pin: &Pin, table: Export, options: &ExportOptions) -> Result<(Vec<Column>, Pages<u64>), Refusal> {
+fn cells(
+    pin: &Pin,
+    scorers: &Scorers,
+    table: Export,
+    options: &ExportOptions,
+) -> Result<(Vec<Column>, Pages<u64>), Refusal> {
     let (program, raw) = (options.program.as_deref(), options.raw);
     let integers = |names: &[&str]| names.iter().map(|name| Column::integer(name)).collect::<Vec<_>>();
     Ok(match table {
         Export::Subscribers => {
-            let View { program, columns } = View::of_vertices(pin.layout(), pin.stamp(), program, raw)?;
+            let View { program, columns } = View::of_vertices(pin.layout(), pin.stamp(), scorers, program, raw)?;
             let width = columns.len();
             let pages = flatten(pin.results(), move |cells, result| {
                 cells.push(result.id);
@@ -116,7 +122,7 @@ fn cells(pin: &Pin, table: Export, options: &ExportOptions) -> Result<(Vec<Colum
             (integers(&["id", "worker"]), flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])))
         }
         Export::Rings => {
-            let View { program, columns } = View::of_groups(pin.layout(), pin.stamp(), program, raw)?;
+            let View { program, columns } = View::of_groups(pin.layout(), pin.stamp(), scorers, program, raw)?;
             let (width, pin) = (columns.len(), pin.clone());
             let ranking = stream::once(async move { pin.ranking(program).await }).boxed();
             (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))

@@ -11,15 +11,30 @@ use tidewater_api::{
     Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects,
     Wanted,
 };
+use tidewater_inquiry::{self as inquiry, Inquiry};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::http::{Id, Query, Upload};
-use crate::inquiry::Inquiry;
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
 use crate::refusal::Refusal;
+use crate::shared_pins::Lent;
 use crate::stamps::stamped;
 use crate::state::Shared;
+
+/// Which score.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Score {
+    /// Whose. By default the first of the cluster's programs that gives scores. The answer has that program's columns.
+    program: Option<String>,
+}
+
+impl Score {
+    fn open(&self, shared: &Shared, lent: &Lent) -> Result<Inquiry, Refusal> {
+        Ok(Inquiry::new(lent.pin().clone(), &shared.scorers, self.program.as_deref())?)
+    }
+}
 
 /// How long a list may be.
 #[derive(Deserialize, IntoParams)]
@@ -40,19 +55,22 @@ impl Length {
 }
 
 /// Many subscribers at once
-#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Wanted), request_body = Lookup,
+#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Score, Wanted), request_body = Lookup,
     responses((status = OK, description = "Their results", body = Stamped<Found>)),
 )]
 pub async fn lookup(
     State(shared): State<Arc<Shared>>,
     Extension(account): Extension<Arc<Account>>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
     let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
-    shared.inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.lookup(&ids).await?))).await
+    let answer =
+        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.lookup(&ids).await?));
+    shared.inquire(&account, wanted, answer).await
 }
 
 /// How many contacts of each subscriber.
@@ -80,7 +98,9 @@ pub async fn neighbourhoods(
 ) -> Result<Response, Refusal> {
     let (received, limit) = (body.receive(LOOKUP_BODY).await?, limit.unwrap_or(100).min(NEIGHBOURS_MAX));
     let ids = at_most(LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1)), received.json(&headers)?)?;
-    let answer = async |inquiry: Inquiry| Ok(stamped(inquiry.stamp(), inquiry.neighbourhoods(&ids, limit).await?));
+    let answer = async |lent: Arc<Lent>| {
+        Ok(stamped(lent.pin().stamp(), inquiry::neighbourhoods(lent.pin(), &ids, limit).await?))
+    };
     shared.inquire(&account, wanted, answer).await
 }
 
@@ -93,17 +113,21 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
 }
 
 /// The unflagged subscribers with the highest scores
-#[utoipa::path(get, path = "/v1/suspects", tag = "Reads", params(Length, Wanted),
+#[utoipa::path(get, path = "/v1/suspects", tag = "Reads", params(Length, Score, Wanted),
     responses((status = OK, description = "The suspects", body = Stamped<Suspects>)),
 )]
 pub async fn suspects(
     State(shared): State<Arc<Shared>>,
     Extension(account): Extension<Arc<Account>>,
     Query(length): Query<Length>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared.inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.suspects(limit).await?))).await
+    let answer = async |lent: Arc<Lent>| {
+        Ok(stamped(lent.pin().stamp(), lent.suspects(&score.open(&shared, &lent)?, limit).await?))
+    };
+    shared.inquire(&account, wanted, answer).await
 }
 
 /// Where a page starts.
@@ -119,7 +143,7 @@ pub struct Start {
 ///
 /// Pages go by number. They may come from different supersteps, but none repeats a contact or skips one who stayed.
 #[utoipa::path(get, path = "/v1/subscribers/{id}/contacts", tag = "Reads",
-    params(("id" = u64, Path), Start, Length, Wanted),
+    params(("id" = u64, Path), Start, Length, Score, Wanted),
     responses((status = OK, description = "The page", body = Stamped<Contacts>)),
 )]
 pub async fn contacts(
@@ -128,21 +152,21 @@ pub async fn contacts(
     Id(id): Id,
     Query(Start { from }): Query<Start>,
     Query(length): Query<Length>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared
-        .inquire(&account, wanted, async |inquiry| {
-            Ok(stamped(inquiry.stamp(), inquiry.contacts(id, from, limit).await?))
-        })
-        .await
+    let answer = async |lent: Arc<Lent>| {
+        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.contacts(id, from, limit).await?))
+    };
+    shared.inquire(&account, wanted, answer).await
 }
 
 /// Why a subscriber's score is what it is
 ///
 /// All divisions round down. With `limit=1024` every live contact is listed, and their parts add up to the totals.
 #[utoipa::path(get, path = "/v1/subscribers/{id}/explanation", tag = "Reads",
-    params(("id" = u64, Path), Length, Wanted),
+    params(("id" = u64, Path), Length, Score, Wanted),
     responses((status = OK, description = "The score's parts", body = Stamped<Explanation>)),
 )]
 pub async fn explanation(
@@ -150,18 +174,19 @@ pub async fn explanation(
     Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared
-        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.explain(id, limit).await?)))
-        .await
+    let answer =
+        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.explain(id, limit).await?));
+    shared.inquire(&account, wanted, answer).await
 }
 
 /// The community that a subscriber is in
 ///
 /// Use this to follow a case, since a label can change while its ring lives on.
-#[utoipa::path(get, path = "/v1/subscribers/{id}/ring", tag = "Reads", params(("id" = u64, Path), Length, Wanted),
+#[utoipa::path(get, path = "/v1/subscribers/{id}/ring", tag = "Reads", params(("id" = u64, Path), Length, Score, Wanted),
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring_of(
@@ -169,16 +194,18 @@ pub async fn ring_of(
     Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared
-        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community_of(id, limit).await?)))
-        .await
+    let answer = async |lent: Arc<Lent>| {
+        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.community_of(id, limit).await?))
+    };
+    shared.inquire(&account, wanted, answer).await
 }
 
 /// The community with a label
-#[utoipa::path(get, path = "/v1/rings/{label}", tag = "Reads", params(("label" = u64, Path), Length, Wanted),
+#[utoipa::path(get, path = "/v1/rings/{label}", tag = "Reads", params(("label" = u64, Path), Length, Score, Wanted),
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring(
@@ -186,10 +213,12 @@ pub async fn ring(
     Extension(account): Extension<Arc<Account>>,
     Id(label): Id,
     Query(length): Query<Length>,
+    Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    shared
-        .inquire(&account, wanted, async |inquiry| Ok(stamped(inquiry.stamp(), inquiry.community(label, limit).await?)))
-        .await
+    let answer = async |lent: Arc<Lent>| {
+        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.community(label, limit).await?))
+    };
+    shared.inquire(&account, wanted, answer).await
 }

@@ -19,7 +19,7 @@ use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
-use tidewater_api::Problem;
+use tidewater_api::{Alert, Problem};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -35,8 +35,8 @@ use crate::{background, budget};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
-    info(title = "Tidewater", description = "Exact, fresh communities and fraud scores on a changing call graph."),
-    components(schemas(Problem)),
+    info(title = "Tidewater", description = "Exact, fresh communities and scores on a changing call graph."),
+    components(schemas(Alert, Problem)),
     security(("token" = [])),
 )]
 struct Preamble;

@@ -6,8 +6,9 @@ use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tidewater_api::{MAIN_PROGRAM, Rings, Stamped, Subscriber, Wanted};
+use tidewater_api::{Rings, Stamped, Subscriber, Wanted};
 use tidewater_engine::Answer;
+use tidewater_inquiry::InquiryError;
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
@@ -18,13 +19,13 @@ use crate::limits::{INLINE_RINGS_MAX, Resource};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 use crate::state::Shared;
-use crate::view::View;
+use crate::view::{View, first_with_groups};
 
 /// Which results.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Choice {
-    /// Whose results. By default the fraud program's, or else those of the cluster's first.
+    /// Whose results. By default those of the cluster's first program, or its first that finds rings.
     program: Option<String>,
     /// Give every column that the program publishes, as the integer that it computed.
     #[serde(default)]
@@ -40,7 +41,7 @@ struct Identified<T> {
 
 /// One subscriber's results
 ///
-/// With `program`, the fields after `id` are that program's columns. A 404 also names its superstep.
+/// The fields after `id` are the program's columns. A 404 also names its superstep.
 #[utoipa::path(get, path = "/v1/subscribers/{id}", tag = "Reads", params(("id" = u64, Path), Choice, Wanted),
     responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
 )]
@@ -51,8 +52,8 @@ pub async fn subscriber(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value } = shared.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
-    let view = View::of_vertices(&layout, stamp, program.as_deref(), raw)?;
-    let found = value.ok_or_else(|| Refusal::unknown_subscriber(stamp))?;
+    let view = View::of_vertices(&layout, stamp, &shared.scorers, program.as_deref(), raw)?;
+    let found = value.ok_or(InquiryError::UnknownSubscriber(stamp))?;
     Ok(stamped(stamp, Identified { id, results: view.object(&found.rows[view.program]) }))
 }
 
@@ -95,9 +96,15 @@ pub async fn rings(
 }
 
 async fn list_rings(shared: &Shared, choice: Choice, limit: usize, wanted: Wanted) -> Result<Response, Refusal> {
-    let name = choice.program.as_deref().unwrap_or(MAIN_PROGRAM);
+    let name = &match choice.program {
+        Some(name) => name,
+        None => {
+            let layout = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?.layout;
+            layout.schemas[first_with_groups(&layout)].name.clone()
+        }
+    };
     let Answer { stamp, layout, value } =
         shared.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
-    let view = View::of_groups(&layout, stamp, Some(name), choice.raw)?;
+    let view = View::of_groups(&layout, stamp, &shared.scorers, Some(name), choice.raw)?;
     Ok(stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() }))
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_bench::{Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session};
-use tidewater_client::{Client, Credentials, Error as ClientError, MAIN_PROGRAM, Stamped, Wanted};
+use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
@@ -251,7 +251,7 @@ async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mu
     let expected = spawn_blocking(move || Expected::after(&plan, fingerprint)).await??;
     expected.check_graph(&status)?;
     passed(format!("The graph's checksum is the generator's, over {expected}."));
-    if how == Verification::Sampled && status.programs.iter().any(|program| program.name == MAIN_PROGRAM) {
+    if how == Verification::Sampled && status.programs.iter().any(|program| program.name == "fraud") {
         passed(expected.check_sample(client, cutoff, samples).await?.to_string());
     }
     if how == Verification::Full {

@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The file to write: Parquet if its name ends in .parquet, and otherwise CSV. By default, CSV on standard output
     #[arg(long, value_name = "FILE", required_if_eq("json", "true"))]
     out: Option<PathBuf>,
-    /// Whose results to export. By default the fraud program's, or else those of the cluster's first
+    /// Whose results to export. By default those of the cluster's first program
     #[arg(long)]
     program: Option<String>,
     /// Give every column that the program publishes, as the integer that it computed

@@ -1,6 +1,7 @@
 //! `tidewater feed`: between a cluster and the user's own Kafka topics.
 
 use anyhow::Result;
+use tidewater_client::Subscription;
 use tidewater_feed::{AlertFeed, CallFeed, Encoding, Kafka, Mapping, TimeUnit};
 use tidewater_storage::KafkaSpec;
 
@@ -47,9 +48,15 @@ pub struct Calls {
 
 #[derive(Debug, clap::Args)]
 pub struct Alerts {
-    /// Tell of scores that reach this, and of those that fall below it again
-    #[arg(long, value_name = "SCORE", value_parser = clap::value_parser!(u64).range(1..=1000))]
+    /// Tell of values that reach this, and of those that fall below it again
+    #[arg(long, value_name = "VALUE", value_parser = clap::value_parser!(u64).range(1..))]
     threshold: u64,
+    /// Whose results to watch [default: the cluster's first program that gives scores]
+    #[arg(long, value_name = "NAME")]
+    program: Option<String>,
+    /// Which of its columns [default: its score]
+    #[arg(long, value_name = "NAME")]
+    column: Option<String>,
     #[command(flatten)]
     ends: Ends,
 }
@@ -107,7 +114,8 @@ async fn follow_calls(calls: Calls) -> Result<()> {
     match feed.run(&ends.connection.client()?).await? {}
 }
 
-async fn send_alerts(Alerts { threshold, ends }: Alerts) -> Result<()> {
-    let feed = AlertFeed { kafka: ends.kafka(), group: ends.group(), topic: ends.topic, threshold };
+async fn send_alerts(Alerts { threshold, program, column, ends }: Alerts) -> Result<()> {
+    let subscription = Subscription { program, column, threshold };
+    let feed = AlertFeed { kafka: ends.kafka(), group: ends.group(), topic: ends.topic, subscription };
     match feed.run(&ends.connection.client()?).await? {}
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use tidewater_engine::ControlError;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
+use tidewater_inquiry::Scorers;
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::fatal::fatal;
@@ -23,7 +24,7 @@ pub struct Arguments {
     gateway: settings::Gateway,
 }
 
-pub async fn run(Arguments { common, gateway }: Arguments) -> Result<()> {
+pub async fn run(Arguments { common, gateway }: Arguments, scorers: Scorers) -> Result<()> {
     let stop = stop_requested()?;
     let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
@@ -31,7 +32,7 @@ pub async fn run(Arguments { common, gateway }: Arguments) -> Result<()> {
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
 
-    let gateway = Gateway::new(node::host(&settings, None)?, &config).map_err(fatal)?;
+    let gateway = Gateway::new(node::host(&settings, None)?, &config, scorers).map_err(fatal)?;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     tokio::select! {

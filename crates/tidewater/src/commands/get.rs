@@ -12,7 +12,7 @@ use crate::output::{Output, listing};
 pub struct Arguments {
     /// The subscriber's number
     id: VertexId,
-    /// Whose results to show. By default the fraud program's, or else those of the cluster's first
+    /// Whose results to show. By default those of the cluster's first program
     #[arg(long)]
     program: Option<String>,
     #[command(flatten)]

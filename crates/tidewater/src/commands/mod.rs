@@ -28,6 +28,7 @@ mod worker;
 
 use anyhow::{Context, Result};
 use tidewater_engine::Catalog;
+use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 
 /// Everything that `tidewater` can be asked to do.
@@ -95,7 +96,7 @@ pub enum Command {
 
 impl Command {
     /// Carries the command out.
-    pub fn run(self, catalog: Catalog) -> Result<()> {
+    pub fn run(self, catalog: Catalog, scorers: Scorers) -> Result<()> {
         match self {
             Self::Import(arguments) => block_on(import::run(arguments)),
             Self::Feed(arguments) => block_on(feed::run(*arguments)),
@@ -118,7 +119,7 @@ impl Command {
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
-            Self::Gateway(arguments) => block_on(gateway::run(*arguments)),
+            Self::Gateway(arguments) => block_on(gateway::run(*arguments, scorers)),
             Self::Kafka(arguments) => kafka::run(arguments),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::Token(arguments) => token::run(arguments),

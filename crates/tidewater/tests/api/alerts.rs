@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_client::{Alert, AlertEvent, Alerts, Profile};
+use serde_json::json;
+use tidewater_client::{Alert, AlertEvent, Alerts, Profile, Subscription};
 use tokio::time::timeout;
 
 use super::inquiries::{expected, town};
@@ -77,6 +78,37 @@ async fn every_crossing_is_told_once_whether_live_resumed_or_through_another_gat
     let (_, first_alerts) = text.split_once("event: alerts\n").unwrap();
     assert!(first_alerts.starts_with(&format!("id: {}\n", told[11].superstep())), "{text}");
     get(&cluster, "/v1/alerts?threshold=0").await.assert_refused(400, "from 1 to 1000");
+}
+
+#[tokio::test]
+async fn the_first_program_answers_plain_reads_and_alerts_watch_any_program_and_column() {
+    let cluster = start(&["--workers", "2", "--programs", "cdlp:1,pagerank:1,fraud"]).await;
+    let began = superstep(&cluster).await;
+    apply(&cluster, "a", &[Change::Flag(7)]).await;
+    let plain = get(&cluster, "/v1/subscribers/7").await.json();
+    assert_eq!((&plain["label"], plain.get("score")), (&json!(7), None));
+    assert_eq!(get(&cluster, "/v1/rings").await.json()["rings"], json!([]));
+
+    let first_alert = async |program: &str, column: Option<&str>| {
+        let subscription = Subscription { program: Some(program.into()), column: column.map(Into::into), threshold: 1 };
+        let mut feed = cluster.client().alerts_for::<serde_json::Value>(subscription, began);
+        loop {
+            if let AlertEvent::Alerts { mut alerts, .. } = feed.next().await.unwrap() {
+                return alerts.remove(0);
+            }
+        }
+    };
+    let flag =
+        json!({"id": 7, "community": 7, "risk": 1000, "score": 1000, "flagged": true, "previous_flagged": false});
+    assert_eq!(timeout(PATIENCE, first_alert("fraud", Some("flagged"))).await.unwrap(), flag);
+    let rank = &get(&cluster, "/v1/subscribers/7?program=pagerank&raw=true").await.json()["rank"];
+    let rise = json!({"id": 7, "rank": rank, "previous_rank": 0});
+    assert_eq!(timeout(PATIENCE, first_alert("pagerank", None)).await.unwrap(), rise);
+
+    get(&cluster, "/v1/alerts?threshold=1&program=cdlp").await.assert_refused(400, "ids cross no threshold");
+    get(&cluster, "/v1/alerts?threshold=1&column=rank").await.assert_refused(400, "fraud has no column");
+    get(&cluster, "/v1/alerts?threshold=2&column=flagged").await.assert_refused(400, "from 1 to 1");
+    get(&cluster, "/v1/suspects?program=pagerank").await.assert_refused(400, "gives no scores");
 }
 
 #[tokio::test]

@@ -23,7 +23,7 @@ fn sorted_lines(reply: &Reply) -> Vec<&str> {
 
 #[tokio::test]
 async fn answers_have_the_documented_shapes() {
-    let cluster = start(&["--workers", "1", "--programs", "pagerank:1,fraud,cdlp:1"]).await;
+    let cluster = start(&["--workers", "1", "--programs", "fraud,pagerank:1,cdlp:1"]).await;
     apply(&cluster, "a", &test_vector()).await;
     let read = async |path| unstamped(&get(&cluster, path).await);
     assert_eq!(read("/v1/subscribers/2").await, json!({"id": 2, "community": 1, "risk": 64, "score": 217}));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, Error, MAIN_PROGRAM, ProgramInfo, Recomputation, Status, Wanted};
+use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
 use tidewater_model::{Edge, Position, Record};
 use tidewater_reference::{Graph, Program, Snapshot};
 use tokio::sync::mpsc;
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Where to write those results, as CSV
     #[arg(long, requires = "cutoff", value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Whose results to write. By default the fraud program's, or else those of the cluster's first
+    /// Whose results to write. By default those of the cluster's first program
     #[arg(long, requires = "cutoff")]
     program: Option<String>,
     /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests.
@@ -136,8 +136,7 @@ fn reference_for(program: &ProgramInfo) -> Option<Program> {
 
 async fn recompute(client: &Client, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
     let status = client.status(Wanted::LATEST).await?.value;
-    let named = status.programs.iter().find(|program| program.name == name.unwrap_or(MAIN_PROGRAM));
-    let found = named.or(status.programs.first().filter(|_| name.is_none()));
+    let found = status.programs.iter().find(|program| name.is_none_or(|name| program.name == name));
     let program =
         found.and_then(reference_for).context("name a program that this cluster runs and that has a reference")?;
     let (graph, skipped) = replay(client, &status, cutoff).await?;

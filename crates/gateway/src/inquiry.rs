@@ -1,0 +1,59 @@
+//! The budgets of questions that need a pin.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::Wanted;
+use tidewater_engine::{Pin, Stamp};
+use tokio::time::timeout;
+
+use crate::budget::{Account, Lease};
+use crate::limits::{INQUIRY_LIMIT, PIN_COST, QUEUEING_LIMIT, Resource};
+use crate::refusal::Refusal;
+use crate::shared_pins::Lent;
+use crate::state::Shared;
+
+impl Shared {
+    /// Works out an answer from one superstep.
+    pub async fn inquire<T>(
+        &self,
+        account: &Account,
+        wanted: Wanted,
+        work: impl AsyncFnOnce(Arc<Lent>) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let (_turn, recent) = self.turn_to_scan(account, Resource::Inquiries, wanted).await?;
+        let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
+        let lent = self.shared_pins.lend(wanted, self.new_pin(account, wanted)).await?;
+        let (late, _timer) =
+            (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
+        timeout(INQUIRY_LIMIT, work(lent)).await.map_err(late).map_err(Refusal::unavailable)?
+    }
+
+    /// Waits for the wanted superstep, and only then for the account's turn, so that requests for the far future cannot
+    /// use turns up.
+    pub async fn turn_to_scan(
+        &self,
+        account: &Account,
+        resource: Resource,
+        wanted: Wanted,
+    ) -> Result<(Lease, Stamp), Refusal> {
+        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
+        let turn = async {
+            // Inquiries are soon over, so they are worth queueing for. Exports and pins are not.
+            let lease = match resource {
+                Resource::Inquiries => account.queue_for(resource).await,
+                _ => account.take(resource, 1)?,
+            };
+            account.scans.admit(Duration::ZERO).await;
+            Ok((lease, recent))
+        };
+        timeout(QUEUEING_LIMIT, turn)
+            .await
+            .map_err(|_| Refusal::busy("earlier inquiries and exports have used up the budget"))?
+    }
+
+    pub async fn new_pin(&self, account: &Account, wanted: Wanted) -> Result<Pin, Refusal> {
+        account.scans.charge(PIN_COST);
+        self.read(wanted, |reader, wanted| reader.pin(wanted)).await
+    }
+}

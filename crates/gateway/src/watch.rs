@@ -1,0 +1,55 @@
+//! What a feed of alerts watches: a threshold in one column of one program.
+
+use std::sync::Arc;
+
+use tidewater_api::Subscription;
+use tidewater_engine::{Crossing, Layout, ReadError, Threshold};
+use tidewater_inquiry::{Alert, InquiryError, Scorers};
+use tidewater_programs::{Meaning, Schema};
+
+use crate::refusal::Refusal;
+
+/// A subscription with its defaults filled in. It keeps to its program even if a later epoch has them in another order.
+pub struct Watch {
+    schema: Arc<Schema>,
+    column: usize,
+    value: u64,
+}
+
+impl Watch {
+    /// By default it watches the first score, or else the first program's first column that holds no ids.
+    pub fn new(subscription: &Subscription, layout: &Layout, scorers: &Scorers) -> Result<Self, Refusal> {
+        let schema = &layout.schemas[scorers.choose(layout, subscription.program.as_deref())?];
+        let score = scorers.schema(&schema.name);
+        let column = match subscription.column.as_deref().or(score.map(|score| score.score)) {
+            Some(name) => schema
+                .column(name)
+                .ok_or_else(|| InquiryError::NoColumn { program: schema.name.clone(), column: name.into() })?,
+            None => schema.columns.iter().position(|column| column.meaning != Meaning::Id).unwrap_or(0),
+        };
+        let Some(watched) = schema.columns.get(column).filter(|column| column.meaning != Meaning::Id) else {
+            return Err(Refusal::malformed("ids cross no threshold; name a program and a column that holds numbers"));
+        };
+        let value_max = match (score, watched.meaning) {
+            (Some(score), _) if score.score == watched.name => score.score_max,
+            (_, Meaning::Boolean) => 1,
+            _ => u64::MAX >> (64 - 8 * watched.bytes),
+        };
+        if !(1..=value_max).contains(&subscription.threshold) {
+            return Err(Refusal::malformed(format!("threshold is from 1 to {value_max}")));
+        }
+        Ok(Self { schema: Arc::new(schema.clone()), column, value: subscription.threshold })
+    }
+
+    /// The threshold in an epoch with this layout, provided that it still has the program and its columns.
+    pub fn threshold(&self, layout: &Layout) -> Result<Threshold, ReadError> {
+        let Schema { name, columns, .. } = &*self.schema;
+        let program = layout.program(name).filter(|&program| layout.schemas[program].columns == *columns);
+        let program = program.ok_or_else(|| ReadError::UnknownProgram(name.clone()))?;
+        Ok(Threshold { program, column: self.column, value: self.value })
+    }
+
+    pub fn alert(&self, crossing: &Crossing) -> Alert {
+        Alert::new(&self.schema, self.column, crossing)
+    }
+}

@@ -1,0 +1,182 @@
+//! Questions that take several reads of one superstep, and so need it pinned.
+//!
+//! The workers answer from the pin on their blocking threads, so supersteps go on meanwhile.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use tidewater_api::{Community, Contact, Contacts, Edge, Found, Neighbourhood, Neighbourhoods, Suspects};
+use tidewater_engine::{self as engine, Pin, ReadError, Selection, Stamp, VertexResult};
+use tidewater_model::VertexId;
+use tidewater_programs::{Row, Schema};
+
+use crate::{InquiryError, Json, Profile, Scorer, Scorers};
+
+/// One score's results in one superstep, and the graph that they come from. [`Scorer`] has an example.
+pub struct Inquiry {
+    pin: Pin,
+    scorer: Arc<dyn Scorer>,
+    program: usize,
+    schema: Arc<Schema>,
+    community_column: usize,
+    score_column: usize,
+    mark_column: usize,
+}
+
+impl Inquiry {
+    /// Into the named program, or else the first that has a scorer.
+    pub fn new(pin: Pin, scorers: &Scorers, name: Option<&str>) -> Result<Self, InquiryError> {
+        let program = scorers.choose(pin.layout(), name)?;
+        let schema = Arc::new(pin.layout().schemas[program].clone());
+        let scorer = scorers.get(&schema.name).ok_or_else(|| InquiryError::NoScorer(schema.name.clone()))?.clone();
+        let missing = |column: &str| InquiryError::NoColumn { program: schema.name.clone(), column: column.into() };
+        let (column, names) = (|name| schema.column(name).ok_or_else(|| missing(name)), scorer.schema());
+        let (community_column, score_column, mark_column) =
+            (column(names.community)?, column(names.score)?, column(names.mark)?);
+        Ok(Self { pin, scorer, program, schema, community_column, score_column, mark_column })
+    }
+
+    /// The superstep.
+    pub fn stamp(&self) -> Stamp {
+        self.pin.stamp()
+    }
+
+    /// The graph and every program's results.
+    pub fn pin(&self) -> &Pin {
+        &self.pin
+    }
+
+    /// The program's number.
+    pub fn program(&self) -> usize {
+        self.program
+    }
+
+    /// Many subscribers at once.
+    pub async fn lookup(&self, ids: &[VertexId]) -> Result<Found<Profile>, InquiryError> {
+        let results = self.pin.lookup(ids).await?;
+        Ok(Found {
+            subscribers: results.iter().flatten().map(|result| self.profile(result)).collect(),
+            missing: ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id).collect(),
+        })
+    }
+
+    /// The unmarked subscribers with the highest scores.
+    pub async fn suspects(&self, limit: usize) -> Result<Suspects<Profile>, InquiryError> {
+        let unmarked = self.highest_scores((self.mark_column, 0), limit).await?;
+        let scoring = unmarked.iter().filter(|result| self.row(result)[self.score_column] > 0);
+        Ok(Suspects { suspects: scoring.map(|result| self.profile(result)).collect() })
+    }
+
+    /// A page of a subscriber's contacts.
+    pub async fn contacts(
+        &self,
+        id: VertexId,
+        from: VertexId,
+        limit: usize,
+    ) -> Result<Contacts<Profile>, InquiryError> {
+        let subscriber = self.find(id).await?;
+        let mut page = self.pin.contacts(&[&subscriber], from, limit + 1).await?.remove(0);
+        let next = page.contacts.get(limit).map(|contact| contact.id);
+        page.contacts.truncate(limit);
+        let results = self.results_of(page.contacts.iter().map(|contact| contact.id).collect()).await?;
+        let contacts = Vec::from_iter(page.contacts.iter().zip(&results));
+        let contacts = self.describe_contacts(id, &contacts, |result| self.profile(result)).await?;
+        Ok(Contacts { degree: page.degree as u64, contacts, next })
+    }
+
+    /// Why a subscriber's score is what it is, in the scorer's own terms.
+    pub async fn explain(&self, id: VertexId, limit: usize) -> Result<Json, InquiryError> {
+        self.scorer.explain(self, id, limit).await
+    }
+
+    /// The community that a subscriber is in.
+    pub async fn community_of(&self, id: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
+        self.community(self.row(&self.find(id).await?)[self.community_column], limit).await
+    }
+
+    /// A community's members, and the calls among them.
+    pub async fn community(&self, label: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
+        let scanning = self.highest_scores((self.community_column, label), limit + 1);
+        let (mut members, summary) = futures::try_join!(scanning, self.ring(label))?;
+        if members.is_empty() {
+            return Err(InquiryError::UnknownCommunity(self.stamp()));
+        }
+        let truncated = members.len() > limit;
+        members.truncate(limit);
+
+        let contacts = self.pin.contacts(&Vec::from_iter(&members), 0, self.scorer.schema().member_degree_max).await?;
+        let listed: HashSet<_> = members.iter().map(|member| member.id).collect();
+        let mut edges = Vec::new();
+        for (member, page) in members.iter().zip(contacts) {
+            let among = page.contacts.into_iter().filter(|contact| listed.contains(&contact.id));
+            edges.extend(among.filter_map(|engine::Contact { id, calls, last_called }| {
+                Some(Edge { src: member.id, dst: id, weight: calls.made, time: last_called? })
+            }));
+        }
+        edges.sort_unstable();
+        let ring = summary.map(|summary| self.scorer.describe_ring(&summary));
+        let members = members.iter().map(|member| self.profile(member)).collect();
+        Ok(Community { label, ring, members, truncated, edges })
+    }
+
+    /// The summary of a community, if it is on the ring list.
+    pub async fn ring(&self, label: VertexId) -> Result<Option<Row>, ReadError> {
+        self.pin.ranked_group(self.program, label).await
+    }
+
+    /// The results of a subscriber that the graph may not have.
+    pub async fn find(&self, id: VertexId) -> Result<VertexResult, InquiryError> {
+        self.pin.lookup(&[id]).await?.pop().flatten().ok_or_else(|| InquiryError::UnknownSubscriber(self.stamp()))
+    }
+
+    /// The results of subscribers that the graph is known to have.
+    pub async fn results_of(&self, ids: Vec<VertexId>) -> Result<Vec<VertexResult>, InquiryError> {
+        let results: Option<_> = self.pin.lookup(&ids).await?.into_iter().collect();
+        results.ok_or(InquiryError::Inconsistent("a contact has no results"))
+    }
+
+    /// This program's part of a subscriber's results.
+    pub fn row(&self, result: &VertexResult) -> Row {
+        result.rows[self.program]
+    }
+
+    /// Some contacts of `id`, given their results. Only a caller's owner knows when it last called, so those are asked.
+    pub async fn describe_contacts<P>(
+        &self,
+        id: VertexId,
+        contacts: &[(&engine::Contact, &VertexResult)],
+        profile: impl Fn(&VertexResult) -> P,
+    ) -> Result<Vec<Contact<P>>, ReadError> {
+        let callers = contacts.iter().filter(|(contact, _)| contact.calls.received > 0).map(|&(_, result)| result);
+        let mut times = self.pin.last_calls(&Vec::from_iter(callers), id).await?.into_iter();
+        let describe = |&(engine::Contact { calls, last_called, .. }, result): &(&engine::Contact, _)| Contact {
+            profile: profile(result),
+            calls_made: calls.made,
+            calls_received: calls.received,
+            last_call: (*last_called).max(if calls.received > 0 { times.next() } else { None }).unwrap_or(0),
+        };
+        Ok(contacts.iter().map(describe).collect())
+    }
+
+    async fn highest_scores(&self, matching: (usize, u64), limit: usize) -> Result<Vec<VertexResult>, ReadError> {
+        let (program, order_by) = (self.program, self.score_column);
+        self.pin.select(Selection { program, matching: Some(matching), order_by, limit }).await
+    }
+
+    fn profile(&self, result: &VertexResult) -> Profile {
+        Profile::new(&self.schema, result.id, self.row(result))
+    }
+}
+
+/// The degrees of many subscribers, and the first `limit` contacts of each. It needs no program.
+pub async fn neighbourhoods(pin: &Pin, ids: &[VertexId], limit: usize) -> Result<Neighbourhoods, ReadError> {
+    let results = pin.lookup(ids).await?;
+    let found = Vec::from_iter(results.iter().flatten());
+    let subscribers = found.iter().zip(pin.contacts(&found, 0, limit).await?).map(|(result, page)| Neighbourhood {
+        id: result.id,
+        degree: page.degree as u64,
+        contacts: page.contacts.iter().map(|contact| contact.id).collect(),
+        calls: page.contacts.iter().map(|contact| contact.calls.total()).collect(),
+    });
+    Ok(Neighbourhoods { subscribers: subscribers.collect() })
+}

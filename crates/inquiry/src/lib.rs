@@ -1,0 +1,15 @@
+//! What analysts ask about a score, answered from one pinned superstep.
+//!
+//! Any program's results can be read, exported and watched. A program that scores subscribers can also have a
+//! [`Scorer`], which names the columns that matter and explains a score. That is all that an [`Inquiry`] needs to list
+//! its suspects, a subscriber's contacts and a ring's members, so the gateway knows no program.
+
+mod error;
+mod inquiry;
+mod profile;
+mod scorer;
+
+pub use error::InquiryError;
+pub use inquiry::{Inquiry, neighbourhoods};
+pub use profile::{Alert, Profile};
+pub use scorer::{Json, ScoreSchema, Scorer, Scorers};

@@ -1,0 +1,83 @@
+//! A row of any program as a JSON object, with the fields that its schema names.
+
+use std::sync::Arc;
+
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use tidewater_engine::Crossing;
+use tidewater_model::VertexId;
+use tidewater_programs::{Meaning, Row, Schema};
+
+/// A subscriber's `id`, and every column of one program.
+///
+/// ```
+/// use tidewater_inquiry::Profile;
+/// use tidewater_programs::{Column, Meaning, Schema, row};
+///
+/// let columns = vec![Column::new("hops", Meaning::Number, 1), Column::new("near", Meaning::Boolean, 1)];
+/// let schema = Schema { name: "hops".into(), rounds: 3, columns, group_columns: Vec::new() };
+/// let profile = Profile::new(&schema.into(), 7, row([2, 1]));
+/// assert_eq!(serde_json::to_string(&profile)?, r#"{"id":7,"hops":2,"near":true}"#);
+/// # Ok::<(), serde_json::Error>(())
+/// ```
+#[derive(Clone, Debug)]
+pub struct Profile {
+    schema: Arc<Schema>,
+    id: VertexId,
+    row: Row,
+}
+
+impl Profile {
+    /// A subscriber with a row of this schema.
+    pub fn new(schema: &Arc<Schema>, id: VertexId, row: Row) -> Self {
+        Self { schema: Arc::clone(schema), id, row }
+    }
+
+    fn write<Object: SerializeMap>(&self, object: &mut Object) -> Result<(), Object::Error> {
+        object.serialize_entry("id", &self.id)?;
+        let mut cells = self.schema.columns.iter().zip(self.row);
+        cells.try_for_each(|(column, value)| object.serialize_entry(&column.name, &Cell(column.meaning, value)))
+    }
+}
+
+impl Serialize for Profile {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut object = serializer.serialize_map(None)?;
+        self.write(&mut object)?;
+        object.end()
+    }
+}
+
+/// A profile, and under `previous_COLUMN` what the watched column held in the superstep before.
+#[derive(Clone, Debug)]
+pub struct Alert {
+    profile: Profile,
+    column: usize,
+    previous: u64,
+}
+
+impl Alert {
+    /// A crossing of a threshold in one column of this schema.
+    pub fn new(schema: &Arc<Schema>, column: usize, crossing: &Crossing) -> Self {
+        Self { profile: Profile::new(schema, crossing.id, crossing.after), column, previous: crossing.before[column] }
+    }
+}
+
+impl Serialize for Alert {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut object, column) = (serializer.serialize_map(None)?, &self.profile.schema.columns[self.column]);
+        self.profile.write(&mut object)?;
+        object.serialize_entry(&format_args!("previous_{}", column.name), &Cell(column.meaning, self.previous))?;
+        object.end()
+    }
+}
+
+struct Cell(Meaning, u64);
+
+impl Serialize for Cell {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Self(Meaning::Boolean, value) => serializer.serialize_bool(value != 0),
+            Self(_, value) => serializer.serialize_u64(value),
+        }
+    }
+}
