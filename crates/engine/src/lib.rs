@@ -12,8 +12,8 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod calls;
-mod checkpoint;
-mod compute;
+pub mod checkpoint;
+pub mod compute;
 mod control;
 mod coordinator;
 mod epoch;
@@ -21,12 +21,14 @@ mod error;
 mod health;
 mod in_memory;
 pub mod leader;
+pub mod migrate;
 pub mod peers;
 mod protocol;
-mod publish;
+pub mod publish;
 mod reader;
 mod semaphore;
 mod settings;
+pub mod shard;
 mod shared_store;
 mod sickness;
 mod sources;

@@ -10,16 +10,15 @@ pub struct Bug {
 pub const BUGS: &[Bug] = &[
     Bug {
         name: "A message goes to a vertex's old owner",
-        file: "crates/engine/src/worker/migrate.rs",
+        file: "crates/engine/src/migrate/mod.rs",
         find: "audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));",
         replace: "",
     },
     Bug {
         name: "A vertex is shipped twice",
-        file: "crates/engine/src/worker/migrate.rs",
-        find: "self.partition.depart(slot);",
-        replace: "parcels.write(self.partition.place(slot).owner(), &self.partition.pack_vertex(slot)); \
-                  self.partition.depart(slot);",
+        file: "crates/engine/src/shard/mod.rs",
+        find: "partition.depart(slot);",
+        replace: "buffers.write(partition.place(slot).owner(), &partition.pack_vertex(slot)); partition.depart(slot);",
     },
     Bug {
         name: "Seen ids are left out of the checkpoint",
@@ -36,9 +35,9 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "Results are published before all have finished",
-        file: "crates/engine/src/worker/superstep.rs",
-        find: "self.shared.versions.stage(Arc::clone(&published));",
-        replace: "self.shared.versions.stage(Arc::clone(&published)); self.shared.versions.complete(published.proof());",
+        file: "crates/engine/src/publish/publisher.rs",
+        find: "self.versions.stage(Arc::clone(&staged));",
+        replace: "self.versions.stage(Arc::clone(&staged)); self.versions.complete(staged.proof());",
     },
     Bug {
         name: "A stale epoch's declaration is accepted",

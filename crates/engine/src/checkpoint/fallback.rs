@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_host::Host;
 use tidewater_model::Position;
 
+use crate::EpochError;
+use crate::peers::{Aggregate, Inbox, Outbox, Peers};
 use crate::tasks::Task;
 
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
@@ -17,6 +20,15 @@ const PROBE_PAUSE: Duration = Duration::from_millis(250);
 const EPOCH_TIME: Duration = Duration::from_secs(1);
 /// Applying updates takes at least about this many times as long as loading the graph that they make.
 const REPLAY_PER_LOAD: u32 = 4;
+
+/// How many workers the store still fails.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct AwaitingStore(u64);
+
+impl Aggregate for AwaitingStore {
+    const TAG: [u8; 4] = *b"wait";
+}
 
 /// A replay of records that an unreadable checkpoint holds.
 pub(crate) struct Fallback {
@@ -44,17 +56,30 @@ impl Fallback {
         Self { from, to, began: host.runtime.now(), is_waiting, _probe: probe }
     }
 
-    /// Whether the store still fails this worker.
-    pub(crate) fn is_waiting(&self) -> bool {
-        self.is_waiting.load(Ordering::Relaxed)
-    }
-
-    /// Whether loading the checkpoint would be quicker than replaying the rest of it, at the pace so far.
-    pub(crate) fn is_slower_than_loading(&self, reached: Position, now: Duration) -> bool {
-        is_slower_than_loading(reached - self.from, self.to.saturating_sub(reached), now - self.began)
+    /// Exchanges the leader's next `wave`, unless it is time to end the epoch and load the checkpoint after all.
+    /// `reached` is how far the replay has come, which only the leader knows.
+    pub(crate) async fn exchange(
+        &self,
+        peers: &mut Peers,
+        wave: Result<Outbox, EpochError>,
+        reached: Option<Position>,
+    ) -> Result<Inbox, EpochError> {
+        let mut outbox = wave.map_err(|error| match error {
+            EpochError::Trimmed(_) => EpochError::FallbackEnded("the log has been trimmed"),
+            error => error,
+        })?;
+        outbox.add(AwaitingStore(self.is_waiting.load(Ordering::Relaxed).into()));
+        let inbox = peers.exchange(outbox).await?;
+        let spent = peers.host().runtime.now() - self.began;
+        let is_slower = |reached| is_slower_than_loading(reached - self.from, self.to.saturating_sub(reached), spent);
+        if inbox.sum::<AwaitingStore>().0 == 0 && reached.is_some_and(is_slower) {
+            return Err(EpochError::FallbackEnded("the store is back"));
+        }
+        Ok(inbox)
     }
 }
 
+/// Whether loading the checkpoint would be quicker than replaying the rest of it, at the pace so far.
 fn is_slower_than_loading(records_done: u64, records_left: u64, spent: Duration) -> bool {
     let left = spent.mul_f64(records_left as f64 / records_done.max(1) as f64);
     left > EPOCH_TIME + (spent + left) / REPLAY_PER_LOAD

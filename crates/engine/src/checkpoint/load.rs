@@ -21,7 +21,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(10);
 const LOG_LIMIT: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 32;
 
-/// One worker's share of a checkpoint, as it was stored.
+/// One worker's partition in a checkpoint, as it was stored.
 pub(crate) struct Stored {
     rank: Rank,
     base: Vec<Vec<u8>>,
@@ -29,14 +29,14 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    /// The graph that the worker held. `lap` is told as each stage ends.
-    pub(crate) fn into_graph(self, mut lap: impl FnMut(&'static str)) -> Result<Graph, FormatError> {
+    /// The graph that the worker held. `end_stage` is told as each stage ends.
+    pub(crate) fn into_graph(self, mut end_stage: impl FnMut(&'static str)) -> Result<Graph, FormatError> {
         let parts = self.base.iter().map(|part| Ok(split_part(part)?.1)).collect::<Result<Vec<_>, _>>()?;
         let mut graph = Graph::from_parts(&parts)?;
         drop(self.base);
-        lap("base");
+        end_stage("base");
         self.deltas.into_iter().try_for_each(|delta| graph.replay(&delta))?;
-        lap("deltas");
+        end_stage("deltas");
         graph.checked(self.rank)
     }
 }
@@ -60,16 +60,16 @@ impl<'a> Loader<'a> {
         Self { host, may_be_trimmed, down_since: Mutex::default(), awaited: Mutex::default() }
     }
 
-    pub(crate) async fn share(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
-        let (epoch, cut) = (&checkpoint.epoch, checkpoint.base);
-        let part = |number| key(epoch, cut, Kind::Base(rank, number));
-        let base = async {
+    pub(crate) async fn partition(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
+        let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
+        let part = |number| key(epoch, base, Kind::Base(rank, number));
+        let parts = async {
             let first = self.fetch(part(0)).await?;
             let others = self.fetch_all((1..split_part(&first)?.0).map(part)).await?;
             Ok([first].into_iter().chain(others).collect())
         };
-        let deltas = (cut..=checkpoint.head).skip(1).map(|cut| key(epoch, cut, Kind::Delta(rank)));
-        let (base, deltas) = futures::try_join!(base, self.fetch_all(deltas))?;
+        let deltas = (base..=checkpoint.head).skip(1).map(|barrier| key(epoch, barrier, Kind::Delta(rank)));
+        let (base, deltas) = futures::try_join!(parts, self.fetch_all(deltas))?;
         Ok(Stored { rank, base, deltas })
     }
 

@@ -1,25 +1,27 @@
 //! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
 //!
-//! Every few seconds the leader calls for a *cut*. Each worker then seals its journal as a *delta*, and now and then pins
-//! its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint,
+//! Every few seconds the leader calls for a *barrier*. Each worker then seals its journal as a *delta*, and now and then
+//! copies its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint,
 //! which counts only once the control log says so.
 //! Deltas go on being added to the old base while a new one is on its way.
 
+mod checkpointer;
 mod fallback;
 mod load;
 mod plan;
-mod save;
+mod share;
+mod upload;
 
 use bytes::Bytes;
 use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
 
+pub use self::checkpointer::{Checkpointer, SaveProgress};
 pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
-use self::plan::Urgency;
-pub(crate) use self::plan::{Barrier, Planner};
-pub use self::save::SaveProgress;
-pub(crate) use self::save::Saver;
+pub(crate) use self::plan::Planner;
+pub use self::plan::{Barrier, Urgency};
+pub(crate) use self::share::Share;
 use crate::{Checkpoint, Epoch};
 
 const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 4 };
@@ -38,14 +40,14 @@ enum Kind {
 }
 
 /// An object's name. No name is ever written with two different contents.
-fn key(epoch: &Epoch, cut: u64, kind: Kind) -> String {
+fn key(epoch: &Epoch, barrier: u64, kind: Kind) -> String {
     let name = match kind {
         Kind::Base(rank, 0) => format!("base-{rank}"),
         Kind::Base(rank, part) => format!("base-{rank}.{part}"),
         Kind::Delta(rank) => format!("delta-{rank}"),
         Kind::Sequencer => "sequencer".into(),
     };
-    format!("{FOLDER}/{}-{:016x}/{cut}.{name}", epoch.number, epoch.nonce)
+    format!("{FOLDER}/{}-{:016x}/{barrier}.{name}", epoch.number, epoch.nonce)
 }
 
 /// Objects by which to tell that a store holds a checkpoint: the leader's last delta, if there is one, and its base.

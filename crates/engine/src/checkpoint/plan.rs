@@ -8,17 +8,18 @@ use tidewater_model::Position;
 use super::SaveProgress;
 use crate::{ControlRecord, Epoch};
 
-/// A cut that every worker is to make at the end of a superstep.
+/// The end of a superstep at which every worker saves its state.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Barrier {
+pub struct Barrier {
     /// Counted from 1 in each epoch.
     pub number: u64,
+    /// Set if each worker is to save a base besides its delta.
     pub base: Option<Urgency>,
 }
 
 /// How a base is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Urgency {
+pub enum Urgency {
     /// With rests, which leave the links and cores to supersteps.
     Paced,
     /// Without, because until it is saved a failure would replay an import.

@@ -44,8 +44,9 @@ use tidewater_graph::{Partition, Slot};
 use tidewater_programs::Schema;
 
 pub use self::catalog::{Catalog, CatalogError};
-pub(crate) use self::programs::Programs;
-pub(crate) use self::publication::{Publication, RankChange};
+pub use self::programs::Programs;
+pub use self::publication::Publication;
+pub(crate) use self::publication::RankChange;
 use crate::error::EpochError;
 use crate::peers::{Inbox, Outbox};
 

@@ -7,11 +7,11 @@ use super::{Catalog, CatalogError, Computation, Publication};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::worker::Directory;
+use crate::shard::Shard;
 
 /// Every program's state on one worker. The default has no programs.
 #[derive(Default)]
-pub(crate) struct Programs {
+pub struct Programs {
     computations: Vec<Box<dyn Computation>>,
 }
 
@@ -22,38 +22,29 @@ impl Programs {
     }
 
     /// Brings every program up to date with the partition's changes. Returns the results that changed, by program.
-    pub(crate) async fn run(
-        &mut self,
-        peers: &mut Peers,
-        partition: &mut Partition,
-        directory: &mut Directory,
-    ) -> Result<Vec<Publication>, EpochError> {
-        let demotions = hubs::demotions(partition, peers.size());
-        let (inbox, demoted) = self.round(0, demotions, peers, partition, directory).await?;
+    pub(crate) async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
+        let demotions = hubs::demotions(shard.partition(), peers.size());
+        let (inbox, demoted) = self.round(0, demotions, peers, shard).await?;
         if inbox.sum::<Demotions>().count > 0 {
-            self.backfill(&demoted, peers, partition).await?;
+            self.backfill(&demoted, peers, shard.partition()).await?;
         }
         drop(inbox);
 
         let last = self.computations.iter().map(|computation| computation.schema().rounds).max().unwrap_or(1);
         for round in 1..last {
-            self.round(round, Outbox::default(), peers, partition, directory).await?;
+            self.round(round, Outbox::default(), peers, shard).await?;
         }
 
-        let mut outbox = hubs::promotions(partition, peers.size());
-        outbox.post(Channel::Vanished, vanished(partition, peers.homes()));
-        self.round(last, outbox, peers, partition, directory).await?;
+        let mut outbox = hubs::promotions(shard.partition(), peers.size());
+        outbox.post(Channel::Vanished, vanished(shard.partition(), peers.homes()));
+        self.round(last, outbox, peers, shard).await?;
         self.computations.iter_mut().map(|computation| computation.take_publication()).collect()
     }
 
     /// Before a full run there are no values to keep in step, so hubs are promoted first and never get any.
-    pub(crate) async fn promote_hubs(
-        peers: &mut Peers,
-        partition: &mut Partition,
-        directory: &mut Directory,
-    ) -> Result<(), EpochError> {
-        let inbox = peers.exchange(hubs::promotions(partition, peers.size())).await?;
-        directory.absorb_places(partition, Channel::Places, &inbox).map(drop)
+    pub(crate) async fn promote_hubs(peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        let inbox = peers.exchange(hubs::promotions(shard.partition(), peers.size())).await?;
+        shard.absorb_places(Channel::Places, &inbox).map(drop)
     }
 
     /// Sends what departing vertices will need at their new places.
@@ -77,15 +68,15 @@ impl Programs {
         round: usize,
         mut outbox: Outbox,
         peers: &mut Peers,
-        partition: &mut Partition,
-        directory: &mut Directory,
+        shard: &mut Shard,
     ) -> Result<(Inbox, Vec<Slot>), EpochError> {
-        directory.check_owners(partition)?;
+        shard.check_owners()?;
         for computation in &mut self.computations {
-            computation.compute(round, partition, &mut outbox);
+            computation.compute(round, shard.partition(), &mut outbox);
         }
         let inbox = peers.exchange(outbox).await?;
-        let reclassified = directory.absorb_places(partition, Channel::Places, &inbox)?;
+        let reclassified = shard.absorb_places(Channel::Places, &inbox)?;
+        let partition = shard.partition();
         for computation in &mut self.computations {
             for &slot in reclassified.iter().filter(|&&slot| partition.owns(slot)) {
                 computation.reclassify(slot, partition);

@@ -14,7 +14,7 @@ pub struct Publication {
     /// For each home: an id in eight bytes, least first, and then a [packed](Schema::pack) row.
     pub rows: SendBuffers,
     /// The changes to the ranking of groups.
-    pub ranks: Vec<RankChange>,
+    pub(crate) ranks: Vec<RankChange>,
 }
 
 /// A group's move into, within or out of the ranking.

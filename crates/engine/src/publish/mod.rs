@@ -2,6 +2,7 @@
 
 mod history;
 mod pins;
+mod publisher;
 mod table;
 mod versions;
 
@@ -15,9 +16,11 @@ use tidewater_programs::{Row, Schema};
 
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
-pub(crate) use self::pins::{Cursor, Footprint, PIN_LEASE, PINS_MAX, Page, PinId, Pinned, PinnedQuery, Pins};
+pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
+pub use self::publisher::Publisher;
 pub(crate) use self::table::Table;
-pub(crate) use self::versions::{News, Proof, Published, ResultVersions};
+pub(crate) use self::versions::{News, Proof};
+pub use self::versions::{Published, ResultVersions};
 use crate::{Epoch, SourceFigures, Traffic};
 
 /// Which superstep an answer comes from.

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Graph, Neighbour, Slot};
+use tidewater_host::Runtime;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Edge, Position, Rank, Time, VertexId, Weights};
 
@@ -21,6 +22,7 @@ use super::{Published, VertexResult};
 use crate::calls::respond;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough for the budgets of several gateways. What pins cost is bounded by their giving way, not by this.
 pub(crate) const PINS_MAX: usize = 256;
 /// Memory is short from this share of its limit, in percent, which is a little before inserts are refused.
@@ -36,7 +38,7 @@ pub(crate) struct PinId {
     pub number: u64,
 }
 
-/// Where a page starts: at a slot, and so many ties into it.
+/// Where a page starts: at a slot, and so many neighbours into it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cursor(Slot, usize);
 
@@ -119,10 +121,10 @@ pub(crate) struct Pinned {
 
 /// A worker's memory at the end of a superstep.
 #[derive(Clone, Copy)]
-pub(crate) struct Footprint {
-    pub at: Duration,
-    pub cutoff: Position,
-    pub resident_bytes: u64,
+struct Footprint {
+    at: Duration,
+    cutoff: Position,
+    resident_bytes: u64,
 }
 
 impl Footprint {
@@ -140,46 +142,69 @@ struct Held {
     lapses_at: Duration,
 }
 
-/// A worker's pins. Those that are taken out are handed to the caller, who knows where they can be freed.
-#[derive(Default)]
-pub(crate) struct Pins(Mutex<BTreeMap<PinId, Held>>);
+/// A worker's pins. They outlive epochs.
+pub(crate) struct Pins {
+    runtime: Arc<dyn Runtime>,
+    memory_limit: Option<u64>,
+    held: Mutex<BTreeMap<PinId, Held>>,
+}
 
 impl Pins {
-    pub(crate) fn add(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, made: Footprint) {
+    pub(crate) fn new(runtime: &Arc<dyn Runtime>, memory_limit: Option<u64>) -> Self {
+        Self { runtime: Arc::clone(runtime), memory_limit, held: Mutex::default() }
+    }
+
+    /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
+    pub(crate) fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph) {
+        let summary = &published.summary;
+        let resident_bytes = summary.workers[graph.rank()].resident_mebibytes << 20;
+        let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
+        if let Some(limit) = self.memory_limit {
+            let pins = self.release_where(|_, held| held.made.must_give_way(now, limit, summary.is_memory_full));
+            if pins > 0 {
+                tracing::info!(pins, "memory is short, so the reads of some pinned supersteps end");
+            }
+        }
         if !ids.is_empty() {
             let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone() });
-            let held = || Held { pinned: Arc::clone(&pinned), made, lapses_at: made.at + PIN_LEASE };
-            self.0.lock().extend(ids.iter().map(|&id| (id, held())));
+            let held = || Held { pinned: Arc::clone(&pinned), made: now, lapses_at: now.at + PIN_LEASE };
+            self.held.lock().extend(ids.iter().map(|&id| (id, held())));
         }
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.0.lock().len()
+        self.held.lock().len()
     }
 
     /// Finds a pin, and keeps it for a while longer.
-    pub(crate) fn renew(&self, id: PinId, now: Duration) -> Option<Arc<Pinned>> {
-        let mut pins = self.0.lock();
+    pub(crate) fn renew(&self, id: PinId) -> Option<Arc<Pinned>> {
+        let mut pins = self.held.lock();
         let held = pins.get_mut(&id)?;
-        held.lapses_at = now + PIN_LEASE;
+        held.lapses_at = self.runtime.now() + PIN_LEASE;
         Some(Arc::clone(&held.pinned))
     }
 
-    pub(crate) fn take(&self, id: PinId) -> Vec<Arc<Pinned>> {
-        self.take_where(|other, _| other == id)
+    pub(crate) fn release(&self, id: PinId) {
+        self.release_where(|other, _| other == id);
     }
 
-    pub(crate) fn take_lapsed(&self, now: Duration) -> Vec<Arc<Pinned>> {
-        self.take_where(|_, held| held.lapses_at < now)
+    /// Releases the pins that have not been renewed, for ever.
+    pub(crate) async fn expire_leases(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+            let now = self.runtime.now();
+            self.release_where(|_, held| held.lapses_at < now);
+        }
     }
 
-    /// Takes the pins that must give way for want of memory.
-    pub(crate) fn take_costly(&self, now: Footprint, limit_bytes: u64, is_full: bool) -> Vec<Arc<Pinned>> {
-        self.take_where(|_, held| held.made.must_give_way(now, limit_bytes, is_full))
-    }
-
-    fn take_where(&self, test: impl Fn(PinId, &Held) -> bool) -> Vec<Arc<Pinned>> {
-        self.0.lock().extract_if(.., |&id, held| test(id, held)).map(|(_, held)| held.pinned).collect()
+    /// Returns how many. A pin may be the last holder of a great many pages, so it is freed in the background.
+    fn release_where(&self, test: impl Fn(PinId, &Held) -> bool) -> usize {
+        let released: Vec<_> = self.held.lock().extract_if(.., |&id, held| test(id, held)).collect();
+        let count = released.len();
+        if count > 0 {
+            self.runtime.spawn_blocking(Box::new(move || drop(released)));
+        }
+        count
     }
 }
 
@@ -206,10 +231,10 @@ impl Pinned {
             PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
             PinnedQuery::RankedGroup { program, key } => found(table.ranked_group(program, key)),
             PinnedQuery::Contacts { ref ids, from, limit } => {
-                let (mut ties, ties_max) = (0, self.page_items_max());
+                let (mut work, work_max) = (0, self.page_items_max());
                 let page = ids.iter().map(|&id| self.contacts(id, from, limit)).take_while_inclusive(|contacts| {
-                    ties += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
-                    ties < ties_max
+                    work += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
+                    work < work_max
                 });
                 found(page.collect::<Vec<_>>())
             }
@@ -242,8 +267,8 @@ impl Pinned {
 
     fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {
         self.graph.index().slots_from(first).flat_map(move |slot| {
-            let ties = self.graph.edge_pairs(slot).enumerate().skip(if slot == first { skipped } else { 0 });
-            ties.filter_map(move |(number, tie)| Some((Cursor(slot, number), self.graph.edge(slot, tie)?)))
+            let pairs = self.graph.edge_pairs(slot).enumerate().skip(if slot == first { skipped } else { 0 });
+            pairs.filter_map(move |(number, neighbour)| Some((Cursor(slot, number), self.graph.edge(slot, neighbour)?)))
         })
     }
 
@@ -269,11 +294,11 @@ impl Pinned {
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
         let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
         let contact = |(id, other)| {
-            let link = self.graph.edge_pair(slot, other);
+            let edges = self.graph.edge_pair(slot, other);
             Contact {
                 id,
-                calls: link.weights(),
-                last_called: self.graph.edge(slot, Neighbour { other, edges: link }).map(|it| it.time),
+                calls: edges.weights(),
+                last_called: self.graph.edge(slot, Neighbour { other, edges }).map(|it| it.time),
             }
         };
         let mut contacts = Vec::new();

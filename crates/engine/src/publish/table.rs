@@ -13,7 +13,7 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 
 use super::history::History;
-use super::{Layout, VertexResult};
+use super::{Layout, Stamp, VertexResult};
 use crate::compute::RankChange;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox};
@@ -32,7 +32,7 @@ pub(crate) struct Table {
     fields: Vec<Range<usize>>,
     /// For each program, its groups by rank and key. Empty except at the ranking's home and its backup.
     rankings: Vec<RedBlackTreeMapSync<(Reverse<u64>, u64), Row>>,
-    pub history: History,
+    history: History,
 }
 
 impl Table {
@@ -65,6 +65,10 @@ impl Table {
 
     pub(crate) fn layout(&self) -> &Arc<Layout> {
         &self.layout
+    }
+
+    pub(crate) fn history(&self) -> &History {
+        &self.history
     }
 
     pub(crate) fn index(&self) -> &IdIndex {
@@ -103,7 +107,7 @@ impl Table {
     }
 
     /// Takes in a superstep's changes. A vertex is in the table for as long as some worker says that it holds it.
-    pub(crate) fn absorb(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+    pub(crate) fn absorb(&mut self, inbox: &Inbox, stamp: Stamp) -> Result<(), EpochError> {
         for batch in inbox.batches::<(VertexId, bool)>(Channel::Owners) {
             let (owner, batch) = batch?;
             self.prefetch(batch.iter().map(|&(id, _)| id));
@@ -129,6 +133,7 @@ impl Table {
             }
         }
         self.shrink();
+        self.history.close(stamp);
         Ok(())
     }
 

@@ -4,15 +4,14 @@
 //! has been accepted. A worker learns that from the closing barrier. If a failure cuts the barrier short, some workers
 //! may know and others not; so a reader that has been answered from a superstep carries the proof to the others.
 //!
-//! The shelf outlives epochs. During a recovery it goes on serving the old epoch's table, until a whole new one is
-//! complete.
+//! The versions outlive epochs. During a recovery the old epoch's table is served, until a whole new one is complete.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Position, Superstep};
+use tidewater_model::{Position, Superstep, VertexId};
 
-use super::{Layout, Summary, Table};
+use super::{Layout, Summary, Table, VertexResult};
 use crate::watched::Watched;
 
 /// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
@@ -27,12 +26,17 @@ pub(crate) struct Proof {
 }
 
 /// One worker's results of one superstep.
-pub(crate) struct Published {
-    pub summary: Arc<Summary>,
-    pub table: Table,
+pub struct Published {
+    pub(crate) summary: Arc<Summary>,
+    pub(crate) table: Table,
 }
 
 impl Published {
+    /// A vertex's results, if this worker is its home or that home's backup.
+    pub fn get(&self, id: VertexId) -> Option<VertexResult> {
+        self.table.get(id)
+    }
+
     pub(crate) fn proof(&self) -> Proof {
         Proof { epoch: self.table.layout().epoch.number, superstep: self.summary.stamp.superstep }
     }
@@ -46,8 +50,9 @@ pub(crate) struct News {
     pub layout: Option<Arc<Layout>>,
 }
 
+/// The newest completed results, which readers are answered from, and any that are staged.
 #[derive(Default)]
-pub(crate) struct ResultVersions(Watched<State>);
+pub struct ResultVersions(Watched<State>);
 
 #[derive(Default)]
 struct State {
@@ -91,7 +96,7 @@ impl ResultVersions {
     }
 
     /// Waits for a completed superstep after this one.
-    pub(crate) async fn after(&self, superstep: Superstep) -> Arc<Published> {
+    pub async fn after(&self, superstep: Superstep) -> Arc<Published> {
         self.0.until(|state| state.completed.clone().filter(|newest| newest.proof().superstep > superstep)).await
     }
 }

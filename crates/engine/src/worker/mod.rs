@@ -1,14 +1,8 @@
 //! A worker: it offers itself to the coordinators, and takes part in each epoch that names it.
 
-mod apply;
-mod books;
 mod checks;
-mod compaction;
-mod directory;
-mod migrate;
-mod publish;
 mod recovery;
-mod run;
+mod report;
 mod service;
 mod superstep;
 mod timing;
@@ -22,29 +16,27 @@ use tidewater_host::{Address, Host, Service};
 use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
-pub(crate) use self::books::MEMORY_FULL_PERCENT;
-pub(crate) use self::directory::Directory;
-use self::run::Run;
+pub(crate) use self::report::MEMORY_FULL_PERCENT;
+use self::superstep::Driver;
 use self::timing::Pace;
 use crate::calls::ask;
 use crate::control::EpochAssignment;
 use crate::error::EpochError;
 use crate::leader::LeaderRequests;
-use crate::peers::Mailbox;
+use crate::peers::{Mailbox, Peers};
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator, Trouble};
-use crate::publish::{Pinned, Pins, ResultVersions};
+use crate::publish::{Pins, ResultVersions};
 use crate::semaphore::Semaphore;
 use crate::shared_store::SharedStore;
 use crate::sickness::CheckResults;
 use crate::tasks::{RETRY_PAUSE, Task, race};
 use crate::watched::Watched;
-use crate::{Catalog, ControlState, Epoch, Member};
+use crate::{Catalog, ControlState, Member};
 
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(3);
 /// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
 const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
 const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
-const PIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Makes a worker's placement policy, given its rank and a seed.
 pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
@@ -64,6 +56,16 @@ pub struct WorkerConfig {
     pub catalog: Catalog,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
+}
+
+impl WorkerConfig {
+    fn make_policy(&self, peers: &Peers) -> Box<dyn Policy<Partition>> {
+        let (rank, epoch) = (peers.rank(), peers.epoch());
+        match &self.policy {
+            Some(make) => make(rank, epoch.nonce),
+            None => epoch.settings.placement.policy(rank, epoch.nonce),
+        }
+    }
 }
 
 /// One worker.
@@ -102,8 +104,8 @@ struct Shared {
     status: Watched<Status>,
     mailbox: Arc<Mailbox>,
     pin_queue: Arc<LeaderRequests>,
-    versions: ResultVersions,
-    pins: Pins,
+    versions: Arc<ResultVersions>,
+    pins: Arc<Pins>,
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
     /// for the other, and checkpoints wait for neither.
     scans: Semaphore,
@@ -125,7 +127,8 @@ struct Status {
 impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
-        let (status, mailbox, pin_queue, versions, pins) = Default::default();
+        let (status, mailbox, pin_queue, versions) = Default::default();
+        let pins = Arc::new(Pins::new(&host.runtime, config.memory_limit));
         let (scans, alert_searches) = (Semaphore::new(1), Semaphore::new(1));
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let host = Host { store: store.clone(), ..host };
@@ -155,7 +158,7 @@ impl Worker {
         let heartbeats = shared.config.coordinators.iter().map(|to| Arc::clone(&shared).send_heartbeats(to.clone()));
         let mut tasks: Vec<Task> =
             heartbeats.map(|heartbeats| Task::spawn(&*shared.host.runtime, heartbeats)).collect();
-        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).let_pins_lapse()));
+        tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared.pins).expire_leases()));
         tasks.push(Task::spawn(&*shared.host.runtime, Arc::clone(&shared).keep_checking()));
         let mut control = ControlState::default();
         loop {
@@ -178,7 +181,7 @@ impl Shared {
         let Some(rank) = epoch.members.iter().position(|member| *member == self.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         self.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
-        let Err(error) = self.run_epoch(&epoch, rank, control).await;
+        let Err(error) = Driver::run(self, Peers::new(&self.host, &epoch, rank, &self.mailbox), control).await;
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
         self.pin_queue.open_for(None);
         let suspect = match error {
@@ -191,20 +194,6 @@ impl Shared {
                 status.trouble = Some(Trouble { reason: error.to_string(), suspect, halt: error.halt().map(Box::new) });
             }
         });
-    }
-
-    async fn run_epoch(
-        self: &Arc<Self>,
-        epoch: &Arc<Epoch>,
-        rank: Rank,
-        control: ControlState,
-    ) -> Result<Infallible, EpochError> {
-        self.note_pace(Pace::begin);
-        let mut run = Run::recover(self, epoch, rank, control).await?;
-        loop {
-            run.superstep().await?;
-            self.note_pace(Pace::end);
-        }
     }
 
     fn note_pace(&self, note: fn(&mut Pace, Duration)) {
@@ -238,20 +227,6 @@ impl Shared {
                 Some(None) => {}
                 None | Some(Some(Err(_))) => self.host.runtime.sleep(RETRY_PAUSE).await,
             }
-        }
-    }
-
-    async fn let_pins_lapse(self: Arc<Self>) {
-        loop {
-            self.host.runtime.sleep(PIN_SWEEP_INTERVAL).await;
-            self.free(self.pins.take_lapsed(self.host.runtime.now()));
-        }
-    }
-
-    /// A pin may be the last holder of a great many pages, which take a while to free.
-    fn free(&self, pins: Vec<Arc<Pinned>>) {
-        if !pins.is_empty() {
-            self.host.runtime.spawn_blocking(Box::new(move || drop(pins)));
         }
     }
 }

@@ -64,7 +64,7 @@ impl Shared {
             }
             ToWorker::Crossings { proof, threshold, after } => {
                 let turn = self.alert_searches.acquire().await;
-                let history = self.versions.at_least(proof).map(|published| published.table.history.clone());
+                let history = self.versions.at_least(proof).map(|published| published.table.history().clone());
                 let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.in_background(turn, search).await
             }
@@ -92,11 +92,11 @@ impl Shared {
     }
 
     async fn query_pin(&self, pin: PinId, query: PinnedQuery) -> Bytes {
-        let renew = || self.pins.renew(pin, self.host.runtime.now());
+        let renew = || self.pins.renew(pin);
         match query {
             PinnedQuery::Renew => respond(&renew().map(drop)),
             PinnedQuery::Release => {
-                self.free(self.pins.take(pin));
+                self.pins.release(pin);
                 respond(&Some(()))
             }
             query => {

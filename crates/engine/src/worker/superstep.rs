@@ -1,71 +1,216 @@
-//! One superstep, from top to bottom. Every worker runs this same function, and they meet at each exchange.
+//! One superstep, from top to bottom. Every worker runs this same code, and they meet at each exchange.
+//!
+//! Only the driver sees all the parts. What one phase learns reaches the next as a value.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use super::run::Run;
-use crate::Summary;
-use crate::compute::Publication;
-use crate::error::EpochError;
-use crate::leader::SuperstepPlan;
-use crate::peers::{Inbox, Outbox};
+use tidewater_graph::Slot;
+use tidewater_placement::MigrationStep;
 
-impl Run {
-    pub(super) async fn superstep(&mut self) -> Result<(), EpochError> {
-        let plan = self.apply_updates().await?;
-        self.timer.end("apply");
+use super::Shared;
+use super::recovery::{Recovered, recover};
+use super::report::{Reporter, summarise};
+use super::timing::{Pace, PhaseTimer};
+use crate::checkpoint::{Checkpointer, Fallback};
+use crate::compute::{Programs, Publication};
+use crate::leader::{Leader, Placing, SuperstepPlan, Wave};
+use crate::migrate::{Migration, Migrator};
+use crate::peers::{Channel, Inbox, Outbox, Peers};
+use crate::publish::Publisher;
+use crate::shard::{Checksums, Shard};
+use crate::{ControlState, EpochError, Summary};
 
-        let mut publications = Vec::new();
-        if plan.has_news {
-            publications = self.programs.run(&mut self.exchange, &mut self.partition, &mut self.directory).await?;
+/// One worker's parts in one epoch. None of them survives a failure, and none needs to.
+pub(super) struct Driver<'a> {
+    worker: &'a Shared,
+    peers: Peers,
+    shard: Shard,
+    programs: Programs,
+    publisher: Publisher,
+    migrator: Migrator,
+    checkpointer: Checkpointer,
+    reporter: Reporter,
+    /// Only on worker 0.
+    leader: Option<Leader>,
+}
+
+impl<'a> Driver<'a> {
+    /// Recovers, and then runs supersteps until something goes wrong.
+    pub(super) async fn run(
+        worker: &'a Shared,
+        mut peers: Peers,
+        control: ControlState,
+    ) -> Result<Infallible, EpochError> {
+        worker.note_pace(Pace::begin);
+        let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
+        let reporter = Reporter::start(&peers, worker.config.memory_limit);
+        let Recovered { shard, leader, mut fallback } = recover(&mut peers, control, &worker.pin_queue).await?;
+        let mut driver = Self {
+            programs: Programs::default(),
+            publisher: Publisher::new(&peers, schemas, &worker.versions),
+            migrator: Migrator::new(worker.config.make_policy(&peers)),
+            checkpointer: Checkpointer::new(&peers),
+            worker,
+            peers,
+            shard,
+            reporter,
+            leader,
+        };
+        let mut migration = Migration::default();
+        loop {
+            migration = driver.superstep(migration, fallback.take()).await?;
         }
-        self.timer.end("compute");
+    }
 
-        let (summary, inbox) = self.account(&plan, publications).await?;
-        self.timer.end("account");
-        self.compact(&plan, &inbox).await?;
-        self.timer.end("compact");
+    /// A superstep publishes the `migration` that ended the one before, and returns its own.
+    async fn superstep(&mut self, migration: Migration, fallback: Option<Fallback>) -> Result<Migration, EpochError> {
+        // On an idle cluster, this is where everyone waits.
+        let first_wave = self.next_wave(fallback.as_ref()).await?;
+        let mut timer = PhaseTimer::start(&self.worker.host.runtime);
+        self.worker.note_pace(Pace::begin);
+
+        let plan = self.apply(first_wave, fallback).await?;
+        timer.end("apply");
+
+        let results =
+            if plan.has_news { self.programs.run(&mut self.peers, &mut self.shard).await? } else { Vec::new() };
+        timer.end("compute");
+
+        let inbox = self.commit(&plan, results, migration).await?;
+        inbox.sum::<Checksums>().verify()?;
+        let summary = Arc::new(summarise(&self.peers, &plan, &inbox, self.migrator.is_settled(), timer.elapsed())?);
+        self.shard.note_loads(&summary.workers);
+        timer.end("commit");
+
+        let old_slots = self.shard.compact(inbox.sum(), plan.has_import).await?;
+        self.follow_compaction(old_slots);
+        timer.end("compact");
+
         self.publish(&plan, &summary, inbox).await?;
-        self.timer.end("publish");
+        timer.end("publish");
 
-        let placing = self.migrate(&plan, &summary).await?;
-        self.leader.iter_mut().for_each(|leader| leader.note_placement(placing));
-        self.timer.end("migrate");
+        let migration = self.migrate(&plan, &summary).await?;
+        timer.end("migrate");
 
-        self.timer.log(&plan);
+        timer.log(&plan);
+        self.worker.note_pace(Pace::end);
+        Ok(migration)
+    }
+
+    /// What the leader sends next: a wave, and the updates in it whose callees have their home here.
+    async fn next_wave(&mut self, fallback: Option<&Fallback>) -> Result<(Wave, Inbox), EpochError> {
+        let reached = self.leader.as_ref().map(Leader::position);
+        let outbox = match &mut self.leader {
+            Some(leader) => leader.next_wave().await,
+            None => Ok(Outbox::default()),
+        };
+        let inbox = match fallback {
+            Some(fallback) => fallback.exchange(&mut self.peers, outbox, reached).await?,
+            None => self.peers.exchange(outbox?).await?,
+        };
+        let wave = inbox.items(Channel::Plan).next().ok_or(EpochError::Inconsistent("the leader gave no plan"))??.1;
+        Ok((wave, inbox))
+    }
+
+    /// Applies the log up to the next cutoff, a wave at a time. The last wave brings the plan.
+    async fn apply(
+        &mut self,
+        (mut wave, mut inbox): (Wave, Inbox),
+        fallback: Option<Fallback>,
+    ) -> Result<SuperstepPlan, EpochError> {
+        if wave.is_full_run {
+            self.begin_full_run().await?;
+        }
+        let plan = loop {
+            if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
+                self.shard.apply(&mut self.peers, inbox, &wave.chunks, wave.times).await?;
+            }
+            match wave.plan {
+                Some(plan) => break plan,
+                None => (wave, inbox) = self.next_wave(fallback.as_ref()).await?,
+            }
+        };
+        if wave.is_full_run {
+            Programs::promote_hubs(&mut self.peers, &mut self.shard).await?;
+        }
+        Ok(plan)
+    }
+
+    /// Forgets every result, so that this superstep computes all of them anew.
+    async fn begin_full_run(&mut self) -> Result<(), EpochError> {
+        // Or the compacted copy would have to be told of a whole import, change by change.
+        let old_slots = self.shard.finish_compaction().await?;
+        self.follow_compaction(old_slots);
+        let names = &self.peers.epoch().settings.programs;
+        self.programs = Programs::new(&self.worker.config.catalog, names, self.peers.homes())?;
+        self.publisher.clear();
+        self.shard.regard_all_as_created();
+        self.migrator.reconsider();
         Ok(())
     }
 
-    /// Sends the changed results to their homes, and with them every worker's books, which must balance.
-    async fn account(
+    /// Closes the superstep's changes. One exchange takes the results to their homes, and every part's report to all.
+    async fn commit(
         &mut self,
         plan: &SuperstepPlan,
-        publications: Vec<Publication>,
-    ) -> Result<(Arc<Summary>, Inbox), EpochError> {
-        let mut outbox = self.address_results(publications);
-        self.tidy();
-        self.save(plan);
-        self.report(&mut outbox);
-        self.report_on_compaction(&mut outbox);
-        let inbox = self.exchange.exchange(outbox).await?;
-        Ok((Arc::new(self.balance_books(plan, &inbox)?), inbox))
+        results: Vec<Publication>,
+        migration: Migration,
+    ) -> Result<Inbox, EpochError> {
+        let Self { peers, shard, publisher, migrator, checkpointer, reporter, leader, .. } = self;
+        let mut outbox = publisher.send(shard, &migration.arrived, results);
+        let changed = shard.commit();
+        migrator.notice(shard, changed, migration);
+        if let Some(barrier) = plan.cut {
+            checkpointer.save(barrier, shard, leader.as_ref().map(Leader::sequencer));
+        }
+        checkpointer.clear_cache_before(plan.committed_base);
+
+        let waited_as_leader = leader.as_ref().map(Leader::waited).unwrap_or_default();
+        reporter.report(peers, shard.load(migrator.signal()), waited_as_leader, &mut outbox);
+        checkpointer.report(shard, &mut outbox);
+        migrator.report(&mut outbox);
+        shard.report(migrator.is_migrating(), &mut outbox);
+        peers.exchange(outbox).await
+    }
+
+    fn follow_compaction(&mut self, old_slots: Option<Vec<Slot>>) {
+        if let Some(old_slots) = old_slots {
+            self.programs.compact(&old_slots, self.shard.partition());
+            self.migrator.forget_slots();
+        }
     }
 
     /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
     async fn publish(&mut self, plan: &SuperstepPlan, summary: &Arc<Summary>, inbox: Inbox) -> Result<(), EpochError> {
-        let published = self.take_in_results(summary, &inbox)?;
-        self.shared.versions.stage(Arc::clone(&published));
-        self.tend_pins(plan, &published);
+        let staged = self.publisher.stage(summary, &inbox)?;
+        self.worker.pins.update(&plan.pins, &staged, self.shard.partition());
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
         }
-        let mut barrier = Outbox::default();
-        self.count_rows(&mut barrier);
-        let counts = self.exchange.exchange(barrier).await?;
-        self.balance_rows(summary, &counts)?;
-        self.shared.versions.complete(published.proof());
-
-        self.recycle_superseded(published);
-        self.leader.iter_mut().for_each(|leader| leader.conclude(summary, &inbox));
+        self.publisher.complete(&mut self.peers, staged).await?;
+        if let Some(leader) = &mut self.leader {
+            leader.conclude(summary, &inbox);
+        }
         Ok(())
+    }
+
+    /// Runs a migration step, unless it must wait, and tells the leader which.
+    async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<Migration, EpochError> {
+        let SuperstepPlan { load_allowance, effort, .. } = *plan;
+        let (placing, migration) = if self.shard.is_compacting() {
+            (Placing::Compaction, Migration::default())
+        } else if load_allowance == 0 {
+            (Placing::PutOff, Migration::default())
+        } else {
+            let loads: Vec<_> = summary.workers.iter().map(|worker| worker.standing).collect();
+            let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
+            let migration = self.migrator.step(&mut self.peers, &mut self.shard, &mut self.programs, step).await?;
+            (Placing::Asked { is_at_work: migration.is_at_work, has_moved: migration.has_moved }, migration)
+        };
+        if let Some(leader) = &mut self.leader {
+            leader.note_placement(placing);
+        }
+        Ok(migration)
     }
 }

@@ -1,12 +1,12 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{IdIndex, Partition, Place, Slot, VertexRef, owner_checksum, prefetch};
+use tidewater_graph::{IdIndex, Place, VertexRef, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, SendBuffers};
+use crate::peers::{Channel, Inbox};
 use crate::{Epoch, WorkerReport};
 
 /// New vertices stop joining a worker whose load is this many percent of the mean.
@@ -14,7 +14,7 @@ const JOIN_LOAD_PERCENT_MAX: u64 = 104;
 /// What a new vertex is expected to weigh by the end of its first superstep.
 const NEWCOMER_LOAD: u64 = 8;
 
-pub(crate) struct Directory {
+pub(super) struct Directory {
     rank: Rank,
     homes: Homes,
     index: IdIndex,
@@ -31,11 +31,9 @@ impl Directory {
         Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
     }
 
-    /// Messages that tell vertices' homes where they are.
-    pub(super) fn announce(vertices: impl Iterator<Item = VertexRef>, homes: Homes) -> SendBuffers {
-        let mut buffers = SendBuffers::default();
-        vertices.for_each(|vertex| buffers.write(homes.of(vertex.id), &vertex));
-        buffers
+    #[inline]
+    pub(super) fn homes(&self) -> Homes {
+        self.homes
     }
 
     /// The wrapping sum of [`owner_checksum`] over the entries.
@@ -51,11 +49,11 @@ impl Directory {
         self.index.prefetch(ids, |slot| prefetch(&self.places[slot as usize]));
     }
 
-    /// A new vertex joins its counterparty, if that is known, no hub, and on a worker with room.
+    /// A new vertex joins the other end of its edge, if that is known, no hub, and on a worker with room.
     /// Otherwise it stays here.
-    pub(super) fn find_or_place(&mut self, id: VertexId, counterparty: Option<Place>) -> Place {
+    pub(super) fn find_or_place(&mut self, id: VertexId, other_end: Option<Place>) -> Place {
         self.find(id).unwrap_or_else(|| {
-            let joined = counterparty.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
+            let joined = other_end.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
                 let vacancies = self.vacancies.get_mut(owner).filter(|vacancies| **vacancies > 0);
                 vacancies.map(|vacancies| *vacancies -= 1).is_some()
             });
@@ -65,7 +63,7 @@ impl Directory {
         })
     }
 
-    /// Shares each worker's spare room among the homes, so that newcomers cannot herd.
+    /// Shares each worker's spare room among the homes, so that newcomers cannot all pick the same worker.
     pub(super) fn allot_vacancies(&mut self, workers: &[WorkerReport]) {
         let homes = self.homes.count() as u64;
         let mean = workers.iter().map(|worker| worker.standing.load).sum::<u64>() / homes;
@@ -93,36 +91,6 @@ impl Directory {
         Ok(())
     }
 
-    /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
-    pub(crate) fn absorb_places(
-        &mut self,
-        partition: &mut Partition,
-        channel: Channel,
-        inbox: &Inbox,
-    ) -> Result<Vec<Slot>, EpochError> {
-        self.absorb(channel, inbox)?;
-        let mut slots = Vec::new();
-        for batch in inbox.batches::<VertexRef>(channel) {
-            let (from, batch) = batch?;
-            partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
-            for VertexRef { id, place } in batch {
-                let Some(slot) = partition.index().slot(id) else { continue };
-                if partition.owns(slot) && from != partition.rank() {
-                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
-                }
-                partition.set_place(slot, place);
-                slots.push(slot);
-            }
-        }
-        self.check_owners(partition).map(|()| slots)
-    }
-
-    /// Programs and policies keep tables by rank, so a place that a peer made up must not reach them.
-    pub(crate) fn check_owners(&self, partition: &Partition) -> Result<(), EpochError> {
-        let is_known = partition.highest_owner() < self.homes.count();
-        is_known.then_some(()).ok_or(EpochError::Inconsistent("a vertex is placed on no worker"))
-    }
-
     fn set(&mut self, id: VertexId, place: Option<Place>) {
         let (slot, is_new) = self.index.insert(id);
         self.places.resize(self.index.slot_count() as usize, Place::default());
@@ -133,5 +101,23 @@ impl Directory {
         }
         let checksum = |place: Option<Place>| place.map_or(0, |place| owner_checksum(id, place.owner()));
         self.checksum = self.checksum.wrapping_sub(checksum(old)).wrapping_add(checksum(place));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_placement::LoadReport;
+
+    use super::*;
+
+    #[test]
+    fn a_new_vertex_joins_its_neighbour_only_while_that_worker_has_room() {
+        let mut directory = Directory::new(&Epoch::on_machines(0..2), 0);
+        let report =
+            |load| WorkerReport { standing: LoadReport { load, ..LoadReport::default() }, ..WorkerReport::default() };
+        directory.allot_vacancies(&[report(120), report(80)]);
+        assert_eq!(directory.find_or_place(9, Some(Place::new(1, true))).owner(), 0, "nobody joins a hub");
+        let owners = [1, 2, 3, 1].map(|id| directory.find_or_place(id, Some(Place::new(1, false))).owner());
+        assert_eq!(owners, [1, 1, 0, 1]);
     }
 }

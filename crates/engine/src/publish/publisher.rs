@@ -1,0 +1,187 @@
+//! Making a superstep's results readable: an owner sends them to their homes, and a home makes a table of them.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::Slot;
+use tidewater_model::Rank;
+use tidewater_programs::Schema;
+
+use super::{Layout, Published, ResultVersions, Summary, Table};
+use crate::EpochError;
+use crate::compute::Publication;
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::shard::Shard;
+
+/// One worker's side of publishing. Results are sent, then staged at their homes, then completed everywhere.
+///
+/// ```
+/// use std::sync::Arc;
+///
+/// use tidewater_engine::publish::{Publisher, ResultVersions};
+/// use tidewater_engine::shard::Shard;
+/// use tidewater_engine::{Settings, Stamp, Summary, peers};
+/// use tidewater_model::Change;
+///
+/// // With no programs, a vertex's only result is its owner.
+/// let is_held = peers::in_memory(3, Settings::default(), async |mut peers| {
+///     let mut shard = Shard::empty(&peers);
+///     shard.apply_changes(&mut peers, [Change::Flag(7)]).await?;
+///
+///     let versions = Arc::new(ResultVersions::default());
+///     let mut publisher = Publisher::new(&peers, Vec::new(), &versions);
+///     let inbox = peers.exchange(publisher.send(&shard, &[], Vec::new())).await?;
+///     let summary = Summary { stamp: Stamp { superstep: 1, cutoff: 1, vertices: 1 }, ..Summary::default() };
+///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
+///     publisher.complete(&mut peers, staged).await?;
+///     Ok(versions.after(0).await.get(7).is_some())
+/// })?;
+/// assert_eq!(is_held.iter().filter(|&&is_held| is_held).count(), 2, "at its home, and at that home's backup");
+/// # Ok::<(), tidewater_engine::EpochError>(())
+/// ```
+pub struct Publisher {
+    rank: Rank,
+    /// By home, where the second copy of its results goes.
+    backups: Vec<Option<Rank>>,
+    /// The results whose home or backup this worker is. Readers get copies.
+    table: Table,
+    versions: Arc<ResultVersions>,
+    completed: Option<Arc<Published>>,
+    /// A copy that readers have finished with. Bringing it up to date costs less than a new one.
+    recycled: Option<Table>,
+}
+
+/// How many results the homes and their backups hold.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Rows(u64);
+
+impl Aggregate for Rows {
+    const TAG: [u8; 4] = *b"rows";
+}
+
+impl Publisher {
+    /// Publishes the results of programs with these schemas into `versions`, where readers find them.
+    pub fn new(peers: &Peers, schemas: Vec<Schema>, versions: &Arc<ResultVersions>) -> Self {
+        let layout = Arc::new(Layout { epoch: Arc::clone(peers.epoch()), schemas });
+        Self {
+            rank: peers.rank(),
+            backups: peers.epoch().backups(),
+            table: Table::new(&layout, peers.rank()),
+            versions: Arc::clone(versions),
+            completed: None,
+            recycled: None,
+        }
+    }
+
+    /// Starts a whole new table, for a full run. Readers keep the old one until that is complete.
+    pub fn clear(&mut self) {
+        self.table = Table::new(&Arc::clone(self.table.layout()), self.rank);
+    }
+
+    /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
+    /// that have migrated here since the last superstep. The shard's changes must not have been committed yet.
+    pub fn send(&self, shard: &Shard, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
+        let mut outbox = Outbox::of(Channel::Owners, self.ownership_changes(shard, arrived).with_copies(&self.backups));
+        let ranking_home = self.table.layout().epoch.ranking_home();
+        for (Publication { rows, ranks }, number) in results.into_iter().zip(0..) {
+            let mut ranking = SendBuffers::default();
+            ranks.iter().for_each(|change| ranking.write(ranking_home, change));
+            outbox.post(Channel::Rows(number), rows.with_copies(&self.backups));
+            outbox.post(Channel::Ranks(number), ranking.with_copies(&self.backups));
+        }
+        outbox
+    }
+
+    /// Takes in what every worker sent, and sets a copy of the table aside. No reader sees it yet.
+    pub fn stage(&mut self, summary: &Arc<Summary>, inbox: &Inbox) -> Result<Arc<Published>, EpochError> {
+        self.table.absorb(inbox, summary.stamp)?;
+        let mut table = self.recycled.take().unwrap_or_else(|| self.table.clone());
+        table.catch_up(&self.table);
+        let staged = Arc::new(Published { summary: Arc::clone(summary), table });
+        self.versions.stage(Arc::clone(&staged));
+        Ok(staged)
+    }
+
+    /// Waits until every worker has staged its results, checks that they cover the vertices and nothing else, and
+    /// shows them to readers. The leader calls this only once the control log has the superstep's declaration.
+    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
+        let mut barrier = Outbox::default();
+        barrier.add(Rows(self.table.index().used_count() as u64));
+        let Rows(rows) = peers.exchange(barrier).await?.sum();
+        if rows != staged.summary.stamp.vertices * peers.size().min(2) as u64 {
+            return Err(EpochError::Inconsistent("the results do not cover the vertices"));
+        }
+        self.versions.complete(staged.proof());
+
+        self.recycled = self.completed.replace(staged).and_then(Arc::into_inner).map(|superseded| superseded.table);
+        // At once, so that an idle worker does not hold on to the superseded pages.
+        self.recycled.iter_mut().for_each(|table| table.catch_up(&self.table));
+        Ok(())
+    }
+
+    /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
+    fn ownership_changes(&self, shard: &Shard, arrived: &[Slot]) -> SendBuffers {
+        let (partition, homes) = (shard.partition(), self.table.layout().epoch.homes());
+        let (changes, mut buffers) = (partition.changes(), SendBuffers::default());
+        let gained = changes.created.as_slice().iter().chain(arrived).filter(|&&slot| partition.exists(slot));
+        let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
+        for &slot in gained.chain(vanished) {
+            let id = partition.id(slot);
+            buffers.write(homes.of(id), &(id, partition.exists(slot)));
+        }
+        buffers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::Change;
+
+    use super::*;
+    use crate::peers::in_memory;
+    use crate::{Settings, Stamp};
+
+    /// Applies a change, and stages a superstep that claims to have so many vertices.
+    async fn stage(
+        (peers, shard, publisher): (&mut Peers, &mut Shard, &mut Publisher),
+        change: Change,
+        stamp: Stamp,
+    ) -> Result<Arc<Published>, EpochError> {
+        shard.apply_changes(peers, [change]).await?;
+        let inbox = peers.exchange(publisher.send(shard, &[], Vec::new())).await?;
+        shard.commit();
+        publisher.stage(&Arc::new(Summary { stamp, ..Summary::default() }), &inbox)
+    }
+
+    #[test]
+    fn readers_see_a_superstep_only_once_it_is_complete_and_their_copy_never_changes() {
+        let outcome = in_memory(2, Settings::default(), async |mut peers| {
+            let versions = Arc::default();
+            let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
+            let mut seen = Vec::new();
+            for (superstep, change, vertices) in [(1, Change::Flag(7), 1), (2, Change::Unflag(7), 0)] {
+                let stamp = Stamp { superstep, cutoff: superstep, vertices };
+                let staged = stage((&mut peers, &mut shard, &mut publisher), change, stamp).await?;
+                assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
+                publisher.complete(&mut peers, staged).await?;
+                seen.push(versions.after(superstep - 1).await);
+            }
+            Ok(seen.iter().map(|published| published.get(7).is_some()).collect::<Vec<_>>())
+        });
+        assert_eq!(outcome.unwrap(), [[true, false]; 2]);
+    }
+
+    #[test]
+    fn results_that_miss_a_vertex_are_never_shown() {
+        let cutoffs = in_memory(2, Settings::default(), async |mut peers| {
+            let versions = Arc::default();
+            let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
+            let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2 };
+            let staged = stage((&mut peers, &mut shard, &mut publisher), Change::Flag(7), stamp).await?;
+            assert!(publisher.complete(&mut peers, staged).await.is_err());
+            Ok(versions.cutoff())
+        });
+        assert_eq!(cutoffs.unwrap(), [None; 2]);
+    }
+}

@@ -1,0 +1,301 @@
+//! One worker's share of the graph, and everything that changes it: updates, migrations and compaction.
+
+mod compaction;
+mod directory;
+mod invariants;
+mod updates;
+
+use std::ops::Range;
+
+use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Slot, VertexRef};
+use tidewater_model::{Change, Time, Window};
+use tidewater_placement::{LoadReport, Signal};
+
+pub use self::compaction::CompactionVotes;
+use self::compaction::Compactor;
+use self::directory::Directory;
+pub use self::invariants::Checksums;
+use crate::leader::{AdmittedChunk, address};
+use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::{EpochError, WorkerReport};
+
+/// So many vertices have about a batch of neighbours.
+const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
+
+/// The vertices that a worker owns, and the directory of those whose home it is.
+///
+/// ```
+/// use tidewater_engine::peers::{self, Outbox};
+/// use tidewater_engine::shard::{Checksums, Shard};
+/// use tidewater_engine::Settings;
+/// use tidewater_model::{Change, Edge};
+///
+/// // Each of three workers submits one edge of a triangle.
+/// let owned = peers::in_memory(3, Settings::default(), async |mut peers| {
+///     let (mut shard, src) = (Shard::empty(&peers), peers.rank() as u64);
+///     let edge = Edge { src, dst: (src + 1) % 3, weight: 1, time: 0 };
+///     shard.apply_changes(&mut peers, [Change::Insert(edge)]).await?;
+///     shard.commit();
+///
+///     let mut outbox = Outbox::default();
+///     shard.report(false, &mut outbox);
+///     peers.exchange(outbox).await?.sum::<Checksums>().verify()?;
+///     Ok(shard.partition().counts().vertices)
+/// })?;
+/// assert_eq!(owned.iter().sum::<u64>(), 3);
+/// # Ok::<(), tidewater_engine::EpochError>(())
+/// ```
+pub struct Shard {
+    partition: Partition,
+    directory: Directory,
+    compactor: Compactor,
+}
+
+impl Shard {
+    /// A share of the empty graph.
+    pub fn empty(peers: &Peers) -> Self {
+        Self::new(peers, Graph::new(peers.rank()))
+    }
+
+    /// Indexes a graph that has been loaded. No home knows of its vertices until [`Shard::build_directory`].
+    pub fn new(peers: &Peers, graph: Graph) -> Self {
+        Self {
+            partition: Partition::new(graph, peers.epoch().settings.window.map(Window::new)),
+            directory: Directory::new(peers.epoch(), peers.rank()),
+            compactor: Compactor::new(&peers.host().runtime),
+        }
+    }
+
+    /// Tells every vertex's home where it is.
+    pub async fn build_directory(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
+        let (partition, homes, mut buffers) = (&self.partition, peers.homes(), SendBuffers::default());
+        partition.owned().for_each(|slot| buffers.write(homes.of(partition.id(slot)), &partition.vertex_ref(slot)));
+        self.directory.absorb(Channel::Places, &peers.exchange(Outbox::of(Channel::Places, buffers)).await?)
+    }
+
+    /// The vertices, their mirrors, and what has changed since the last [`Shard::commit`].
+    #[inline]
+    pub fn partition(&self) -> &Partition {
+        &self.partition
+    }
+
+    /// What has changed since the last checkpoint barrier.
+    pub fn journal(&mut self) -> &mut Journal {
+        self.partition.journal()
+    }
+
+    /// Applies every worker's `changes`, without a log or a leader, and with stream time standing at zero.
+    pub async fn apply_changes(
+        &mut self,
+        peers: &mut Peers,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> Result<(), EpochError> {
+        let mut buffers = SendBuffers::default();
+        changes.into_iter().for_each(|change| address(change, &mut buffers, peers.homes()));
+        let inbox = peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
+        self.apply(peers, inbox, &[], 0..0).await
+    }
+
+    /// Applies one wave: the updates in `inbox`, which have reached their callees' homes, and the imported `chunks`, of
+    /// which each worker reads one.
+    ///
+    /// Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
+    /// there first, and the wave's updates are applied afterwards.
+    pub(crate) async fn apply(
+        &mut self,
+        peers: &mut Peers,
+        inbox: Inbox,
+        chunks: &[AdmittedChunk],
+        times: Range<Time>,
+    ) -> Result<(), EpochError> {
+        let Self { partition, directory, .. } = self;
+        let mut to_callers = SendBuffers::default();
+        updates::place_callees(directory, inbox, &mut to_callers)?;
+        if !chunks.is_empty() {
+            let imported = updates::read_chunk(peers.host(), chunks.get(peers.rank()), peers.homes()).await?;
+            let inbox = peers.exchange(Outbox::of(Channel::Updates, imported)).await?;
+            updates::place_callees(directory, inbox, &mut to_callers)?;
+        }
+        let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
+
+        let mut outbox = Outbox::of(Channel::Updates, updates::place_callers(directory, inbox)?);
+        let mut expiries = SendBuffers::default();
+        partition.advance(times, |owner, expiry| expiries.write(owner, &expiry));
+        outbox.post(Channel::Expiries, expiries);
+        let inbox = peers.exchange(outbox).await?;
+
+        updates::apply_expiries(partition, &inbox)?;
+        Ok(updates::apply_changes(partition, inbox)?)
+    }
+
+    /// Has every vertex count as new in this superstep, for a full run.
+    pub fn regard_all_as_created(&mut self) {
+        self.partition.regard_all_as_created();
+    }
+
+    /// Forgets the superstep's changes, and frees what they left unused. Returns the owned vertices that changed.
+    pub fn commit(&mut self) -> Vec<Slot> {
+        self.partition.commit()
+    }
+
+    /// Notes vertices' new places, as a home and as a holder of the vertex or its mirror. Returns their slots here.
+    pub fn absorb_places(&mut self, channel: Channel, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
+        self.directory.absorb(channel, inbox)?;
+        let (partition, mut slots) = (&mut self.partition, Vec::new());
+        for batch in inbox.batches::<VertexRef>(channel) {
+            let (from, batch) = batch?;
+            partition.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| partition.prefetch_place(slot));
+            for VertexRef { id, place } in batch {
+                let Some(slot) = partition.index().slot(id) else { continue };
+                if partition.owns(slot) && from != partition.rank() {
+                    return Err(EpochError::Inconsistent("a vertex was moved by a worker that does not own it"));
+                }
+                partition.set_place(slot, place);
+                slots.push(slot);
+            }
+        }
+        self.check_owners().map(|()| slots)
+    }
+
+    /// Programs and policies keep tables by rank, so a place that a peer made up must not reach them.
+    pub fn check_owners(&self) -> Result<(), EpochError> {
+        let is_known = self.partition.highest_owner() < self.directory.homes().count();
+        is_known.then_some(()).ok_or(EpochError::Inconsistent("a vertex is placed on no worker"))
+    }
+
+    /// Removes vertices whose places are now on other workers, and addresses them to those.
+    pub fn send_vertices(&mut self, departing: &[Slot], outbox: &mut Outbox) {
+        let (partition, mut buffers) = (&mut self.partition, SendBuffers::default());
+        for batch in departing.chunks(PREFETCH_VERTICES) {
+            partition.prefetch_for_departure(batch);
+            for &slot in batch {
+                buffers.write(partition.place(slot).owner(), &partition.pack_vertex(slot));
+                partition.depart(slot);
+            }
+        }
+        outbox.post(Channel::MigratedEdges, buffers);
+    }
+
+    /// Takes in the vertices that have been sent here, and returns their slots.
+    pub fn receive_vertices(&mut self, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
+        let (partition, mut slots) = (&mut self.partition, Vec::new());
+        for vertices in inbox.batches::<MigratedVertex>(Channel::MigratedEdges) {
+            for batch in vertices?.1.chunks(PREFETCH_VERTICES) {
+                partition.prefetch_for_arrival(batch);
+                for vertex in batch {
+                    slots.push(partition.arrive(vertex).ok_or(EpochError::Inconsistent("a vertex was sent twice"))?);
+                }
+            }
+        }
+        Ok(slots)
+    }
+
+    /// This shard's size and cut, with what the placement policy has to add.
+    pub fn load(&self, signal: Signal) -> LoadReport {
+        let counts = self.partition.counts();
+        LoadReport {
+            vertices: counts.vertices,
+            load: counts.load(),
+            edges: counts.edges_out,
+            cut_edges: counts.edges_cut,
+            mirrors: self.partition.index().used_count() as u64 - counts.vertices,
+            signal,
+        }
+    }
+
+    /// Adds this shard's share of the [`Checksums`] and the [`CompactionVotes`].
+    pub fn report(&mut self, is_migrating: bool, outbox: &mut Outbox) {
+        outbox.add(Checksums::of(&self.partition, &self.directory));
+        outbox.add(self.compactor.vote(&mut self.partition, is_migrating));
+    }
+
+    /// Takes in every worker's load, which decides where the next superstep's new vertices may go.
+    pub fn note_loads(&mut self, workers: &[WorkerReport]) {
+        self.directory.allot_vacancies(workers);
+    }
+
+    /// Whether a compacted copy is being made, during which no vertex may migrate.
+    pub fn is_compacting(&self) -> bool {
+        self.compactor.is_under_way()
+    }
+
+    /// Begins or finishes a compaction, as the votes say. If the slots have changed, returns the old slot for each new
+    /// one. With `may_stall`, a compaction that begins is finished on the spot.
+    pub async fn compact(&mut self, votes: CompactionVotes, may_stall: bool) -> Result<Option<Vec<Slot>>, EpochError> {
+        self.compactor.step(&mut self.partition, votes, may_stall).await
+    }
+
+    /// Finishes a compaction that is under way, without a vote. Returns the same as [`Shard::compact`].
+    pub async fn finish_compaction(&mut self) -> Result<Option<Vec<Slot>>, EpochError> {
+        self.compactor.finish(&mut self.partition).await
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tidewater_model::{Edge, VertexId};
+
+    use super::*;
+    use crate::Settings;
+    use crate::peers::in_memory;
+
+    pub(crate) fn insert(src: VertexId, dst: VertexId) -> Change {
+        Change::Insert(Edge { src, dst, weight: 1, time: 0 })
+    }
+
+    /// A share of a cycle through so many vertices, not yet committed.
+    pub(crate) async fn cycle(peers: &mut Peers, vertices: u64) -> Result<Shard, EpochError> {
+        let (mut shard, submitted) = (Shard::empty(peers), if peers.is_leader() { vertices } else { 0 });
+        shard.apply_changes(peers, (0..submitted).map(|id| insert(id, (id + 1) % vertices))).await?;
+        Ok(shard)
+    }
+
+    pub(crate) async fn reports(peers: &mut Peers, shard: &mut Shard) -> Result<Inbox, EpochError> {
+        let mut outbox = Outbox::default();
+        shard.report(false, &mut outbox);
+        peers.exchange(outbox).await
+    }
+
+    #[test]
+    fn the_changes_to_one_edge_are_applied_in_order() {
+        let edges = in_memory(3, Settings::default(), async |mut peers| {
+            let (mut shard, id) = (Shard::empty(&peers), 10 * peers.rank() as u64);
+            let [kept, removed] = [1, 2].map(|step| Change::Expire { src: id, dst: id + step });
+            shard.apply_changes(&mut peers, [kept, insert(id, id + 1), insert(id, id + 2), removed]).await?;
+            Ok(shard.partition().counts().edges_out)
+        });
+        assert_eq!(edges.unwrap().iter().sum::<u64>(), 3);
+    }
+
+    #[test]
+    fn a_loaded_graph_fails_its_checksums_until_the_homes_know_of_it() {
+        let outcome = in_memory(3, Settings::default(), async |mut peers| {
+            let mut saved = cycle(&mut peers, 30).await?;
+            saved.commit();
+            let mut shard = Shard::new(&peers, Graph::clone(saved.partition()));
+            assert!(reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify().is_err());
+            shard.build_directory(&mut peers).await?;
+            reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()
+        });
+        outcome.unwrap();
+    }
+
+    #[test]
+    fn every_worker_compacts_when_one_needs_to_and_all_finish_together() {
+        let supersteps = in_memory(2, Settings::default(), async |mut peers| {
+            let count = if peers.is_leader() { 1_000 } else { 0 };
+            let homed = (0..).filter(|&id| peers.homes().of(id) == 0).take(count).collect::<Vec<_>>();
+            let mut shard = Shard::empty(&peers);
+            shard.apply_changes(&mut peers, homed.array_windows().map(|&[src, dst]| insert(src, dst))).await?;
+            shard.commit();
+            let mut history = Vec::new();
+            for _ in 0..3 {
+                let votes = reports(&mut peers, &mut shard).await?.sum();
+                history.push((shard.compact(votes, false).await?.is_some(), shard.is_compacting()));
+                peers.host().runtime.sleep(std::time::Duration::from_secs(1)).await;
+            }
+            Ok(history)
+        });
+        assert_eq!(supersteps.unwrap(), [[(false, true), (true, false), (false, false)]; 2]);
+    }
+}

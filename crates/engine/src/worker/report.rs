@@ -1,0 +1,86 @@
+//! What a worker says about itself in each superstep, and the summary that all the reports make.
+
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_placement::LoadReport;
+
+use crate::checkpoint::SaveProgress;
+use crate::leader::SuperstepPlan;
+use crate::migrate::Moves;
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers};
+use crate::shard::{Checksums, CompactionVotes};
+use crate::{EpochError, Stamp, Summary, Traffic, WorkerReport};
+
+/// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
+/// for a recovery.
+pub(crate) const MEMORY_FULL_PERCENT: u64 = 80;
+
+/// The network and memory that the workers use.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Usage {
+    bytes_sent: [u64; Traffic::ALL.len()],
+    full_workers: u64,
+}
+
+impl Aggregate for Usage {
+    const TAG: [u8; 4] = *b"used";
+}
+
+pub(super) struct Reporter {
+    epoch_began: Duration,
+    memory_limit: Option<u64>,
+}
+
+impl Reporter {
+    pub(super) fn start(peers: &Peers, memory_limit: Option<u64>) -> Self {
+        Self { epoch_began: peers.host().runtime.now(), memory_limit }
+    }
+
+    /// The report goes to every worker, since placement needs each one's load. The rest is only summed.
+    pub(super) fn report(&self, peers: &Peers, load: LoadReport, waited_as_leader: Duration, outbox: &mut Outbox) {
+        let runtime = &peers.host().runtime;
+        let resident_bytes = runtime.resident_bytes();
+        let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
+        let report = WorkerReport {
+            standing: load,
+            resident_mebibytes: resident_bytes >> 20,
+            room_mebibytes: self.memory_limit.map(|limit| limit.saturating_sub(resident_bytes) >> 20),
+            busy_milliseconds: busy.as_millis() as u64,
+        };
+        outbox.broadcast(Channel::Reports, &report);
+        let is_full = self.memory_limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT);
+        outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
+    }
+}
+
+/// The superstep in figures, from the inbox with every part's reports.
+pub(super) fn summarise(
+    peers: &Peers,
+    plan: &SuperstepPlan,
+    inbox: &Inbox,
+    is_placement_settled: bool,
+    duration: Duration,
+) -> Result<Summary, EpochError> {
+    let reports = inbox.items(Channel::Reports).map(|item| item.map(|(_, report)| report));
+    let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
+    if workers.len() != peers.size() {
+        return Err(EpochError::Inconsistent("there is not one report from each worker"));
+    }
+    let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.standing.vertices).sum());
+    Ok(Summary {
+        stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices },
+        sources: plan.sources.clone(),
+        stream_time: plan.stream_time,
+        edge_checksum: inbox.sum::<Checksums>().edges(),
+        moves: inbox.sum::<Moves>().into(),
+        bytes_sent: usage.bytes_sent,
+        is_memory_full: usage.full_workers > 0,
+        are_checkpoints_failing: inbox.sum::<SaveProgress>().failing > 0,
+        // Readers are told that placement is at work until the stall of adopting a compacted copy is over.
+        is_placing: !is_placement_settled || inbox.sum::<CompactionVotes>().is_pending(),
+        duration,
+        workers,
+    })
+}
