@@ -45,3 +45,9 @@ The first version refused every bulk chunk while the workers were frozen or lost
 pressure found that. A gateway that hears none of them for a second now takes the coordinator's word, if that one's store has the newest checkpoint.
 To be misled, the gateway and the coordinator must share a copy that is as new as the last checkpoint, while every witness is down. The chunk is
 then in that copy, and the cluster halts and names it.
+
+## A lone worker that could not come back
+
+Storm 885 stopped for good. The only worker had the wrong store, fell silent, and restarted at another address. Once its store was mended it needed
+a majority of the old epoch's voters to say so, and one of the two was its own former self. No new epoch could replace that voter while it stayed
+silent. A node may now come back when everyone who answers agrees with it, which is safe because each object that it saves is still put to a full vote.

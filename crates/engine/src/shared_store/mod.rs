@@ -115,7 +115,9 @@ impl SharedStore {
     pub(crate) async fn check(&self) -> Result<(), StoreError> {
         let voters = self.voters().await;
         let mismatch = self.mismatch.lock().clone();
-        if let Some(key) = &mismatch {
+        if let Some(key) = &mismatch
+            && !self.agrees_with_all_who_answer(key, &voters).await
+        {
             self.compare(key, self.host.store.contains(key).await?, &voters).await?;
         }
         if let Some(newest) = voters.checkpoint_keys.first()
@@ -128,6 +130,14 @@ impl SharedStore {
             *self.mismatch.lock() = None;
         }
         Ok(())
+    }
+
+    /// The voters may be those of a dead epoch, which cannot be replaced while this node stays away. Fewer than a
+    /// majority are enough to let it back, since whatever it then saves is still put to a full vote.
+    async fn agrees_with_all_who_answer(&self, key: &str, voters: &Voters) -> bool {
+        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let (own, findings) = (search.run(&*self.host.store).await, self.vote(&search, voters).await);
+        own.is_some() && findings.contains(&own) && findings.iter().all(|found| found.is_none() || *found == own)
     }
 
     /// Succeeds if the cluster's store, like this one a moment ago, holds the object or does not.
