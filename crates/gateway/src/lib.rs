@@ -3,27 +3,23 @@
 //! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by
 //! workers, so any number of gateways can serve one cluster and any of them can die.
 
-mod admission;
 mod background;
 mod budget;
+mod cluster;
 mod entries;
 mod exported_log;
 mod health;
 mod http;
-mod imports;
-mod inquiry;
 mod limits;
 mod metrics;
 mod parameters;
 mod parse;
-mod permits;
 mod pins;
 mod refusal;
 mod routes;
 mod seats;
 mod security;
 mod server;
-mod shared_pins;
 mod stamps;
 mod state;
 mod streaming;
@@ -31,10 +27,10 @@ mod table;
 mod timeline;
 mod view;
 mod watch;
+mod writes;
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_engine::ControlError;
@@ -44,13 +40,11 @@ use tidewater_model::Time;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
-use crate::budget::Budgets;
-use crate::security::audit::Audit;
+use crate::security::Security;
 use crate::security::browsers::Hosts;
 pub use crate::security::tls::TlsFiles;
-use crate::security::tokens::TokenFile;
 pub use crate::security::tokens::{Role, UnknownRole, issue_token};
-use crate::state::Shared;
+use crate::state::GatewayState;
 
 /// How a gateway protects the data behind it.
 #[derive(Clone, Debug)]
@@ -83,7 +77,7 @@ impl FileError {
 
 /// One way into a cluster.
 pub struct Gateway {
-    shared: Arc<Shared>,
+    state: GatewayState,
     tls: Option<TlsAcceptor>,
     insecure: bool,
 }
@@ -91,13 +85,8 @@ pub struct Gateway {
 impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
     pub fn new(host: Host, config: &GatewayConfig, scorers: Scorers) -> Result<Self, FileError> {
-        let tokens = config.tokens_file.as_deref().map(TokenFile::open).transpose()?;
-        let budgets = Budgets::new(config.token_request_rate.unwrap_or(limits::TOKEN_REQUEST_RATE));
-        Ok(Self {
-            tls: config.tls.as_ref().map(TlsFiles::acceptor).transpose()?,
-            insecure: config.insecure,
-            shared: Arc::new(Shared::new(host, tokens, Audit::open(&config.audit_file)?, budgets, scorers)),
-        })
+        let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+        Ok(Self { state: GatewayState::new(host, Security::open(config)?, scorers), tls, insecure: config.insecure })
     }
 
     /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up.
@@ -106,11 +95,10 @@ impl Gateway {
     pub async fn serve(self, listener: TcpListener) -> ControlError {
         let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
-        let router = routes::router(&self.shared, hosts, is_local || self.insecure);
+        let router = routes::router(&self.state, hosts, is_local || self.insecure);
         tokio::select! {
-            failure = self.shared.follow_cluster() => failure,
-            never = self.shared.follow_tokens() => match never {},
-            never = self.shared.audit.keep_writing_counts() => match never {},
+            failure = self.state.follow_cluster() => failure,
+            never = self.state.security().run() => match never {},
             never = server::serve(listener, self.tls.clone(), router) => match never {},
         }
     }
@@ -118,7 +106,7 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.shared.audit.write_last_counts();
+        self.state.security().audit().write_last_counts();
     }
 }
 

@@ -18,8 +18,8 @@ use tidewater_model::Position;
 pub struct Metrics {
     registry: Registry,
     requests: Family<Outcome, Histogram>,
-    pub updates: Counter,
-    pub freshness: Histogram,
+    updates: Counter,
+    freshness: Histogram,
     /// The newest checkpoint's cutoff, and when it was last seen to advance or to lack nothing.
     checkpoint: Mutex<(Position, Instant)>,
 }
@@ -56,6 +56,15 @@ impl Metrics {
     pub fn checkpoint(&self) -> (Position, Duration) {
         let (cutoff, noted_at) = *self.checkpoint.lock();
         (cutoff, noted_at.elapsed())
+    }
+
+    /// Where the time from a write until a superstep shows it is recorded.
+    pub fn freshness(&self) -> Histogram {
+        self.freshness.clone()
+    }
+
+    pub fn note_updates(&self, updates: u64) {
+        self.updates.inc_by(updates);
     }
 
     pub fn note_request(&self, route: String, status: u16, took: Duration) {

@@ -13,34 +13,32 @@ use bytes::Bytes;
 use tidewater_api::Wanted;
 use tokio::task::JoinSet;
 
-use super::{Account, Holder, Lease};
+use super::{Account, Lease};
+use crate::cluster::Cluster;
 use crate::limits::{ANSWER_BYTES_PER_REQUEST, ANSWER_LIMIT, REQUESTS_PER_REFUSAL, Resource, SMALL_ANSWER_BYTES_MAX};
 use crate::refusal::Refusal;
 use crate::seats::Seat;
-use crate::security;
+use crate::security::Security;
 use crate::server::Peer;
-use crate::state::Shared;
 
 /// Runs a request on its caller's [`Account`], which handlers find among its extensions. This comes before any check of
 /// the caller's rights, since being refused costs something too.
 pub async fn meter(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(Peer(address)): Extension<Peer>,
     Extension(seat): Extension<Arc<Seat>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let account = shared.budgets.account(match &shared.tokens {
-        Some(tokens) => security::find(tokens, header).map_or(Holder::Stranger(address), |it| Holder::Token(it.name)),
-        None => Holder::Everyone,
-    });
+    let account = security.account(header, address);
     if let Err(refusal) = seat.assign(&account) {
         return ([(CONNECTION, "close")], refusal).into_response();
     }
     account.requests.admit(account.request_cost).await;
     request.extensions_mut().insert(account.clone());
-    let waiting = will_wait(&shared, &request).then(|| account.take(Resource::Waits, 1)).transpose();
+    let waiting = will_wait(&cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
         Ok(_lease) => hold_until_read(next.run(request).await, &account, seat).await.into_response(),
         Err(refusal) => refusal.into_response(),
@@ -52,9 +50,9 @@ pub async fn meter(
 }
 
 /// Whether it asks for a superstep that is still to come. Every superstep wakes all such requests.
-fn will_wait(shared: &Shared, request: &Request) -> bool {
+fn will_wait(cluster: &Cluster, request: &Request) -> bool {
     let Ok(Query(wanted)) = Query::<Wanted>::try_from_uri(request.uri()) else { return false };
-    let latest = shared.latest().map(|latest| latest.stamp).unwrap_or_default();
+    let latest = cluster.latest().map(|latest| latest.stamp).unwrap_or_default();
     wanted.min_superstep > latest.superstep || wanted.min_cutoff > latest.cutoff
 }
 

@@ -10,11 +10,11 @@ use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement, Skip, Skipp
 use tidewater_engine::{self as engine, ControlError, ControlState, Pin, Wanted};
 use tidewater_model::Omission;
 
+use crate::cluster::Cluster;
 use crate::http::Upload;
 use crate::refusal::Refusal;
-use crate::security::Caller;
 use crate::security::audit::Deed;
-use crate::state::Shared;
+use crate::security::{Caller, Security};
 
 const ORDER_LIMIT: Duration = Duration::from_secs(8);
 
@@ -31,17 +31,18 @@ pub fn describe(orders: &engine::Orders) -> Orders {
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]
 pub async fn retire(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let Retirement { worker, retired } = body.json(&headers).await?;
     if retired {
-        shared.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
+        cluster.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
     }
-    shared.audit.record(&caller, vec![Deed::Retire { worker: &worker, retired }]).await?;
-    change_orders(&shared, |orders| {
+    security.audit().record(&caller, vec![Deed::Retire { worker: &worker, retired }]).await?;
+    change_orders(&cluster, |orders| {
         if retired {
             orders.retired.insert(worker.clone());
         } else {
@@ -71,14 +72,15 @@ fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]
 pub async fn migration(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let MigrationCap { bytes_per_s } = body.json(&headers).await?;
-    shared.audit.record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
-    change_orders(&shared, |orders| orders.migration_bytes_per_s = bytes_per_s).await
+    security.audit().record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
+    change_orders(&cluster, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
 /// Skip the record on which the cluster has halted
@@ -88,14 +90,15 @@ pub async fn migration(
     responses((status = OK, description = "All that has been skipped", body = Vec<Skipped>)),
 )]
 pub async fn skip(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Vec<Skipped>>, Refusal> {
     let Skip { position, accept_loss } = body.json(&headers).await?;
-    let control = shared.reader(ORDER_LIMIT).await?.control();
-    shared.audit.record(&caller, vec![Deed::Skip { position, accept_loss }]).await?;
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    security.audit().record(&caller, vec![Deed::Skip { position, accept_loss }]).await?;
     let outcome = in_time(control.skip(position, accept_loss)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(control.read(skipped)))
@@ -113,8 +116,8 @@ pub fn skipped(state: &ControlState) -> Vec<Skipped> {
 #[utoipa::path(post, path = "/v1/admin/recompute", tag = "Administration",
     responses((status = OK, description = "The digests before and after", body = Recomputation)),
 )]
-pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recomputation>, Refusal> {
-    let (reader, wanted) = (shared.reader(ORDER_LIMIT).await?, Wanted { wait: ORDER_LIMIT, ..Wanted::default() });
+pub async fn recompute(State(cluster): State<Arc<Cluster>>) -> Result<Json<Recomputation>, Refusal> {
+    let (reader, wanted) = (cluster.reader(ORDER_LIMIT).await?, Wanted { wait: ORDER_LIMIT, ..Wanted::default() });
     // Each pin is let go before the next, so that workers never hold two whole tables for it.
     let digest = async |pin: Pin| pin.digest().await.map(|digest| (pin.stamp().cutoff, format!("{digest:016x}")));
     let (cutoff, incremental_digest) = digest(reader.pin(wanted).await?).await?;
@@ -125,8 +128,8 @@ pub async fn recompute(State(shared): State<Arc<Shared>>) -> Result<Json<Recompu
     Ok(Json(Recomputation { cutoff, incremental_digest, full_run_digest }))
 }
 
-async fn change_orders(shared: &Shared, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
-    Ok(Json(describe(&in_time(shared.reader(ORDER_LIMIT).await?.control().change_orders(change)).await?)))
+async fn change_orders(cluster: &Cluster, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
+    Ok(Json(describe(&in_time(cluster.reader(ORDER_LIMIT).await?.control().change_orders(change)).await?)))
 }
 
 /// The control log's clients wait through any outage, and a request should not.

@@ -15,16 +15,16 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{self as api, Subscription, Wanted};
 use tidewater_engine::{self as engine, Crossings, Health, ReadError, Reader};
-use tidewater_inquiry::Alert;
+use tidewater_inquiry::{Alert, Scorers};
 use tidewater_model::Superstep;
 use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
+use crate::cluster::Cluster;
 use crate::health::describe;
 use crate::http::Query;
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::refusal::Refusal;
-use crate::state::Shared;
 use crate::watch::Watch;
 
 type Event = api::AlertEvent<Alert>;
@@ -50,7 +50,8 @@ pub struct Resumption {
     responses((status = OK, description = "The events", content((api::AlertEvent = "text/event-stream")))),
 )]
 pub async fn alerts(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(subscription): Query<Subscription>,
     Query(Resumption { after }): Query<Resumption>,
@@ -59,9 +60,9 @@ pub async fn alerts(
 ) -> Result<Response, Refusal> {
     let after = last_event_id(&headers)?.or(after);
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
-    let newest = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let watch = Watch::new(&subscription, &newest.layout, &shared.scorers)?;
-    let health = shared.health();
+    let newest = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    let watch = Watch::new(&subscription, &newest.layout, &scorers)?;
+    let health = cluster.health();
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
     }
@@ -69,8 +70,8 @@ pub async fn alerts(
     account.scans.admit(FEED_COST).await;
     let feed = Feed {
         _lease: lease,
-        reader: shared.reader(wanted.wait()).await?.clone(),
-        shared: Arc::clone(&shared),
+        reader: cluster.reader(wanted.wait()).await?.clone(),
+        cluster: Arc::clone(&cluster),
         watch,
         told: after.unwrap_or(newest.stamp.superstep),
         opened: Instant::now(),
@@ -95,7 +96,7 @@ fn can_follow(health: &Health) -> bool {
 }
 
 struct Feed {
-    shared: Arc<Shared>,
+    cluster: Arc<Cluster>,
     reader: Reader,
     watch: Watch,
     /// The client has been told all that there is to tell up to here.
@@ -121,7 +122,7 @@ impl Feed {
                 return Some(events);
             }
             if began.elapsed() >= QUIET_LIMIT {
-                let health = Some(self.shared.health()).filter(can_follow)?;
+                let health = Some(self.cluster.health()).filter(can_follow)?;
                 // Homes that withhold their crossings are no sign of progress, whatever the probes have found so far.
                 let progress = || Event::Progress { superstep: self.told };
                 let is_heard = !matches!(outcome, Err(ReadError::Unavailable));

@@ -16,11 +16,11 @@ use tidewater_inquiry::Scorers;
 use crate::budget::Account;
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
+use crate::pins::Pins;
 use crate::refusal::Refusal;
-use crate::security::Caller;
 use crate::security::audit::Deed;
+use crate::security::{Caller, Security};
 use crate::stamps::{stamp_headers, stamped};
-use crate::state::Shared;
 use crate::streaming::{self, ensure_framed};
 use crate::table::{Column, Encoder};
 use crate::view::View;
@@ -33,7 +33,9 @@ use crate::view::View;
     responses((status = OK, description = "The table", content((String = "text/csv"), ("application/vnd.apache.parquet")))),
 )]
 pub async fn export(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(security): State<Arc<Security>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Extension(caller): Extension<Caller>,
     Segment(table): Segment,
@@ -44,13 +46,13 @@ pub async fn export(
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
-    let held = options.pin.as_deref().map(|name| held_pin(&shared, name, wanted)).transpose()?;
-    let (lease, _) = shared.turn_to_scan(&account, Resource::Exports, wanted).await?;
+    let held = options.pin.as_deref().map(|name| held_pin(&pins, name, wanted)).transpose()?;
+    let (lease, _) = pins.turn_to_scan(&account, Resource::Exports, wanted).await?;
     let pin = match held {
         Some(pin) => pin,
-        None => shared.new_pin(&account, wanted).await?,
+        None => pins.new_pin(&account, wanted).await?,
     };
-    let (columns, mut pages) = cells(&pin, &shared.scorers, table, &options)?;
+    let (columns, mut pages) = cells(&pin, &scorers, table, &options)?;
     let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
     // The first page is fetched while a failure can still be put in words.
     let timer = account.scans.timer();
@@ -59,7 +61,10 @@ pub async fn export(
         _ => error.into(),
     })?;
     drop(timer);
-    shared.audit.record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }]).await?;
+    security
+        .audit()
+        .record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }])
+        .await?;
 
     let body = streaming::stream(lease, async move |outlet| {
         while let Some(page) = next_page {
@@ -69,7 +74,7 @@ pub async fn export(
             drop(timer);
             outlet.send(bytes).await?;
             // A long export keeps its pin alive for the next one.
-            options.pin.as_deref().map(|name| shared.pins.renew(name));
+            options.pin.as_deref().map(|name| pins.named().renew(name));
             let _timer = account.scans.timer();
             next_page = pages.try_next().await?;
         }
@@ -82,8 +87,8 @@ pub async fn export(
     Ok((stamp_headers(pin.stamp().superstep, pin.stamp().cutoff), [(CONTENT_TYPE, media_type)], body).into_response())
 }
 
-fn held_pin(shared: &Shared, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
-    let pin = shared.pins.renew(name)?;
+fn held_pin(pins: &Pins, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
+    let pin = pins.named().renew(name)?;
     let is_recent = pin.stamp().superstep >= wanted.min_superstep && pin.stamp().cutoff >= wanted.min_cutoff;
     if is_recent {
         Ok(pin)
@@ -147,21 +152,21 @@ fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send 
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
 )]
 pub async fn pin(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
     Extension(caller): Extension<Caller>,
     Extension(account): Extension<Arc<Account>>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let (lease, _) = shared.turn_to_scan(&account, Resource::Pins, wanted).await?;
-    let pin = shared.new_pin(&account, wanted).await?;
-    Ok(stamped(pin.stamp(), Pinned { pin: shared.pins.hold(pin, caller, lease)? }))
+    let (lease, _) = pins.turn_to_scan(&account, Resource::Pins, wanted).await?;
+    let pin = pins.new_pin(&account, wanted).await?;
+    Ok(stamped(pin.stamp(), Pinned { pin: pins.named().hold(pin, caller, lease)? }))
 }
 
 /// Release a pin
 #[utoipa::path(delete, path = "/v1/pins/{pin}", tag = "Reads", params(("pin" = String, Path)),
     responses((status = NO_CONTENT, description = "It is gone")),
 )]
-pub async fn release(State(shared): State<Arc<Shared>>, Segment(name): Segment) -> StatusCode {
-    shared.pins.release(&name);
+pub async fn release(State(pins): State<Arc<Pins>>, Segment(name): Segment) -> StatusCode {
+    pins.named().release(&name);
     StatusCode::NO_CONTENT
 }

@@ -7,11 +7,12 @@ use serde::Deserialize;
 use tidewater_engine::Health;
 use utoipa::IntoParams;
 
+use crate::cluster::Cluster;
 use crate::health::describe;
 use crate::http::Query;
 use crate::refusal::Refusal;
+use crate::security::Security;
 use crate::security::tokens::TokenFault;
-use crate::state::Shared;
 
 /// Whether this process is alive
 #[utoipa::path(get, path = "/healthz", tag = "Operations", security(()),
@@ -38,13 +39,14 @@ pub struct Standard {
     responses((status = OK, description = "They should. The state, and why", body = String)),
 )]
 pub async fn ready(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Query(Standard { strict }): Query<Standard>,
 ) -> Result<String, Refusal> {
-    let health = shared.health();
+    let health = cluster.health();
     let is_well = if strict { health == Health::Running } else { health.is_ready() };
     let health = describe(&health);
-    match shared.token_fault() {
+    match security.token_fault() {
         _ if !is_well => Err(Refusal::unavailable(health)),
         None => Ok(format!("{health}\n")),
         // Every gateway has the same file, so one slip in it must not take them all out of service.

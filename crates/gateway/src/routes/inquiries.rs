@@ -11,16 +11,15 @@ use tidewater_api::{
     Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects,
     Wanted,
 };
-use tidewater_inquiry::{self as inquiry, Inquiry};
+use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::http::{Id, Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
+use crate::pins::{Lent, Pins};
 use crate::refusal::Refusal;
-use crate::shared_pins::Lent;
 use crate::stamps::stamped;
-use crate::state::Shared;
 
 /// Which score.
 #[derive(Deserialize, IntoParams)]
@@ -31,8 +30,8 @@ pub struct Score {
 }
 
 impl Score {
-    fn open(&self, shared: &Shared, lent: &Lent) -> Result<Inquiry, Refusal> {
-        Ok(Inquiry::new(lent.pin().clone(), &shared.scorers, self.program.as_deref())?)
+    fn open(&self, scorers: &Scorers, lent: &Lent) -> Result<Inquiry, Refusal> {
+        Ok(Inquiry::new(lent.pin().clone(), scorers, self.program.as_deref())?)
     }
 }
 
@@ -59,7 +58,8 @@ impl Length {
     responses((status = OK, description = "Their results", body = Stamped<Found>)),
 )]
 pub async fn lookup(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(score): Query<Score>,
     Query(wanted): Query<Wanted>,
@@ -69,8 +69,8 @@ pub async fn lookup(
     let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
     let answer =
-        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.lookup(&ids).await?));
-    shared.inquire(&account, wanted, answer).await
+        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.lookup(&ids).await?));
+    pins.inquire(&account, wanted, answer).await
 }
 
 /// How many contacts of each subscriber.
@@ -89,7 +89,7 @@ pub struct Breadth {
     responses((status = OK, description = "Their contacts", body = Stamped<Neighbourhoods>)),
 )]
 pub async fn neighbourhoods(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
     Extension(account): Extension<Arc<Account>>,
     Query(Breadth { limit }): Query<Breadth>,
     Query(wanted): Query<Wanted>,
@@ -101,7 +101,7 @@ pub async fn neighbourhoods(
     let answer = async |lent: Arc<Lent>| {
         Ok(stamped(lent.pin().stamp(), inquiry::neighbourhoods(lent.pin(), &ids, limit).await?))
     };
-    shared.inquire(&account, wanted, answer).await
+    pins.inquire(&account, wanted, answer).await
 }
 
 fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> {
@@ -117,7 +117,8 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
     responses((status = OK, description = "The suspects", body = Stamped<Suspects>)),
 )]
 pub async fn suspects(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
@@ -125,9 +126,9 @@ pub async fn suspects(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), lent.suspects(&score.open(&shared, &lent)?, limit).await?))
+        Ok(stamped(lent.pin().stamp(), lent.suspects(&score.open(&scorers, &lent)?, limit).await?))
     };
-    shared.inquire(&account, wanted, answer).await
+    pins.inquire(&account, wanted, answer).await
 }
 
 /// Where a page starts.
@@ -147,7 +148,8 @@ pub struct Start {
     responses((status = OK, description = "The page", body = Stamped<Contacts>)),
 )]
 pub async fn contacts(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(Start { from }): Query<Start>,
@@ -157,9 +159,9 @@ pub async fn contacts(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.contacts(id, from, limit).await?))
+        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.contacts(id, from, limit).await?))
     };
-    shared.inquire(&account, wanted, answer).await
+    pins.inquire(&account, wanted, answer).await
 }
 
 /// Why a subscriber's score is what it is
@@ -170,7 +172,8 @@ pub async fn contacts(
     responses((status = OK, description = "The score's parts", body = Stamped<Explanation>)),
 )]
 pub async fn explanation(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
@@ -179,8 +182,8 @@ pub async fn explanation(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer =
-        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.explain(id, limit).await?));
-    shared.inquire(&account, wanted, answer).await
+        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.explain(id, limit).await?));
+    pins.inquire(&account, wanted, answer).await
 }
 
 /// The community that a subscriber is in
@@ -190,7 +193,8 @@ pub async fn explanation(
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring_of(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Id(id): Id,
     Query(length): Query<Length>,
@@ -199,9 +203,9 @@ pub async fn ring_of(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.community_of(id, limit).await?))
+        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.community_of(id, limit).await?))
     };
-    shared.inquire(&account, wanted, answer).await
+    pins.inquire(&account, wanted, answer).await
 }
 
 /// The community with a label
@@ -209,7 +213,8 @@ pub async fn ring_of(
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring(
-    State(shared): State<Arc<Shared>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Id(label): Id,
     Query(length): Query<Length>,
@@ -218,7 +223,7 @@ pub async fn ring(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&shared, &lent)?.community(label, limit).await?))
+        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.community(label, limit).await?))
     };
-    shared.inquire(&account, wanted, answer).await
+    pins.inquire(&account, wanted, answer).await
 }

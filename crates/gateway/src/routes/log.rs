@@ -19,14 +19,14 @@ use utoipa::IntoParams;
 
 use super::admin::in_time;
 use crate::budget::Account;
+use crate::cluster::Cluster;
 use crate::entries::next_entry;
 use crate::exported_log::ExportedLog;
 use crate::http::Query;
 use crate::limits::{LOG_PIECE_BYTES, Resource};
 use crate::refusal::Refusal;
-use crate::security::Caller;
 use crate::security::audit::Deed;
-use crate::state::Shared;
+use crate::security::{Caller, Security};
 use crate::streaming::{Outlet, ensure_framed, stream};
 
 /// How much of the log.
@@ -49,25 +49,26 @@ pub struct Extent {
     responses((status = OK, description = "The records", content_type = "application/vnd.tidewater")),
 )]
 pub async fn log(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(account): Extension<Arc<Account>>,
     Extension(caller): Extension<Caller>,
     Query(Extent { after, cutoff }): Query<Extent>,
     version: Version,
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
-    let control = caught_up(&shared).await?;
-    if cutoff > control.read(|state| state.replica.declared.cutoff) && cutoff > shared.host.updates.end().await? {
-        shared.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
+    let control = caught_up(&cluster).await?;
+    if cutoff > control.read(|state| state.replica.declared.cutoff) && cutoff > cluster.update_log().end().await? {
+        cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let exported = control.read(ExportedLog::new);
     let lease = account.take(Resource::Exports, 1)?;
-    let mut reader = shared.host.updates.read_after(after);
+    let mut reader = cluster.update_log().read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
-    shared.audit.record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
+    security.audit().record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
     let body = stream(lease, async move |outlet| match first {
-        Some(first) => send_records(&shared, &exported, first, reader, cutoff, &outlet).await,
+        Some(first) => send_records(&cluster, &exported, first, reader, cutoff, &outlet).await,
         None => Ok(()),
     });
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
@@ -79,16 +80,16 @@ pub async fn log(
 #[utoipa::path(get, path = "/v1/log/end", tag = "Administration",
     responses((status = OK, description = "Its last position", body = LogEnd)),
 )]
-pub async fn end(State(shared): State<Arc<Shared>>) -> Result<Json<LogEnd>, Refusal> {
+pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
     let known =
-        caught_up(&shared).await?.read(|state| Some((state.replica.epoch.clone()?, state.replica.declared.cutoff)));
+        caught_up(&cluster).await?.read(|state| Some((state.replica.epoch.clone()?, state.replica.declared.cutoff)));
     let (epoch, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
-    Ok(Json(LogEnd { position: shared.host.updates.end().await?.max(declared), window_s: epoch.settings.window }))
+    Ok(Json(LogEnd { position: cluster.update_log().end().await?.max(declared), window_s: epoch.settings.window }))
 }
 
 /// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
-async fn caught_up(shared: &Shared) -> Result<&Control, Refusal> {
-    let (control, end) = (shared.reader(Wanted::LATEST.wait()).await?.control(), shared.host.control.end().await?);
+async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
+    let (control, end) = (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end().await?);
     in_time(control.until(|state| (state.position >= end).then_some(()))).await?;
     Ok(control)
 }
@@ -96,7 +97,7 @@ async fn caught_up(shared: &Shared) -> Result<&Control, Refusal> {
 /// Records that are at hand leave together. A record may be a few hundred bytes, and to send each alone wakes several
 /// threads, on cores that supersteps need.
 async fn send_records(
-    shared: &Shared,
+    cluster: &Cluster,
     exported: &ExportedLog,
     mut entry: Entry,
     mut reader: Box<dyn LogReader>,
@@ -106,7 +107,7 @@ async fn send_records(
     let mut piece = BytesMut::new();
     loop {
         let position = entry.position;
-        let (record, object) = exported.frames(entry, shared.store().await?).await?;
+        let (record, object) = exported.frames(entry, cluster.store().await?).await?;
         piece.extend(length_of(&record)?);
         piece.extend_from_slice(&record);
         if let Some(object) = object {

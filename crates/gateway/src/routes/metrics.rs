@@ -15,9 +15,12 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidewater_engine::{Answer, ControlState, Summary, Traffic, WorkerStatus};
 
+use crate::cluster::Cluster;
 use crate::health;
+use crate::metrics::Metrics;
 use crate::refusal::Refusal;
-use crate::state::Shared;
+use crate::security::Security;
+use crate::writes::Writes;
 
 /// Metrics for Prometheus
 ///
@@ -25,55 +28,60 @@ use crate::state::Shared;
 #[utoipa::path(get, path = "/metrics", tag = "Operations", security((), ("token" = [])),
     responses((status = OK, description = "OpenMetrics text", body = String)),
 )]
-pub async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {
-    let text = render(&shared).map_err(Refusal::unavailable)?;
+pub async fn metrics(
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+    State(security): State<Arc<Security>>,
+    State(metrics): State<Arc<Metrics>>,
+) -> Result<impl IntoResponse, Refusal> {
+    let text = render(&cluster, &writes, &security, &metrics).map_err(Refusal::unavailable)?;
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
-pub async fn measure(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
+pub async fn measure(State(metrics): State<Arc<Metrics>>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
     let began = Instant::now();
     let response = next.run(request).await;
-    shared.metrics.note_request(route, response.status().as_u16(), began.elapsed());
+    metrics.note_request(route, response.status().as_u16(), began.elapsed());
     response
 }
 
-fn render(shared: &Shared) -> Result<String, fmt::Error> {
+fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Metrics) -> Result<String, fmt::Error> {
     let mut registry = Registry::with_prefix("tidewater");
-    let (age, updates) = shared.admission().lag(Instant::now());
-    let behind = shared.behind().as_secs_f64();
+    let (age, updates) = writes.lag();
+    let behind = cluster.behind().as_secs_f64();
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
     gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
-    let (checkpoint_cutoff, checkpoint_age) = shared.metrics.checkpoint();
+    let (checkpoint_cutoff, checkpoint_age) = metrics.checkpoint();
     gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
     gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
     gauge(
         "gateway_tokens_faulty",
         "1 while the file of tokens has a bad line or cannot be read",
-        shared.token_fault().is_some().into(),
+        security.token_fault().is_some().into(),
     );
-    gauge("gateway_audit_failing", "1 while the audit trail cannot be written", shared.audit.is_failing().into());
+    gauge("gateway_audit_failing", "1 while the audit trail cannot be written", security.audit().is_failing().into());
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
-    gauge("epoch", "Counts recoveries and changes of workers, as they begin", shared.claimed_epoch() as f64);
-    if let Some(reader) = shared.connected_reader() {
+    gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
+    if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
         gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
     }
-    let (present, states) = (health::state(&shared.health()), Family::<[(&str, &str); 1], Gauge>::default());
+    let (present, states) = (health::state(&cluster.health()), Family::<[(&str, &str); 1], Gauge>::default());
     for state in tidewater_api::State::ALL {
         states.get_or_create(&[("state", state.name())]).set((state == present).into());
     }
     registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
-    if let Some(latest) = shared.latest() {
+    if let Some(latest) = cluster.latest() {
         describe_cluster(&mut registry, &latest);
     }
-    if let Some(reader) = shared.connected() {
+    if let Some(reader) = cluster.connected() {
         reader.control().read(|state| describe_roster(&mut registry, state));
     }
     let mut text = String::new();
     encode_registry(&mut text, &registry)?;
-    shared.metrics.conclude(text)
+    metrics.conclude(text)
 }
 
 fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. }: &Answer<Arc<Summary>>) {

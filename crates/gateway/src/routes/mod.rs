@@ -1,5 +1,7 @@
 //! Every route, under the role that it needs. The OpenAPI document is collected from the same list.
 
+#![allow(clippy::too_many_arguments, reason = "a handler takes one for each thing that it extracts")]
+
 mod admin;
 mod alerts;
 mod console;
@@ -30,7 +32,7 @@ use crate::refusal::Refusal;
 use crate::security::browsers::{Hosts, refuse_other_sites};
 use crate::security::require;
 use crate::security::tokens::Role;
-use crate::state::Shared;
+use crate::state::GatewayState;
 use crate::{background, budget};
 
 #[derive(utoipa::OpenApi)]
@@ -41,8 +43,8 @@ use crate::{background, budget};
 )]
 struct Preamble;
 
-pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Router {
-    let needs = |role| from_fn_with_state((shared.clone(), role), require);
+pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Router {
+    let needs = |role| from_fn_with_state((state.security().clone(), role), require);
     let monitors = OpenApiRouter::new().routes(routes!(metrics::metrics));
     let monitors = if are_metrics_open { monitors } else { monitors.route_layer(needs(Role::Monitor)) };
     let scans = OpenApiRouter::new()
@@ -98,11 +100,11 @@ pub fn router(shared: &Arc<Shared>, hosts: Hosts, are_metrics_open: bool) -> Rou
         .route_layer(known_parameters)
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"));
-    if shared.tokens.is_none() {
+    if !state.security().has_tokens() {
         router = router.layer(from_fn_with_state(hosts, refuse_other_sites));
     }
-    let router = router.layer(from_fn_with_state(shared.clone(), budget::meter));
-    router.layer(from_fn_with_state(shared.clone(), metrics::measure)).with_state(shared.clone())
+    let router = router.layer(from_fn_with_state(state.clone(), budget::meter));
+    router.layer(from_fn_with_state(state.clone(), metrics::measure)).with_state(state.clone())
 }
 
 /// Adds what all operations have in common.

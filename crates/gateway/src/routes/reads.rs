@@ -8,17 +8,18 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Rings, Stamped, Subscriber, Wanted};
 use tidewater_engine::Answer;
-use tidewater_inquiry::InquiryError;
+use tidewater_inquiry::{InquiryError, Scorers};
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
 use crate::background;
 use crate::budget::Account;
+use crate::cluster::Cluster;
 use crate::http::{Id, Query};
 use crate::limits::{INLINE_RINGS_MAX, Resource};
+use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
-use crate::state::Shared;
 use crate::view::{View, first_with_groups};
 
 /// Which results.
@@ -46,13 +47,14 @@ struct Identified<T> {
     responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
 )]
 pub async fn subscriber(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(scorers): State<Arc<Scorers>>,
     Id(id): Id,
     Query(Choice { program, raw }): Query<Choice>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let Answer { stamp, layout, value } = shared.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
-    let view = View::of_vertices(&layout, stamp, &shared.scorers, program.as_deref(), raw)?;
+    let Answer { stamp, layout, value } = cluster.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
+    let view = View::of_vertices(&layout, stamp, &scorers, program.as_deref(), raw)?;
     let found = value.ok_or(InquiryError::UnknownSubscriber(stamp))?;
     Ok(stamped(stamp, Identified { id, results: view.object(&found.rows[view.program]) }))
 }
@@ -76,7 +78,9 @@ struct Listed<T> {
     responses((status = OK, description = "The rings", body = Stamped<Rings>)),
 )]
 pub async fn rings(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(Head { limit }): Query<Head>,
     Query(choice): Query<Choice>,
@@ -84,27 +88,33 @@ pub async fn rings(
 ) -> Result<Response, Refusal> {
     let limit = limit.unwrap_or(100);
     if limit <= INLINE_RINGS_MAX {
-        return list_rings(&shared, choice, limit, wanted).await;
+        return list_rings(&cluster, &scorers, choice, limit, wanted).await;
     }
     // A very long list is an inquiry in all but name.
     let listing = async move {
-        let _turn = shared.turn_to_scan(&account, Resource::Inquiries, wanted).await?;
+        let _turn = pins.turn_to_scan(&account, Resource::Inquiries, wanted).await?;
         let _timer = account.scans.timer();
-        list_rings(&shared, choice, limit, wanted).await
+        list_rings(&cluster, &scorers, choice, limit, wanted).await
     };
     background::run(listing).await
 }
 
-async fn list_rings(shared: &Shared, choice: Choice, limit: usize, wanted: Wanted) -> Result<Response, Refusal> {
+async fn list_rings(
+    cluster: &Cluster,
+    scorers: &Scorers,
+    choice: Choice,
+    limit: usize,
+    wanted: Wanted,
+) -> Result<Response, Refusal> {
     let name = &match choice.program {
         Some(name) => name,
         None => {
-            let layout = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?.layout;
+            let layout = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?.layout;
             layout.schemas[first_with_groups(&layout)].name.clone()
         }
     };
     let Answer { stamp, layout, value } =
-        shared.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
-    let view = View::of_groups(&layout, stamp, &shared.scorers, Some(name), choice.raw)?;
+        cluster.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
+    let view = View::of_groups(&layout, stamp, scorers, Some(name), choice.raw)?;
     Ok(stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() }))
 }

@@ -11,14 +11,13 @@ use tidewater_api::{
 use tidewater_engine::{Intent, SourcePage, SourceReport};
 use tidewater_model::{RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
 
-use super::writes::change_source;
+use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
-use crate::permits::{LEADER_LIMIT, reserved_source};
 use crate::refusal::Refusal;
-use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::security::tokens::Role;
-use crate::state::Shared;
+use crate::security::{Caller, Security};
+use crate::writes::{Kind, LEADER_LIMIT, Writes, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
 
@@ -29,13 +28,13 @@ const PAGE_SOURCES: usize = 1_000;
     responses((status = OK, description = "A page of the list", body = SourceList)),
 )]
 pub async fn list(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
     Extension(caller): Extension<Caller>,
     Query(SourceQuery { prefix, after, min_cutoff }): Query<SourceQuery>,
 ) -> Result<Json<SourceList>, Refusal> {
-    let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, shared.host.updates.end().await?);
+    let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, cluster.update_log().end().await?);
     let (position, mut reports) =
-        shared.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
+        cluster.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
     if caller.ensure_role(Role::Writer).is_err() {
         reports.retain(|report| report.owner == caller.name);
@@ -58,14 +57,14 @@ pub async fn list(
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn close(
-    State(shared): State<Arc<Shared>>,
+    State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let Closing { source, below } = body.json(&headers).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), source.clone());
-    change_source(&shared, intent, SourceChange::Close { source, below }).await
+    change_source(&writes, intent, SourceChange::Close { source, below }).await
 }
 
 /// Get ids that nothing else has had
@@ -75,7 +74,8 @@ pub async fn close(
     responses((status = OK, description = "The ids", body = ReservedIds)),
 )]
 pub async fn reserve(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
@@ -85,11 +85,21 @@ pub async fn reserve(
         let detail = format!("`count` must be from 1 to {RESERVED_IDS_MAX}");
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    let source = reserved_source(caller.name.as_deref(), &*shared.started_epoch().await?);
+    let source = reserved_source(caller.name.as_deref(), &*cluster.started_epoch().await?);
     // A reservation opens one gap, as an id above all others does.
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
-    let logged = change_source(&shared, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
+    let logged = change_source(&writes, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
     Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))
+}
+
+/// Logs a change that a writer makes to a source of its own.
+async fn change_source(
+    writes: &Writes,
+    intent: Intent,
+    change: SourceChange,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    writes.admit(Kind::Batch, false, intent).await?;
+    Ok(Json(Acknowledgement { position: writes.append(Record::Source(change).encode(), 0).await? }))
 }
 
 /// Give a source to a token
@@ -99,7 +109,8 @@ pub async fn reserve(
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn hand_over(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
@@ -112,9 +123,9 @@ pub async fn hand_over(
             "`token` must be the name that a token was made with",
         ));
     }
-    shared.ensure_running()?;
-    shared.audit.record(&caller, vec![Deed::HandOver { source: &source, token: &token }]).await?;
+    cluster.ensure_running()?;
+    security.audit().record(&caller, vec![Deed::HandOver { source: &source, token: &token }]).await?;
     let position =
-        shared.host.updates.append(Record::Source(SourceChange::HandOver { source, token }).encode()).await?;
+        cluster.update_log().append(Record::Source(SourceChange::HandOver { source, token }).encode()).await?;
     Ok(Json(Acknowledgement { position }))
 }

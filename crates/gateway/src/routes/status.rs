@@ -7,14 +7,15 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{ProgramInfo, Stamped, Status, Timeline, Wanted, WorkerStatus, WrongClock};
+use tidewater_api::{self as api, ProgramInfo, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
 use utoipa::IntoParams;
 
+use crate::cluster::Cluster;
 use crate::http::Query;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
-use crate::state::Shared;
+use crate::timeline::Timeline;
 
 /// How much to say.
 #[derive(Deserialize, IntoParams)]
@@ -30,12 +31,13 @@ pub struct Detail {
     responses((status = OK, description = "The figures", body = Stamped<Status>)),
 )]
 pub async fn status(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
     Query(detail): Query<Detail>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let Answer { stamp, layout, value: summary } = shared.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let (reader, health) = (shared.reader(wanted.wait()).await?, (shared.health(), shared.behind()));
+    let Answer { stamp, layout, value: summary } =
+        cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    let (reader, health) = (cluster.reader(wanted.wait()).await?, (cluster.health(), cluster.behind()));
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.present = reader.agreed_time();
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
@@ -58,10 +60,10 @@ pub struct Since {
 ///
 /// Freshness, cut, moves and recoveries over the last ten minutes. It answers during a recovery too.
 #[utoipa::path(get, path = "/v1/timeline", tag = "Reads", params(Since),
-    responses((status = OK, description = "The timeline", body = Timeline)),
+    responses((status = OK, description = "The timeline", body = api::Timeline)),
 )]
-pub async fn timeline(State(shared): State<Arc<Shared>>, Query(since): Query<Since>) -> Json<Timeline> {
-    Json(shared.timeline.since(since.after_ms))
+pub async fn timeline(State(timeline): State<Arc<Timeline>>, Query(since): Query<Since>) -> Json<api::Timeline> {
+    Json(timeline.since(since.after_ms))
 }
 
 fn describe(

@@ -1,29 +1,27 @@
 //! Updates and bulk imports. A write is checked whole, becomes one record, and is acknowledged when the log says so.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
 use tidewater_engine::Intent;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
-use tidewater_model::{Batch, BulkChunk, Change, Record, Source, SourceChange};
+use tidewater_model::{Batch, BulkChunk, Change, Record, Source};
 use utoipa::IntoParams;
 
-use crate::admission::{Denial, Kind};
+use crate::cluster::Cluster;
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
 use crate::parse::{Clock, Updates, parser_for};
 use crate::refusal::Refusal;
-use crate::security::Caller;
 use crate::security::audit::Deed;
 use crate::security::tokens::Role;
-use crate::state::Shared;
+use crate::security::{Caller, Security};
+use crate::writes::{Kind, Writes};
 
 /// Write a batch of updates
 ///
@@ -37,32 +35,29 @@ use crate::state::Shared;
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn updates(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
-    let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, shared.clock().await?, body.bytes.clone());
+    let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
     let token = caller.name.clone();
     let prepare = move || {
         let batch = parse(&bytes, clock)?;
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         Ok::<_, Refusal>((Record::Batch(batch.clone()).encode(), intent, batch))
     };
-    let (record, intent, batch) = if body.bytes.len() <= INLINE_PARSE_BYTES_MAX {
-        prepare()?
-    } else {
-        let _turn = shared.parsers.acquire().await;
-        offload(prepare).await??
-    };
+    let (record, intent, batch) =
+        if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     caller.ensure_role(role_for(&batch))?;
-    admit(&shared, Kind::Batch, has_inserts(&batch)).await?;
-    shared.permit(intent).await?;
-    shared.audit.record(&caller, flags(&batch)).await?;
+    writes.admit(Kind::Batch, has_inserts(&batch), intent).await?;
+    security.audit().record(&caller, flags(&batch)).await?;
     let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
-    shared.audit.count_expiries(&caller, expiries.count() as u64);
-    append(&shared, Kind::Batch, record, batch.updates.len() as u64).await
+    security.audit().count_expiries(&caller, expiries.count() as u64);
+    Ok(Json(Acknowledgement { position: writes.append(record, batch.updates.len() as u64).await? }))
 }
 
 fn role_for(batch: &Batch) -> Role {
@@ -86,35 +81,6 @@ fn flags(batch: &Batch) -> Vec<Deed<'_>> {
     deeds.collect()
 }
 
-async fn admit(shared: &Shared, kind: Kind, has_inserts: bool) -> Result<(), Refusal> {
-    shared.ensure_running()?;
-    let verdict = shared.admission().admit(kind, has_inserts, Instant::now());
-    if verdict == Err(Denial::MemoryFull) {
-        shared.reader(Duration::ZERO).await?.advance_window().await?;
-    }
-    Ok(verdict?)
-}
-
-/// Logs a change that a writer makes to a source of its own.
-pub(super) async fn change_source(
-    shared: &Shared,
-    intent: Intent,
-    change: SourceChange,
-) -> Result<Json<Acknowledgement>, Refusal> {
-    admit(shared, Kind::Batch, false).await?;
-    shared.permit(intent).await?;
-    append(shared, Kind::Batch, Record::Source(change).encode(), 0).await
-}
-
-async fn append(shared: &Shared, kind: Kind, record: Bytes, updates: u64) -> Result<Json<Acknowledgement>, Refusal> {
-    let began = Instant::now();
-    let position = shared.host.updates.append(record).await?;
-    shared.timeline.acknowledged(position, updates, began);
-    shared.admission().acknowledged(kind, position, updates, Instant::now());
-    shared.metrics.updates.inc_by(updates);
-    Ok(Json(Acknowledgement { position }))
-}
-
 /// The id of a chunk's first row. The other rows count up from it.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -132,19 +98,20 @@ pub struct ChunkId {
     responses((status = OK, description = "Stored", body = StoredChunk)),
 )]
 pub async fn store_chunk(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
     Query(ChunkId { source, seq }): Query<ChunkId>,
     body: Upload,
 ) -> Result<Json<StoredChunk>, Refusal> {
     let body = body.receive(CHUNK_BODY).await?;
-    let _turn = shared.chunk_checks.acquire().await;
-    let (clock, object) = (shared.clock().await?, body.bytes.clone());
+    let _permit = writes.begin_chunk_check().await;
+    let (clock, object) = (cluster.clock().await?, body.bytes.clone());
     let (stored, chunk) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
         describe(&stored, &object, clock).map(|chunk| (stored, chunk))
     })
     .await??;
-    let store = shared.store().await?;
+    let store = cluster.store().await?;
     store.put(&chunk.key(), body.bytes.clone()).await?;
     if store.get(&chunk.key()).await? != body.bytes {
         return Err(Refusal::unavailable("the store gave back something other than what was put in"));
@@ -160,15 +127,16 @@ pub async fn store_chunk(
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn log_chunk(
-    State(shared): State<Arc<Shared>>,
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let stored: StoredChunk = body.json(&headers).await?;
-    let _turn = shared.chunk_checks.acquire().await;
+    let _permit = writes.begin_chunk_check().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
-    let (store, key) = (shared.store().await?, unexamined(&stored).key());
+    let (store, key) = (cluster.store().await?, unexamined(&stored).key());
     let object = match store.get(&key).await {
         Err(StoreError::Missing(_)) => {
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk; store it first"));
@@ -176,15 +144,11 @@ pub async fn log_chunk(
         object => object?,
     };
     store.confirm(&key).await?;
-    let clock = shared.clock().await?;
+    let clock = cluster.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
-    admit(&shared, Kind::Chunk, chunk.latest.is_some()).await?;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
-    shared.permit(Intent::new(caller.name.as_deref(), seqs)).await?;
-    let mut unapplied = shared.unapplied.lock().await;
-    unapplied.ensure_room(chunk.rows, &*shared.host.updates, &*shared.figures().await?).await?;
-    let rows = chunk.rows;
-    append(&shared, Kind::Chunk, Record::Bulk(chunk).encode(), rows).await
+    writes.admit(Kind::Chunk, chunk.latest.is_some(), Intent::new(caller.name.as_deref(), seqs)).await?;
+    Ok(Json(Acknowledgement { position: writes.append_chunk(chunk).await? }))
 }
 
 /// Enough of a chunk's record to find its object and unpack it.

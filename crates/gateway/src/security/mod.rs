@@ -5,6 +5,7 @@ pub mod browsers;
 pub mod tls;
 pub mod tokens;
 
+use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -16,11 +17,64 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tokio::sync::SetOnce;
 
-use self::tokens::{Grant, Role, TokenFile};
+use self::audit::Audit;
+use self::tokens::{Grant, Role, TokenFault, TokenFile};
+use crate::budget::{Account, Budgets, Holder};
+use crate::limits::TOKEN_REQUEST_RATE;
 use crate::refusal::Refusal;
 use crate::seats::Seat;
 use crate::server::Peer;
-use crate::state::Shared;
+use crate::{FileError, GatewayConfig};
+
+/// A gateway's tokens, their budgets, and the audit log.
+pub struct Security {
+    tokens: Option<TokenFile>,
+    budgets: Budgets,
+    audit: Audit,
+}
+
+impl Security {
+    pub fn open(config: &GatewayConfig) -> Result<Self, FileError> {
+        Ok(Self {
+            tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?,
+            budgets: Budgets::new(config.token_request_rate.unwrap_or(TOKEN_REQUEST_RATE)),
+            audit: Audit::open(&config.audit_file)?,
+        })
+    }
+
+    pub fn has_tokens(&self) -> bool {
+        self.tokens.is_some()
+    }
+
+    pub fn token_fault(&self) -> Option<TokenFault> {
+        self.tokens.as_ref()?.fault()
+    }
+
+    pub fn audit(&self) -> &Audit {
+        &self.audit
+    }
+
+    /// The account to which a request with this `Authorization` header is charged, whether or not it is let through.
+    pub fn account(&self, header: Option<&str>, address: IpAddr) -> Arc<Account> {
+        self.budgets.account(match &self.tokens {
+            Some(tokens) => find(tokens, header).map_or(Holder::Stranger(address), |grant| Holder::Token(grant.name)),
+            None => Holder::Everyone,
+        })
+    }
+
+    pub fn forget_idle_accounts(&self) {
+        self.budgets.forget_idle();
+    }
+
+    /// Follows changes to the file of tokens, and writes the audit log's counts.
+    pub async fn run(&self) -> Infallible {
+        let Some(tokens) = &self.tokens else { return self.audit.keep_writing_counts().await };
+        tokio::select! {
+            never = tokens.follow() => never,
+            never = self.audit.keep_writing_counts() => never,
+        }
+    }
+}
 
 /// Who made a request.
 #[derive(Clone)]
@@ -59,7 +113,7 @@ impl Caller {
 /// Lets a request through, before any of its body is read, if its token has at least the role `needed`.
 /// The request is audited, and it and its answer last only as long as the token.
 pub async fn require(
-    State((shared, needed)): State<(Arc<Shared>, Role)>,
+    State((security, needed)): State<(Arc<Security>, Role)>,
     Extension(Peer(address)): Extension<Peer>,
     Extension(seat): Extension<Arc<Seat>>,
     mut request: Request,
@@ -67,7 +121,7 @@ pub async fn require(
 ) -> Result<Response, Refusal> {
     let header = request.headers().get(AUTHORIZATION).cloned();
     let authorise = || {
-        let caller = match &shared.tokens {
+        let caller = match &security.tokens {
             Some(tokens) => Caller::with_token(address, find(tokens, header.as_ref().and_then(|it| it.to_str().ok()))?),
             None => Caller::without_token(address),
         };
@@ -75,7 +129,7 @@ pub async fn require(
     };
     let caller = authorise()?;
     request.extensions_mut().insert(caller.clone());
-    let answer = shared.audit.around(&caller, needed, request, next);
+    let answer = security.audit.around(&caller, needed, request, next);
     let Some(revoked) = &caller.revoked else { return answer.await };
     // Until an answer has begun, a revocation can be put in words. After that it breaks the connection.
     seat.close_on(None);
@@ -90,7 +144,7 @@ pub async fn require(
 }
 
 /// The grant of the token in an `Authorization` header.
-pub fn find(tokens: &TokenFile, header: Option<&str>) -> Result<Grant, Refusal> {
+fn find(tokens: &TokenFile, header: Option<&str>) -> Result<Grant, Refusal> {
     let unauthorised = |detail| Refusal::new(StatusCode::UNAUTHORIZED, detail);
     let (_, token) = header
         .and_then(|value| value.split_once(' '))

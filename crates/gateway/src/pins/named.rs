@@ -14,7 +14,7 @@ use crate::security::Caller;
 
 /// An export has its own clone, so it outlasts the release of its pin.
 #[derive(Default)]
-pub struct Pins(Mutex<HashMap<String, Held>>);
+pub struct NamedPins(Mutex<HashMap<String, Held>>);
 
 struct Held {
     pin: Pin,
@@ -24,7 +24,7 @@ struct Held {
     _lease: Lease,
 }
 
-impl Pins {
+impl NamedPins {
     pub fn hold(&self, pin: Pin, maker: Caller, lease: Lease) -> Result<String, Refusal> {
         let mut secret = [0; 16];
         getrandom::fill(&mut secret).map_err(Refusal::unavailable)?;

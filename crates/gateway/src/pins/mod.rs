@@ -1,4 +1,7 @@
-//! The budgets of questions that need a pin.
+//! Pinned supersteps, and the budgets of the requests that need them.
+
+mod named;
+mod shared;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +10,31 @@ use tidewater_api::Wanted;
 use tidewater_engine::{Pin, Stamp};
 use tokio::time::timeout;
 
+use self::named::NamedPins;
+pub use self::shared::Lent;
+use self::shared::SharedPins;
 use crate::budget::{Account, Lease};
+use crate::cluster::Cluster;
 use crate::limits::{INQUIRY_LIMIT, PIN_COST, QUEUEING_LIMIT, Resource};
 use crate::refusal::Refusal;
-use crate::shared_pins::Lent;
-use crate::state::Shared;
 
-impl Shared {
+/// Every pin that this gateway holds.
+pub struct Pins {
+    cluster: Arc<Cluster>,
+    named: NamedPins,
+    shared: SharedPins,
+}
+
+impl Pins {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, named: NamedPins::default(), shared: SharedPins::default() }
+    }
+
+    /// Those that clients have asked for.
+    pub fn named(&self) -> &NamedPins {
+        &self.named
+    }
+
     /// Works out an answer from one superstep.
     pub async fn inquire<T>(
         &self,
@@ -23,7 +44,7 @@ impl Shared {
     ) -> Result<T, Refusal> {
         let (_turn, recent) = self.turn_to_scan(account, Resource::Inquiries, wanted).await?;
         let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
-        let lent = self.shared_pins.lend(wanted, self.new_pin(account, wanted)).await?;
+        let lent = self.shared.lend(wanted, self.new_pin(account, wanted)).await?;
         let (late, _timer) =
             (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
         timeout(INQUIRY_LIMIT, work(lent)).await.map_err(late).map_err(Refusal::unavailable)?
@@ -37,7 +58,7 @@ impl Shared {
         resource: Resource,
         wanted: Wanted,
     ) -> Result<(Lease, Stamp), Refusal> {
-        let recent = self.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
+        let recent = self.cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
         let turn = async {
             // Inquiries are soon over, so they are worth queueing for. Exports and pins are not.
             let lease = match resource {
@@ -54,6 +75,6 @@ impl Shared {
 
     pub async fn new_pin(&self, account: &Account, wanted: Wanted) -> Result<Pin, Refusal> {
         account.scans.charge(PIN_COST);
-        self.read(wanted, |reader, wanted| reader.pin(wanted)).await
+        self.cluster.read(wanted, |reader, wanted| reader.pin(wanted)).await
     }
 }

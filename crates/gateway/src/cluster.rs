@@ -1,0 +1,125 @@
+//! A gateway's connection to its cluster, through which all reads go.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_api::Wanted;
+use tidewater_engine::{
+    self as engine, Answer, ControlError, Epoch, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
+};
+use tidewater_host::{Host, Log};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+use crate::limits::WAIT_MAX;
+use crate::parse::Clock;
+use crate::refusal::Refusal;
+
+/// How long a write waits for a cluster that is just starting.
+pub const START_WAIT: Duration = Duration::from_secs(5);
+
+/// The logs, the workers and their health, as this gateway sees them. Requests wait until it has connected.
+pub struct Cluster {
+    host: Host,
+    reader: SetOnce<Reader>,
+    monitor: SetOnce<Monitor>,
+}
+
+impl Cluster {
+    pub fn new(host: Host) -> Self {
+        Self { host, reader: SetOnce::new(), monitor: SetOnce::new() }
+    }
+
+    pub async fn connect(&self) -> Result<Reader, ControlError> {
+        let reader = Reader::connect(self.host.clone()).await?;
+        let is_first = self.monitor.set(Monitor::start(&self.host, &reader)).is_ok();
+        assert!(is_first && self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
+        Ok(reader)
+    }
+
+    pub fn update_log(&self) -> &dyn Log {
+        &*self.host.updates
+    }
+
+    pub fn control_log(&self) -> &dyn Log {
+        &*self.host.control
+    }
+
+    pub async fn reader(&self, wait: Duration) -> Result<&Reader, Refusal> {
+        let reader = timeout(wait, self.reader.wait()).await;
+        reader.map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+    }
+
+    pub async fn store(&self) -> Result<&SharedStore, Refusal> {
+        Ok(self.reader(START_WAIT).await?.store())
+    }
+
+    /// Puts a question to the cluster, and explains any failure.
+    pub async fn read<'a, T, Reading: Future<Output = Result<T, ReadError>>>(
+        &'a self,
+        wanted: Wanted,
+        question: impl FnOnce(&'a Reader, engine::Wanted) -> Reading,
+    ) -> Result<T, Refusal> {
+        let (began, wait) = (Instant::now(), wanted.wait().min(WAIT_MAX));
+        let reader = self.reader(wait).await?;
+        let Wanted { min_superstep, min_cutoff, .. } = wanted;
+        let wanted = engine::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
+        question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
+            (ReadError::UnknownProgram(_), _) | (_, Health::Running) => error.into(),
+            (_, health) => Refusal::unavailable(format!("{error}; {health}")),
+        })
+    }
+
+    /// The newest figures at hand. They are for gauges and back-pressure, never for an answer.
+    pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
+        self.reader.get()?.latest()
+    }
+
+    /// The same, waiting for a cluster that is just starting.
+    pub async fn figures(&self) -> Result<Arc<Summary>, Refusal> {
+        let wanted = engine::Wanted { min_superstep: 0, min_cutoff: 0, wait: START_WAIT };
+        Ok(self.reader(START_WAIT).await?.summary(wanted).await?.value)
+    }
+
+    pub fn health(&self) -> Health {
+        self.monitor.get().map_or(Health::Starting, Monitor::health)
+    }
+
+    /// How long the oldest update that no superstep has is known to have waited.
+    pub fn behind(&self) -> Duration {
+        self.monitor.get().map_or(Duration::ZERO, Monitor::behind)
+    }
+
+    /// The newest epoch, whether or not it has completed a superstep.
+    pub fn claimed_epoch(&self) -> u64 {
+        self.reader.get().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
+    }
+
+    /// The newest epoch, once this gateway has seen a superstep. Until then it could be one that came with a cold copy.
+    pub async fn started_epoch(&self) -> Result<Arc<Epoch>, Refusal> {
+        if self.latest().is_none() {
+            self.figures().await?;
+        }
+        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.replica.epoch.clone());
+        epoch.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
+    }
+
+    /// The reader, if it has connected yet.
+    pub fn connected(&self) -> Option<&Reader> {
+        self.reader.get()
+    }
+
+    pub fn ensure_running(&self) -> Result<(), Refusal> {
+        match self.health() {
+            halted @ Health::Halted(_) => Err(Refusal::unavailable(halted)),
+            _ => Ok(()),
+        }
+    }
+
+    /// No write is taken until it is known which times are allowed.
+    pub async fn clock(&self) -> Result<Clock, Refusal> {
+        let why = "the cluster has not started, or this gateway cannot reach two clocks that agree on the time";
+        let present = self.reader(START_WAIT).await?.present(START_WAIT).await;
+        present.map(|Present { now, time_max }| Clock { now, time_max }).ok_or_else(|| Refusal::unavailable(why))
+    }
+}

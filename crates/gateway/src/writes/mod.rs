@@ -1,0 +1,121 @@
+//! Whether a write may be logged, and logging it.
+
+mod admission;
+mod imports;
+mod permits;
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_engine::Intent;
+use tidewater_model::{BulkChunk, Position, Record};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub use self::admission::Kind;
+use self::admission::{Admission, Denial};
+use self::imports::Unapplied;
+use self::permits::Permits;
+pub use self::permits::{LEADER_LIMIT, reserved_source};
+use crate::cluster::{Cluster, START_WAIT};
+use crate::http::offload;
+use crate::limits::CHUNK_CHECKS_MAX;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+use crate::timeline::Timeline;
+
+/// The way into the update log. A write is [admitted](Self::admit), then [appended](Self::append).
+pub struct Writes {
+    cluster: Arc<Cluster>,
+    timeline: Arc<Timeline>,
+    metrics: Arc<Metrics>,
+    /// Half the cores, so that parsing leaves room for reads.
+    parsers: Semaphore,
+    chunk_checks: Semaphore,
+    admission: Mutex<Admission>,
+    permits: Permits,
+    /// Held until a chunk is in the log, where the next will find it.
+    unapplied: tokio::sync::Mutex<Unapplied>,
+}
+
+impl Writes {
+    pub fn new(cluster: Arc<Cluster>, timeline: Arc<Timeline>, metrics: Arc<Metrics>) -> Self {
+        Self {
+            cluster,
+            timeline,
+            metrics,
+            parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
+            chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
+            admission: Mutex::default(),
+            permits: Permits::default(),
+            unapplied: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Parses a large batch where it cannot hold up reads.
+    pub async fn parse<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+        let _permit = self.parsers.acquire().await;
+        offload(work).await
+    }
+
+    /// Waits until few enough chunks are being unpacked.
+    pub async fn begin_chunk_check(&self) -> SemaphorePermit<'_> {
+        self.chunk_checks.acquire().await.expect("it is never closed")
+    }
+
+    /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use.
+    pub async fn admit(&self, kind: Kind, has_inserts: bool, intent: Intent) -> Result<(), Refusal> {
+        self.cluster.ensure_running()?;
+        let verdict = self.admission().admit(kind, has_inserts, Instant::now());
+        if verdict == Err(Denial::MemoryFull) {
+            self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
+        }
+        verdict?;
+        self.permits.ensure(intent, self.cluster.reader(START_WAIT).await?, self.cluster.update_log()).await
+    }
+
+    /// Logs a record with so many updates. It is durable when this returns.
+    pub async fn append(&self, record: Bytes, updates: u64) -> Result<Position, Refusal> {
+        self.log(Kind::Batch, record, updates).await
+    }
+
+    /// The same for a chunk, provided that the workers have the memory for it.
+    pub async fn append_chunk(&self, chunk: BulkChunk) -> Result<Position, Refusal> {
+        let (mut unapplied, rows) = (self.unapplied.lock().await, chunk.rows);
+        unapplied.ensure_room(rows, self.cluster.update_log(), &*self.cluster.figures().await?).await?;
+        self.log(Kind::Chunk, Record::Bulk(chunk).encode(), rows).await
+    }
+
+    /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.
+    pub fn lag(&self) -> (Duration, u64) {
+        self.admission().lag(Instant::now())
+    }
+
+    /// Drops what is known of records that a superstep now includes.
+    pub fn forget_applied(&self) {
+        if let (Ok(mut unapplied), Some(latest)) = (self.unapplied.try_lock(), self.cluster.latest()) {
+            unapplied.forget_until(latest.stamp.cutoff);
+        }
+    }
+
+    async fn log(&self, kind: Kind, record: Bytes, updates: u64) -> Result<Position, Refusal> {
+        let began = Instant::now();
+        let position = self.cluster.update_log().append(record).await?;
+        self.timeline.acknowledged(position, updates, began);
+        self.admission().acknowledged(kind, position, updates, Instant::now());
+        self.metrics.note_updates(updates);
+        Ok(position)
+    }
+
+    /// The admission of writes, brought up to date.
+    fn admission(&self) -> MutexGuard<'_, Admission> {
+        let latest = self.cluster.latest();
+        let mut admission = self.admission.lock();
+        if let Some(latest) = latest {
+            admission.completed(latest.stamp.cutoff, latest.value.workers.len(), latest.value.is_memory_full);
+        }
+        admission
+    }
+}
