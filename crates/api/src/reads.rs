@@ -6,6 +6,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 /// Which supersteps may answer a read.
+///
+/// ```
+/// use tidewater_api::Wanted;
+///
+/// let after_my_write = Wanted { wait_ms: 500, ..Wanted::including(42) };
+/// assert_eq!((after_my_write.min_cutoff, after_my_write.wait().as_millis()), (42, 500));
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default)]
 #[into_params(parameter_in = Query)]

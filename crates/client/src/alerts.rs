@@ -18,6 +18,20 @@ use crate::{Client, Error};
 const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 
 /// The values that cross a threshold: each crossing once and in order, or else a gap that covers it.
+///
+/// ```no_run
+/// use tidewater_client::{AlertEvent, Client, Wanted};
+///
+/// # async fn example(client: Client) -> Result<(), tidewater_client::Error> {
+/// let present = client.suspects(100, Wanted::LATEST).await?;
+/// let mut feed = client.alerts(500, present.superstep);
+/// loop {
+///     if let AlertEvent::Alerts { alerts, .. } = feed.next().await? {
+///         alerts.iter().for_each(|alert| println!("{} scores {}", alert.profile.id, alert.profile.score));
+///     }
+/// }
+/// # }
+/// ```
 pub struct Alerts<A = Alert> {
     client: Client,
     subscription: Subscription,

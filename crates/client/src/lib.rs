@@ -37,6 +37,20 @@ pub use tidewater_api::*;
 use crate::gateways::Gateways;
 
 /// A way into one cluster. Clones share their connections, and the latest superstep that any of them has seen.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// use tidewater_client::{Client, Wanted};
+///
+/// # tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+/// // Nothing listens there, so the one attempt fails, in a way that is worth retrying.
+/// let client = Client::new(["http://127.0.0.1:1"])?.with_patience(Duration::ZERO);
+/// assert!(client.status(Wanted::LATEST).await.is_err_and(|error| error.is_temporary()));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// # })?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct Client {
     gateways: Arc<Gateways>,

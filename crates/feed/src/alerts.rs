@@ -24,6 +24,16 @@ const SENDS_AT_ONCE: usize = 10_000;
 type Alert = IndexMap<String, serde_json::Value>;
 
 /// A feed of the values that cross one threshold. Run only one for each group.
+///
+/// ```no_run
+/// use tidewater_client::{Client, Subscription};
+/// use tidewater_feed::{AlertFeed, Kafka};
+///
+/// # async fn example(kafka: Kafka, client: Client) -> Result<(), tidewater_feed::Error> {
+/// let feed = AlertFeed { kafka, topic: "alerts".into(), group: "alerts".into(), subscription: Subscription::at(500) };
+/// match feed.run(&client).await? {}
+/// # }
+/// ```
 pub struct AlertFeed {
     /// Where the topic is.
     pub kafka: Kafka,

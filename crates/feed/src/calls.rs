@@ -64,7 +64,7 @@ impl CallFeed {
 
         let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
         let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
-        let (mut resumed, mut due) = (Some(Partitions::new()), Instant::now() + CLOSE_EVERY);
+        let (mut resumed, mut deadline) = (Some(Partitions::new()), Instant::now() + CLOSE_EVERY);
         loop {
             let (mut records, mut is_rebalanced) = (Vec::new(), false);
             tokio::select! {
@@ -72,22 +72,22 @@ impl CallFeed {
                     records = sift(arrived.ok_or_else(|| Error::Kafka("the consumer has closed".into()))?)?;
                 }
                 _ = rebalances.changed() => is_rebalanced = true,
-                () = sleep_until(due) => {}
+                () = sleep_until(deadline) => {}
             }
             is_rebalanced |= rebalances.borrow_and_update().has_changed();
             let Some(partitions) = resumed.as_mut().filter(|_| !is_rebalanced) else {
                 // Whatever has arrived came from the group's offsets, and will come again if it is needed.
                 resumed = self.resume(client, &consumer).await?;
-                due = Instant::now() + SEEK_PAUSE;
+                deadline = Instant::now() + SEEK_PAUSE;
                 continue;
             };
             self.apply(client, &records, &mut dead_letters, partitions).await?;
             if let Err(error) = self.commit(&consumer, &records) {
                 tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
             }
-            if Instant::now() >= due || partitions.values().any(Progress::has_many_gaps) {
+            if Instant::now() >= deadline || partitions.values().any(Progress::has_many_gaps) {
                 resumed = self.close_gaps(client, std::mem::take(partitions)).await?;
-                due = Instant::now() + if resumed.is_some() { CLOSE_EVERY } else { SEEK_PAUSE };
+                deadline = Instant::now() + if resumed.is_some() { CLOSE_EVERY } else { SEEK_PAUSE };
             }
         }
     }

@@ -26,6 +26,22 @@ pub enum TimeUnit {
 }
 
 /// Which fields of a record make a call.
+///
+/// ```
+/// use tidewater_feed::{Encoding, Mapping, TimeUnit};
+///
+/// let mut mapping = Mapping {
+///     encoding: Encoding::Csv(vec!["caller".into(), "called".into()]),
+///     src: "caller".into(),
+///     dst: "called".into(),
+///     weight: None,
+///     time: None,
+///     time_unit: TimeUnit::Seconds,
+/// };
+/// assert_eq!(mapping.unknown_field(), None);
+/// mapping.time = Some("began".into());
+/// assert_eq!(mapping.unknown_field(), Some("began"));
+/// ```
 #[derive(Clone, Debug)]
 pub struct Mapping {
     /// How to find a field.
@@ -64,7 +80,7 @@ enum Fields<'a> {
 
 impl Mapping {
     /// A field that is asked for, and that no record can have.
-    pub(crate) fn unknown_field(&self) -> Option<&str> {
+    pub fn unknown_field(&self) -> Option<&str> {
         let Encoding::Csv(columns) = &self.encoding else { return None };
         let mut named = [&self.src, &self.dst].into_iter().chain(&self.weight).chain(&self.time);
         named.find(|name| !columns.contains(name)).map(String::as_str)

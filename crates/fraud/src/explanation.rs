@@ -2,8 +2,8 @@
 //!
 //! A subscriber's risk comes from what its contacts held *before* the last round, and that is not published: it would
 //! cost every superstep something, for the sake of a rare question. So those rounds are worked out again here, from the
-//! subscriber's neighbourhood in the pinned graph. Risk never falls from one round to the next, so whoever ends at 0 was
-//! at 0 throughout, and the flagged never change. The walk stops at both, which keeps it small.
+//! subscriber's neighbourhood in the pinned graph. Risk never falls from one round to the next, so whoever ends at 0
+//! was at 0 throughout, and the flagged never change. The walk stops at both, which keeps it small.
 
 use std::collections::{BTreeSet, HashMap};
 

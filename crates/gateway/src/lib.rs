@@ -6,6 +6,7 @@
 mod background;
 mod budget;
 mod cluster;
+mod connections;
 mod entries;
 mod exported_log;
 mod health;
@@ -17,7 +18,6 @@ mod parse;
 mod pins;
 mod refusal;
 mod routes;
-mod seats;
 mod security;
 mod server;
 mod stamps;
@@ -76,6 +76,23 @@ impl FileError {
 }
 
 /// One way into a cluster.
+///
+/// ```no_run
+/// use tidewater_gateway::{Gateway, GatewayConfig};
+/// use tidewater_inquiry::Scorers;
+///
+/// # async fn example(host: tidewater_host::Host) -> Result<(), Box<dyn std::error::Error>> {
+/// let config = GatewayConfig {
+///     tls: None,
+///     tokens_file: Some("tokens".into()),
+///     token_request_rate: None,
+///     audit_file: "audit.log".into(),
+///     insecure: false,
+/// };
+/// let gateway = Gateway::new(host, &config, Scorers::default())?;
+/// Err(gateway.serve(tokio::net::TcpListener::bind("127.0.0.1:7400").await?).await.into())
+/// # }
+/// ```
 pub struct Gateway {
     state: GatewayState,
     tls: Option<TlsAcceptor>,
@@ -91,7 +108,7 @@ impl Gateway {
 
     /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up.
     ///
-    /// It returns only if the control log can no longer be followed, and the process should then start afresh.
+    /// It returns only if the control log can no longer be followed, and the process should then be restarted.
     pub async fn serve(self, listener: TcpListener) -> ControlError {
         let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };

@@ -77,16 +77,16 @@ pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
 /// that ignores refusals would otherwise keep a core busy with them.
 pub const REQUESTS_PER_REFUSAL: u32 = 60;
 /// What a request costs of the time of an address that shows no token, which makes 2,000 a second.
-pub const STRANGER_REQUEST_COST: Duration = Duration::from_micros(500);
+pub const ANONYMOUS_REQUEST_COST: Duration = Duration::from_micros(500);
 /// What opening a feed of alerts costs: every worker may have to search all the changes that it remembers.
 pub const FEED_COST: Duration = Duration::from_millis(50);
 /// What a new pin costs besides the work that is done with it: supersteps must copy each page that they change.
 pub const PIN_COST: Duration = Duration::from_millis(20);
 /// How far a token's costs may run ahead of the clock before its requests wait.
-pub const PACE_BURST: Duration = Duration::from_millis(50);
+pub const RATE_BURST: Duration = Duration::from_millis(50);
 
 /// Connections that have shown no token.
-pub const STRANGERS_MAX: usize = 4096;
+pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;
 /// The time for a TLS handshake, and for the head of a request. It therefore also ends idle connections.
 pub const HEAD_LIMIT: Duration = Duration::from_secs(30);
 /// A connection's buffer, and so the head of a request.
@@ -147,7 +147,7 @@ pub const BACKGROUND_THREADS: usize = 4;
 /// The longest that an export or a pin lasts, however it is used.
 pub const EXPORT_LIFE: Duration = Duration::from_secs(6 * 3600);
 /// How much of the log an export gathers before it sends it.
-pub const LOG_PIECE_BYTES: usize = 256 << 10;
+pub const LOG_BUFFER_BYTES: usize = 256 << 10;
 /// How long a pin outlives its last use.
 pub const PIN_IDLE_LIMIT: Duration = Duration::from_secs(120);
 
@@ -158,11 +158,11 @@ pub const INQUIRY_LIMIT: Duration = Duration::from_secs(30);
 /// The longest list in its answer.
 pub const INQUIRY_ITEMS_MAX: usize = 1024;
 
-/// What one token may add to the audit trail at once, which is about a million flags,
+/// What one token may add to the audit log at once, which is about a million flags,
 pub const AUDIT_BURST_BYTES: u64 = 128 << 20;
 /// and from then on.
 pub const AUDIT_BYTES_PER_SECOND: u64 = 16 << 10;
-/// How often the audit trail gets a caller's counts. A gateway that is killed loses this much of them.
+/// How often the audit log gets a caller's counts. A gateway that is killed loses this much of them.
 pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 /// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.
 pub const AUDIT_COUNTS_MAX: usize = 1024;

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use tidewater_engine::ControlState;
 use tidewater_model::Position;
 
-/// What this gateway counts. The cluster's figures are read afresh for each scrape.
+/// What this gateway counts. The cluster's figures are read again for each scrape.
 pub struct Metrics {
     registry: Registry,
     requests: Family<Outcome, Histogram>,

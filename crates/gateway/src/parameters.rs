@@ -1,4 +1,5 @@
-//! Refuses query parameters that a route does not know, since a misspelt `min_cutoff` would silently get a stale answer.
+//! Refuses query parameters that a route does not know, since a misspelt `min_cutoff` would silently get a stale
+//! answer.
 //!
 //! What a route knows is what the OpenAPI document says of it, so there is no second list to keep.
 

@@ -13,7 +13,7 @@ use crate::limits::EXPORT_LIFE;
 use crate::refusal::Refusal;
 
 /// Where an export's bytes go. It holds the producer to the client's pace.
-pub struct Outlet(mpsc::Sender<Option<Bytes>>);
+pub struct BodySender(mpsc::Sender<Option<Bytes>>);
 
 pub fn ensure_framed(version: Version) -> Result<(), Refusal> {
     let why = "exports need HTTP/1.1, since in HTTP/1.0 a broken connection looks like the end";
@@ -21,12 +21,12 @@ pub fn ensure_framed(version: Version) -> Result<(), Refusal> {
 }
 
 /// A body that ends well only if `produce` says that it has. Any other end, even its being dropped, is an error.
-pub fn stream<Production>(lease: Lease, produce: impl FnOnce(Outlet) -> Production) -> Body
+pub fn stream<Production>(lease: Lease, produce: impl FnOnce(BodySender) -> Production) -> Body
 where
     Production: Future<Output = Result<(), Refusal>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(2);
-    let production = produce(Outlet(sender.clone()));
+    let production = produce(BodySender(sender.clone()));
     tokio::spawn(async move {
         tokio::select! {
             biased;
@@ -47,7 +47,7 @@ where
     }))
 }
 
-impl Outlet {
+impl BodySender {
     pub async fn send(&self, bytes: Bytes) -> Result<(), Refusal> {
         self.0.send(Some(bytes)).await.map_err(|_| Refusal::unavailable("the client has gone"))
     }
@@ -64,8 +64,8 @@ mod tests {
         for outcome in [Ok(()), Err(Refusal::unavailable("a worker died"))] {
             let finished = outcome.is_ok();
             let lease = Budgets::new(TOKEN_REQUEST_RATE).account(Holder::Everyone).take(Resource::Exports, 1).unwrap();
-            let body = stream(lease, async move |outlet| {
-                outlet.send("id\n".into()).await?;
+            let body = stream(lease, async move |sender| {
+                sender.send("id\n".into()).await?;
                 outcome
             });
             assert_eq!(axum::body::to_bytes(body, usize::MAX).await.is_ok(), finished);

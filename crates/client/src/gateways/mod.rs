@@ -1,6 +1,6 @@
 //! Choosing a gateway, and trying again. Every request is safe to repeat, so one loop serves them all.
 
-mod pulse;
+mod probe;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,7 +12,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tidewater_api::Problem;
 
-use self::pulse::{Condition, Pulse};
+use self::probe::{Condition, Probe};
 use crate::{Client, Credentials, Error};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -26,13 +26,13 @@ pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Gateways {
     all: Vec<Arc<Gateway>>,
-    turn: AtomicUsize,
+    next: AtomicUsize,
 }
 
 pub struct Gateway {
     url: String,
     http: reqwest::Client,
-    pulse: Pulse,
+    probe: Probe,
 }
 
 /// A failed attempt.
@@ -54,17 +54,17 @@ impl Gateways {
             return Err(Error::Setup("give the URL of at least one gateway".into()));
         }
         let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
-        let all = urls.into_iter().map(|url| Arc::new(Gateway { url, http: http.clone(), pulse: Pulse::default() }));
-        Ok(Self { all: all.collect(), turn: AtomicUsize::new(0) })
+        let all = urls.into_iter().map(|url| Arc::new(Gateway { url, http: http.clone(), probe: Probe::default() }));
+        Ok(Self { all: all.collect(), next: AtomicUsize::new(0) })
     }
 
     pub fn only(gateway: Arc<Gateway>) -> Self {
-        Self { all: vec![gateway], turn: AtomicUsize::new(0) }
+        Self { all: vec![gateway], next: AtomicUsize::new(0) }
     }
 
-    /// The first gateway from `turn` on that is not being avoided.
-    fn choose(&self, turn: usize) -> &Arc<Gateway> {
-        let at = |offset: usize| &self.all[turn.wrapping_add(offset) % self.all.len()];
+    /// The first gateway from `next` on that is not being avoided.
+    fn choose(&self, next: usize) -> &Arc<Gateway> {
+        let at = |offset: usize| &self.all[next.wrapping_add(offset) % self.all.len()];
         (0..self.all.len()).map(at).find(|gateway| !gateway.is_avoided()).unwrap_or(at(0))
     }
 }
@@ -149,12 +149,12 @@ impl Client {
         attempt: impl Fn(Arc<Gateway>) -> Attempt,
     ) -> Result<T, Error> {
         let began = Instant::now();
-        let first_turn = self.gateways.turn.fetch_add(1, Ordering::Relaxed);
-        // A frozen gateway can use up all patience by itself, and the others still deserve their turn.
+        let first = self.gateways.next.fetch_add(1, Ordering::Relaxed);
+        // A frozen gateway can use up all patience by itself, and the others still deserve an attempt.
         let attempts_min = if self.patience.is_zero() { 1 } else { self.gateways.all.len() };
         let (mut attempts, mut pause) = (0, PAUSE_MIN);
         loop {
-            let gateway = self.gateways.choose(first_turn.wrapping_add(attempts));
+            let gateway = self.gateways.choose(first.wrapping_add(attempts));
             attempts += 1;
             let silent = |reason: &str| Error::Unreachable { url: gateway.url.clone(), reason: reason.into() }.into();
             let Failure { error, retry_after } = tokio::select! {
@@ -163,7 +163,7 @@ impl Client {
                     Ok(answer) => return Ok(answer),
                     Err(failure) => failure,
                 },
-                condition = gateway.outdone(&self.gateways.all) => {
+                condition = gateway.until_another_is_better(&self.gateways.all) => {
                     silent(if condition == Condition::Silent { "it seems to be frozen" } else { "it is not ready" })
                 }
                 () = tokio::time::sleep(limit) => silent("timed out"),

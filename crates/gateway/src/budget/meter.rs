@@ -1,4 +1,4 @@
-//! What every request is charged for, whatever its route: its connection, its turn, its wait and its answer.
+//! What every request is charged for, whatever its route: its connection, its rate, its wait and its answer.
 
 use std::sync::Arc;
 
@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 
 use super::{Account, Lease};
 use crate::cluster::Cluster;
+use crate::connections::Connection;
 use crate::limits::{ANSWER_BYTES_PER_REQUEST, ANSWER_LIMIT, REQUESTS_PER_REFUSAL, Resource, SMALL_ANSWER_BYTES_MAX};
 use crate::refusal::Refusal;
-use crate::seats::Seat;
 use crate::security::Security;
 use crate::server::Peer;
 
@@ -27,20 +27,20 @@ pub async fn meter(
     State(cluster): State<Arc<Cluster>>,
     State(security): State<Arc<Security>>,
     Extension(Peer(address)): Extension<Peer>,
-    Extension(seat): Extension<Arc<Seat>>,
+    Extension(connection): Extension<Arc<Connection>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let account = security.account(header, address);
-    if let Err(refusal) = seat.assign(&account) {
+    if let Err(refusal) = connection.assign(&account) {
         return ([(CONNECTION, "close")], refusal).into_response();
     }
     account.requests.admit(account.request_cost).await;
     request.extensions_mut().insert(account.clone());
     let waiting = will_wait(&cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
-        Ok(_lease) => hold_until_read(next.run(request).await, &account, seat).await.into_response(),
+        Ok(_lease) => hold_until_read(next.run(request).await, &account, connection).await.into_response(),
         Err(refusal) => refusal.into_response(),
     };
     if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
@@ -57,7 +57,11 @@ fn will_wait(cluster: &Cluster, request: &Request) -> bool {
 }
 
 /// Counts a large answer against the account until its last byte has been sent. Streams have budgets of their own.
-async fn hold_until_read(response: Response, account: &Account, seat: Arc<Seat>) -> Result<Response, Refusal> {
+async fn hold_until_read(
+    response: Response,
+    account: &Account,
+    connection: Arc<Connection>,
+) -> Result<Response, Refusal> {
     if response.body().size_hint().exact().is_none_or(|bytes| bytes <= SMALL_ANSWER_BYTES_MAX) {
         return Ok(response);
     }
@@ -69,7 +73,7 @@ async fn hold_until_read(response: Response, account: &Account, seat: Arc<Seat>)
     let mut deadline = JoinSet::new();
     deadline.spawn(async move {
         tokio::time::sleep(ANSWER_LIMIT).await;
-        seat.close();
+        connection.close();
     });
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Unread { bytes, _lease: lease, _deadline: deadline }))))
 }

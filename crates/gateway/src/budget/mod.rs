@@ -2,10 +2,11 @@
 //!
 //! Each token has an [`Account`]. Whatever a request holds (a connection, memory, a pin) is a [`Lease`] on a
 //! [`Resource`], which counts against both the token's share and the gateway's total until it is dropped. Whatever it
-//! uses up (the time of the gateway and the workers) is charged to a [`Pace`], which makes the token's next request wait.
+//! uses up (the time of the gateway and the workers) is charged to a [`RateLimiter`], which makes the token's next
+//! request wait.
 
+mod limiter;
 mod meter;
-mod pace;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -16,9 +17,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+pub use self::limiter::RateLimiter;
 pub use self::meter::meter;
-pub use self::pace::Pace;
-use crate::limits::{Resource, STRANGER_REQUEST_COST};
+use crate::limits::{ANONYMOUS_REQUEST_COST, Resource};
 use crate::refusal::Refusal;
 
 /// Whom a request is charged to.
@@ -27,31 +28,31 @@ pub enum Holder {
     /// All tokens of this name.
     Token(Arc<str>),
     /// Whoever calls from this address without a valid token.
-    Stranger(IpAddr),
+    Anonymous(IpAddr),
     /// Every caller of a gateway that has no tokens. They are all trusted, so only the gateway's totals bind them.
     Everyone,
 }
 
 /// By [`Resource`].
-type Room = [Arc<Semaphore>; Resource::ALL.len()];
+type Semaphores = [Arc<Semaphore>; Resource::ALL.len()];
 
 /// A gateway's totals, and the accounts that are in use.
 pub struct Budgets {
     token_request_cost: Duration,
-    total: Arc<Room>,
+    total: Arc<Semaphores>,
     accounts: Mutex<HashMap<Holder, Arc<Account>>>,
 }
 
 /// One holder's share.
 pub struct Account {
     holder: Holder,
-    share: Room,
-    total: Arc<Room>,
+    share: Semaphores,
+    total: Arc<Semaphores>,
     request_cost: Duration,
     /// Every request is charged to this,
-    requests: Pace,
+    requests: RateLimiter,
     /// and inquiries and exports to this as well, so that a long one does not hold up the token's other requests.
-    pub scans: Pace,
+    pub scans: RateLimiter,
 }
 
 /// Some of a resource, until this is dropped.
@@ -77,11 +78,11 @@ impl Budgets {
                 share: budgets.map(|it| Arc::new(Semaphore::new(if is_trusted { it.total } else { it.share }))),
                 total: self.total.clone(),
                 request_cost: match holder {
-                    Holder::Stranger(_) => STRANGER_REQUEST_COST,
+                    Holder::Anonymous(_) => ANONYMOUS_REQUEST_COST,
                     _ => self.token_request_cost,
                 },
-                requests: Pace::new(!is_trusted),
-                scans: Pace::new(!is_trusted),
+                requests: RateLimiter::new(!is_trusted),
+                scans: RateLimiter::new(!is_trusted),
             })
         };
         self.accounts.lock().entry(holder).or_insert_with_key(open).clone()
@@ -103,7 +104,7 @@ impl Account {
 
     /// Takes so much of a resource, if it is free now.
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Lease, Refusal> {
-        let take = |room: &Room| room[resource as usize].clone().try_acquire_many_owned(amount.try_into().ok()?).ok();
+        let take = |of: &Semaphores| of[resource as usize].clone().try_acquire_many_owned(amount.try_into().ok()?).ok();
         let share = take(&self.share).ok_or_else(|| self.share_spent(resource))?;
         Ok(Lease { share, total: take(&self.total).ok_or_else(|| total_spent(resource))? })
     }
@@ -111,7 +112,7 @@ impl Account {
     /// Waits for one of a resource. Only a token's share can queue for the gateway's total, so tokens take turns.
     pub async fn queue_for(&self, resource: Resource) -> Lease {
         let take =
-            async |room: &Room| room[resource as usize].clone().acquire_owned().await.expect("it is never closed");
+            async |of: &Semaphores| of[resource as usize].clone().acquire_owned().await.expect("it is never closed");
         Lease { share: take(&self.share).await, total: take(&self.total).await }
     }
 

@@ -11,7 +11,7 @@ use tidewater_engine::{Pin, Stamp};
 use tokio::time::timeout;
 
 use self::named::NamedPins;
-pub use self::shared::Lent;
+pub use self::shared::SharedPin;
 use self::shared::SharedPins;
 use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
@@ -40,26 +40,26 @@ impl Pins {
         &self,
         account: &Account,
         wanted: Wanted,
-        work: impl AsyncFnOnce(Arc<Lent>) -> Result<T, Refusal>,
+        work: impl AsyncFnOnce(Arc<SharedPin>) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let (_turn, recent) = self.turn_to_scan(account, Resource::Inquiries, wanted).await?;
+        let (_lease, recent) = self.admit_scan(account, Resource::Inquiries, wanted).await?;
         let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
-        let lent = self.shared.lend(wanted, self.new_pin(account, wanted)).await?;
+        let shared = self.shared.acquire(wanted, self.new_pin(account, wanted)).await?;
         let (late, _timer) =
             (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
-        timeout(INQUIRY_LIMIT, work(lent)).await.map_err(late).map_err(Refusal::unavailable)?
+        timeout(INQUIRY_LIMIT, work(shared)).await.map_err(late).map_err(Refusal::unavailable)?
     }
 
-    /// Waits for the wanted superstep, and only then for the account's turn, so that requests for the far future cannot
-    /// use turns up.
-    pub async fn turn_to_scan(
+    /// Waits for the wanted superstep, and only then for the account's budget, so that requests for the far future
+    /// cannot use that up.
+    pub async fn admit_scan(
         &self,
         account: &Account,
         resource: Resource,
         wanted: Wanted,
     ) -> Result<(Lease, Stamp), Refusal> {
         let recent = self.cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?.stamp;
-        let turn = async {
+        let admission = async {
             // Inquiries are soon over, so they are worth queueing for. Exports and pins are not.
             let lease = match resource {
                 Resource::Inquiries => account.queue_for(resource).await,
@@ -68,7 +68,7 @@ impl Pins {
             account.scans.admit(Duration::ZERO).await;
             Ok((lease, recent))
         };
-        timeout(QUEUEING_LIMIT, turn)
+        timeout(QUEUEING_LIMIT, admission)
             .await
             .map_err(|_| Refusal::busy("earlier inquiries and exports have used up the budget"))?
     }

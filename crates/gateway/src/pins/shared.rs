@@ -21,17 +21,17 @@ const QUEUEING_LIMIT_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct SharedPins {
-    newest: Mutex<Weak<Lent>>,
+    newest: Mutex<Weak<SharedPin>>,
 }
 
-/// A pin, which is released when its last user is done.
-pub struct Lent {
+/// A shared pin, which is released when its last user is done.
+pub struct SharedPin {
     pin: Pin,
     /// By program. Every open console asks for these, and one scan serves all who share the pin.
     suspects: Vec<OnceCell<Suspects<Profile>>>,
 }
 
-impl Lent {
+impl SharedPin {
     fn new(pin: Pin) -> Self {
         Self { suspects: vec![OnceCell::new(); pin.layout().schemas.len()], pin }
     }
@@ -49,18 +49,18 @@ impl Lent {
 
 impl SharedPins {
     /// The newest pin if it is recent enough, and otherwise the one that `new_pin` makes.
-    pub async fn lend(
+    pub async fn acquire(
         &self,
         wanted: Wanted,
         new_pin: impl Future<Output = Result<Pin, Refusal>>,
-    ) -> Result<Arc<Lent>, Refusal> {
+    ) -> Result<Arc<SharedPin>, Refusal> {
         let limit = wanted.wait().clamp(QUEUEING_LIMIT_MIN, WAIT_MAX);
         let mut newest = timeout(limit, self.newest.lock()).await.map_err(|_| ReadError::Unavailable)?;
-        if let Some(lent) = newest.upgrade().filter(|lent| lent.pin.stamp().superstep >= wanted.min_superstep) {
-            return Ok(lent);
+        if let Some(shared) = newest.upgrade().filter(|shared| shared.pin.stamp().superstep >= wanted.min_superstep) {
+            return Ok(shared);
         }
-        let lent = Arc::new(Lent::new(new_pin.await?));
-        *newest = Arc::downgrade(&lent);
-        Ok(lent)
+        let shared = Arc::new(SharedPin::new(new_pin.await?));
+        *newest = Arc::downgrade(&shared);
+        Ok(shared)
     }
 }

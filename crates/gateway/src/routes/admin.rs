@@ -13,7 +13,7 @@ use tidewater_model::Omission;
 use crate::cluster::Cluster;
 use crate::http::Upload;
 use crate::refusal::Refusal;
-use crate::security::audit::Deed;
+use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 
 const ORDER_LIMIT: Duration = Duration::from_secs(8);
@@ -41,7 +41,7 @@ pub async fn retire(
     if retired {
         cluster.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
     }
-    security.audit().record(&caller, vec![Deed::Retire { worker: &worker, retired }]).await?;
+    security.audit().record(&caller, vec![Action::Retire { worker: &worker, retired }]).await?;
     change_orders(&cluster, |orders| {
         if retired {
             orders.retired.insert(worker.clone());
@@ -79,7 +79,7 @@ pub async fn migration(
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let MigrationCap { bytes_per_s } = body.json(&headers).await?;
-    security.audit().record(&caller, vec![Deed::CapMigration { bytes_per_s }]).await?;
+    security.audit().record(&caller, vec![Action::CapMigration { bytes_per_s }]).await?;
     change_orders(&cluster, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
@@ -98,7 +98,7 @@ pub async fn skip(
 ) -> Result<Json<Vec<Skipped>>, Refusal> {
     let Skip { position, accept_loss } = body.json(&headers).await?;
     let control = cluster.reader(ORDER_LIMIT).await?.control();
-    security.audit().record(&caller, vec![Deed::Skip { position, accept_loss }]).await?;
+    security.audit().record(&caller, vec![Action::Skip { position, accept_loss }]).await?;
     let outcome = in_time(control.skip(position, accept_loss)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(control.read(skipped)))

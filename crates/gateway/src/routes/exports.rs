@@ -18,7 +18,7 @@ use crate::http::{Query, Segment};
 use crate::limits::Resource;
 use crate::pins::Pins;
 use crate::refusal::Refusal;
-use crate::security::audit::Deed;
+use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::{stamp_headers, stamped};
 use crate::streaming::{self, ensure_framed};
@@ -47,7 +47,7 @@ pub async fn export(
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
     let held = options.pin.as_deref().map(|name| held_pin(&pins, name, wanted)).transpose()?;
-    let (lease, _) = pins.turn_to_scan(&account, Resource::Exports, wanted).await?;
+    let (lease, _) = pins.admit_scan(&account, Resource::Exports, wanted).await?;
     let pin = match held {
         Some(pin) => pin,
         None => pins.new_pin(&account, wanted).await?,
@@ -63,22 +63,22 @@ pub async fn export(
     drop(timer);
     security
         .audit()
-        .record(&caller, vec![Deed::Export { table: table.name(), superstep: pin.stamp().superstep }])
+        .record(&caller, vec![Action::Export { table: table.name(), superstep: pin.stamp().superstep }])
         .await?;
 
-    let body = streaming::stream(lease, async move |outlet| {
+    let body = streaming::stream(lease, async move |sender| {
         while let Some(page) = next_page {
             account.scans.admit(Duration::ZERO).await;
             let timer = account.scans.timer();
             let bytes = encoder.push(&page).map_err(Refusal::unavailable)?;
             drop(timer);
-            outlet.send(bytes).await?;
+            sender.send(bytes).await?;
             // A long export keeps its pin alive for the next one.
             options.pin.as_deref().map(|name| pins.named().renew(name));
             let _timer = account.scans.timer();
             next_page = pages.try_next().await?;
         }
-        outlet.send(encoder.finish().map_err(Refusal::unavailable)?).await
+        sender.send(encoder.finish().map_err(Refusal::unavailable)?).await
     });
     let media_type = match options.format {
         ExportFormat::Csv => "text/csv",
@@ -157,7 +157,7 @@ pub async fn pin(
     Extension(account): Extension<Arc<Account>>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
-    let (lease, _) = pins.turn_to_scan(&account, Resource::Pins, wanted).await?;
+    let (lease, _) = pins.admit_scan(&account, Resource::Pins, wanted).await?;
     let pin = pins.new_pin(&account, wanted).await?;
     Ok(stamped(pin.stamp(), Pinned { pin: pins.named().hold(pin, caller, lease)? }))
 }

@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 use crate::budget::Account;
 use crate::http::{Id, Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
-use crate::pins::{Lent, Pins};
+use crate::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 
@@ -30,8 +30,8 @@ pub struct Score {
 }
 
 impl Score {
-    fn open(&self, scorers: &Scorers, lent: &Lent) -> Result<Inquiry, Refusal> {
-        Ok(Inquiry::new(lent.pin().clone(), scorers, self.program.as_deref())?)
+    fn open(&self, scorers: &Scorers, shared: &SharedPin) -> Result<Inquiry, Refusal> {
+        Ok(Inquiry::new(shared.pin().clone(), scorers, self.program.as_deref())?)
     }
 }
 
@@ -68,8 +68,9 @@ pub async fn lookup(
 ) -> Result<Response, Refusal> {
     let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
-    let answer =
-        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.lookup(&ids).await?));
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.lookup(&ids).await?))
+    };
     pins.inquire(&account, wanted, answer).await
 }
 
@@ -98,8 +99,8 @@ pub async fn neighbourhoods(
 ) -> Result<Response, Refusal> {
     let (received, limit) = (body.receive(LOOKUP_BODY).await?, limit.unwrap_or(100).min(NEIGHBOURS_MAX));
     let ids = at_most(LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1)), received.json(&headers)?)?;
-    let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), inquiry::neighbourhoods(lent.pin(), &ids, limit).await?))
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), inquiry::neighbourhoods(shared.pin(), &ids, limit).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }
@@ -125,8 +126,8 @@ pub async fn suspects(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), lent.suspects(&score.open(&scorers, &lent)?, limit).await?))
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), shared.suspects(&score.open(&scorers, &shared)?, limit).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }
@@ -158,8 +159,8 @@ pub async fn contacts(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.contacts(id, from, limit).await?))
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.contacts(id, from, limit).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }
@@ -181,15 +182,17 @@ pub async fn explanation(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    let answer =
-        async |lent: Arc<Lent>| Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.explain(id, limit).await?));
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.explain(id, limit).await?))
+    };
     pins.inquire(&account, wanted, answer).await
 }
 
 /// The community that a subscriber is in
 ///
 /// Use this to follow a case, since a label can change while its ring lives on.
-#[utoipa::path(get, path = "/v1/subscribers/{id}/ring", tag = "Reads", params(("id" = u64, Path), Length, Score, Wanted),
+#[utoipa::path(get, path = "/v1/subscribers/{id}/ring", tag = "Reads",
+    params(("id" = u64, Path), Length, Score, Wanted),
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring_of(
@@ -202,8 +205,8 @@ pub async fn ring_of(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.community_of(id, limit).await?))
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.community_of(id, limit).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }
@@ -222,8 +225,8 @@ pub async fn ring(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
-    let answer = async |lent: Arc<Lent>| {
-        Ok(stamped(lent.pin().stamp(), score.open(&scorers, &lent)?.community(label, limit).await?))
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.community(label, limit).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }

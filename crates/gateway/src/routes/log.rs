@@ -23,11 +23,11 @@ use crate::cluster::Cluster;
 use crate::entries::next_entry;
 use crate::exported_log::ExportedLog;
 use crate::http::Query;
-use crate::limits::{LOG_PIECE_BYTES, Resource};
+use crate::limits::{LOG_BUFFER_BYTES, Resource};
 use crate::refusal::Refusal;
-use crate::security::audit::Deed;
+use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::streaming::{Outlet, ensure_framed, stream};
+use crate::streaming::{BodySender, ensure_framed, stream};
 
 /// How much of the log.
 #[derive(Deserialize, IntoParams)]
@@ -66,9 +66,9 @@ pub async fn log(
     let mut reader = cluster.update_log().read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
-    security.audit().record(&caller, vec![Deed::ExportLog { cutoff }]).await?;
-    let body = stream(lease, async move |outlet| match first {
-        Some(first) => send_records(&cluster, &exported, first, reader, cutoff, &outlet).await,
+    security.audit().record(&caller, vec![Action::ExportLog { cutoff }]).await?;
+    let body = stream(lease, async move |sender| match first {
+        Some(first) => send_records(&cluster, &exported, first, reader, cutoff, &sender).await,
         None => Ok(()),
     });
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
@@ -102,27 +102,27 @@ async fn send_records(
     mut entry: Entry,
     mut reader: Box<dyn LogReader>,
     cutoff: Position,
-    outlet: &Outlet,
+    sender: &BodySender,
 ) -> Result<(), Refusal> {
-    let mut piece = BytesMut::new();
+    let mut buffer = BytesMut::new();
     loop {
         let position = entry.position;
         let (record, object) = exported.frames(entry, cluster.store().await?).await?;
-        piece.extend(length_of(&record)?);
-        piece.extend_from_slice(&record);
+        buffer.extend(length_of(&record)?);
+        buffer.extend_from_slice(&record);
         if let Some(object) = object {
-            piece.extend(length_of(&object)?);
-            outlet.send(piece.split().freeze()).await?;
-            outlet.send(object).await?;
+            buffer.extend(length_of(&object)?);
+            sender.send(buffer.split().freeze()).await?;
+            sender.send(object).await?;
         }
         if position == cutoff {
-            return outlet.send(piece.freeze()).await;
+            return sender.send(buffer.freeze()).await;
         }
-        let at_hand = if piece.len() < LOG_PIECE_BYTES { reader.next().now_or_never() } else { None };
+        let at_hand = if buffer.len() < LOG_BUFFER_BYTES { reader.next().now_or_never() } else { None };
         entry = match at_hand {
             Some(entry) => entry?,
             None => {
-                outlet.send(piece.split().freeze()).await?;
+                sender.send(buffer.split().freeze()).await?;
                 next_entry(&mut *reader).await?
             }
         };

@@ -61,7 +61,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
         "1 while the file of tokens has a bad line or cannot be read",
         security.token_fault().is_some().into(),
     );
-    gauge("gateway_audit_failing", "1 while the audit trail cannot be written", security.audit().is_failing().into());
+    gauge("gateway_audit_failing", "1 while the audit log cannot be written", security.audit().is_failing().into());
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
     gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
@@ -77,7 +77,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
         describe_cluster(&mut registry, &latest);
     }
     if let Some(reader) = cluster.connected() {
-        reader.control().read(|state| describe_roster(&mut registry, state));
+        reader.control().read(|state| describe_workers(&mut registry, state));
     }
     let mut text = String::new();
     encode_registry(&mut text, &registry)?;
@@ -117,7 +117,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
     registry.register("sent_bytes", "What workers have sent to workers in this epoch", sent);
 }
 
-fn describe_roster(registry: &mut Registry, state: &ControlState) {
+fn describe_workers(registry: &mut Registry, state: &ControlState) {
     let sick = state.worker_statuses.values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
     registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
     for (name, help, workers) in [

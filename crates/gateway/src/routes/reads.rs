@@ -92,7 +92,7 @@ pub async fn rings(
     }
     // A very long list is an inquiry in all but name.
     let listing = async move {
-        let _turn = pins.turn_to_scan(&account, Resource::Inquiries, wanted).await?;
+        let _lease = pins.admit_scan(&account, Resource::Inquiries, wanted).await?;
         let _timer = account.scans.timer();
         list_rings(&cluster, &scorers, choice, limit, wanted).await
     };

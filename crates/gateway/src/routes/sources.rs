@@ -14,7 +14,7 @@ use tidewater_model::{RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
 use crate::refusal::Refusal;
-use crate::security::audit::Deed;
+use crate::security::audit::Action;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
 use crate::writes::{Kind, LEADER_LIMIT, Writes, reserved_source};
@@ -124,7 +124,7 @@ pub async fn hand_over(
         ));
     }
     cluster.ensure_running()?;
-    security.audit().record(&caller, vec![Deed::HandOver { source: &source, token: &token }]).await?;
+    security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let position =
         cluster.update_log().append(Record::Source(SourceChange::HandOver { source, token }).encode()).await?;
     Ok(Json(Acknowledgement { position }))

@@ -18,7 +18,7 @@ use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
 use crate::parse::{Clock, Updates, parser_for};
 use crate::refusal::Refusal;
-use crate::security::audit::Deed;
+use crate::security::audit::Action;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
 use crate::writes::{Kind, Writes};
@@ -69,16 +69,16 @@ fn has_inserts(batch: &Batch) -> bool {
     batch.updates.iter().any(|update| matches!(update.change, Change::Insert(edge) if edge.src != edge.dst))
 }
 
-fn flags(batch: &Batch) -> Vec<Deed<'_>> {
-    let deeds = batch.updates.iter().filter_map(|update| {
+fn flags(batch: &Batch) -> Vec<Action<'_>> {
+    let actions = batch.updates.iter().filter_map(|update| {
         let (source, seq) = (&batch.sources[usize::from(update.source)], update.seq);
         match update.change {
-            Change::Flag(subscriber) => Some(Deed::Flag { subscriber, source, seq }),
-            Change::Unflag(subscriber) => Some(Deed::Unflag { subscriber, source, seq }),
+            Change::Flag(subscriber) => Some(Action::Flag { subscriber, source, seq }),
+            Change::Unflag(subscriber) => Some(Action::Unflag { subscriber, source, seq }),
             Change::Insert(_) | Change::Expire { .. } => None,
         }
     });
-    deeds.collect()
+    actions.collect()
 }
 
 /// The id of a chunk's first row. The other rows count up from it.

@@ -1,8 +1,8 @@
-//! The audit trail: lines of JSON that say who read or changed what.
+//! The audit log: lines of JSON that say who read or changed what.
 //!
 //! It is the only log that names subscribers, so it has a file of its own. What is rare gets a line each time. That is
-//! written before its deed, and a deed whose line cannot be written is refused; so a line may stand for a request that
-//! then failed or was a retry. What is frequent is counted, so that the file grows with time and not with traffic.
+//! written before its action, and an action whose line cannot be written is refused; so a line may stand for a request
+//! that then failed or was a retry. What is frequent is counted, so that the file grows with time and not with traffic.
 
 mod allowances;
 mod counts;
@@ -40,7 +40,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Something that must be accounted for.
 #[derive(Serialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
-pub enum Deed<'a> {
+pub enum Action<'a> {
     Flag { subscriber: VertexId, source: &'a Source, seq: u64 },
     Unflag { subscriber: VertexId, source: &'a Source, seq: u64 },
     Expire { edges: u64 },
@@ -87,17 +87,17 @@ struct Line<'a> {
     who: Option<&'a str>,
     from: IpAddr,
     #[serde(flatten)]
-    deed: Deed<'a>,
+    action: Action<'a>,
 }
 
-pub struct Audit {
+pub struct AuditLog {
     path: Arc<PathBuf>,
     allowances: Mutex<Allowances>,
     counts: Mutex<Counts>,
     is_failing: AtomicBool,
 }
 
-impl Audit {
+impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         open_private(path).map_err(|why| FileError::new(path, why))?;
         let (allowances, counts) = Default::default();
@@ -122,7 +122,7 @@ impl Audit {
         match policy {
             Policy::Exempt => return Ok(next.run(request).await),
             Policy::Each => {
-                self.record(caller, vec![Deed::Administer { route: &route }]).await?;
+                self.record(caller, vec![Action::Administer { route: &route }]).await?;
                 return Ok(next.run(request).await);
             }
             Policy::Counted | Policy::CountedAfterFirst => {}
@@ -130,7 +130,7 @@ impl Audit {
         let subject = Subject::new(caller, Activity::Requests(route));
         let one = Count { times: 1, bytes: 0 };
         if policy == Policy::CountedAfterFirst && (self.is_failing() || !self.counts.lock().knows(&subject)) {
-            self.record(caller, vec![subject.deed(one)]).await?;
+            self.record(caller, vec![subject.action(one)]).await?;
             self.counts.lock().add(&subject, Count::default(), Instant::now() + AUDIT_COUNT_PERIOD);
         } else {
             self.counts.lock().add(&subject, one, Instant::now());
@@ -152,16 +152,16 @@ impl Audit {
         }
     }
 
-    /// Writes a line for each deed, within the caller's allowance.
-    pub async fn record(&self, caller: &Caller, deeds: Vec<Deed<'_>>) -> Result<(), Refusal> {
-        if deeds.is_empty() {
+    /// Writes a line for each action, within the caller's allowance.
+    pub async fn record(&self, caller: &Caller, actions: Vec<Action<'_>>) -> Result<(), Refusal> {
+        if actions.is_empty() {
             return Ok(());
         }
-        let lines = encode(deeds.into_iter().map(|deed| (caller.name.as_deref(), caller.address, deed)));
+        let lines = encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)));
         let Some(name) = &caller.name else { return self.append(lines).await };
         let bytes = lines.len() as u64;
         if !self.allowances.lock().take(name, bytes, Instant::now()) {
-            return Err(Refusal::busy("this token has used up its allowance of the audit trail"));
+            return Err(Refusal::busy("this token has used up its allowance of the audit log"));
         }
         self.append(lines).await.inspect_err(|_| self.allowances.lock().give_back(name, bytes))
     }
@@ -182,27 +182,27 @@ impl Audit {
     pub fn write_last_counts(&self) {
         let due = self.counts.lock().take_due(Instant::now() + AUDIT_COUNT_PERIOD);
         if let Err(error) = append_whole(&self.path, &encode_counts(&due)) {
-            tracing::error!(%error, "the last counts are missing from the audit trail");
+            tracing::error!(%error, "the last counts are missing from the audit log");
         }
     }
 
     async fn append(&self, lines: Vec<u8>) -> Result<(), Refusal> {
-        // Opened afresh each time, so that the file can be rotated by renaming it.
+        // Opened again each time, so that the file can be rotated by renaming it.
         let path = self.path.clone();
         let written = offload(move || append_whole(&path, &lines)).await?;
         self.is_failing.store(written.is_err(), Ordering::Relaxed);
-        written.map_err(|why| Refusal::unavailable(format!("this gateway cannot write its audit trail: {why}")))
+        written.map_err(|why| Refusal::unavailable(format!("this gateway cannot write its audit log: {why}")))
     }
 }
 
 fn encode_counts(counts: &[(Subject, Count)]) -> Vec<u8> {
-    encode(counts.iter().map(|(subject, count)| (subject.who.as_deref(), subject.from, subject.deed(*count))))
+    encode(counts.iter().map(|(subject, count)| (subject.who.as_deref(), subject.from, subject.action(*count))))
 }
 
-fn encode<'a>(deeds: impl Iterator<Item = (Option<&'a str>, IpAddr, Deed<'a>)>) -> Vec<u8> {
+fn encode<'a>(actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>)>) -> Vec<u8> {
     let (mut lines, time) = (Vec::new(), crate::unix_time());
-    for (who, from, deed) in deeds {
-        serde_json::to_writer(&mut lines, &Line { time, who, from, deed }).expect("plain data always serialises");
+    for (who, from, action) in actions {
+        serde_json::to_writer(&mut lines, &Line { time, who, from, action }).expect("plain data always serialises");
         lines.push(b'\n');
     }
     lines
@@ -239,7 +239,7 @@ mod tests {
     async fn a_file_that_is_renamed_keeps_its_lines_and_a_new_one_takes_the_rest() {
         let folder = tempfile::tempdir().unwrap();
         let [path, rotated] = ["audit.log", "audit.log.1"].map(|name| folder.path().join(name));
-        let audit = Audit::open(&path).unwrap();
+        let audit = AuditLog::open(&path).unwrap();
         assert!(audit.append(b"before\n".into()).await.is_ok());
         std::fs::rename(&path, &rotated).unwrap();
         assert!(audit.append(b"after\n".into()).await.is_ok());

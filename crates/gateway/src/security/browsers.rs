@@ -16,7 +16,7 @@ use crate::refusal::Refusal;
 /// The names by which a gateway may be addressed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Hosts {
-    /// Those that no stranger's DNS can answer for.
+    /// Those that no attacker's DNS can answer for.
     Loopback,
     Any,
 }

@@ -17,12 +17,12 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tokio::sync::SetOnce;
 
-use self::audit::Audit;
+use self::audit::AuditLog;
 use self::tokens::{Grant, Role, TokenFault, TokenFile};
 use crate::budget::{Account, Budgets, Holder};
+use crate::connections::Connection;
 use crate::limits::TOKEN_REQUEST_RATE;
 use crate::refusal::Refusal;
-use crate::seats::Seat;
 use crate::server::Peer;
 use crate::{FileError, GatewayConfig};
 
@@ -30,7 +30,7 @@ use crate::{FileError, GatewayConfig};
 pub struct Security {
     tokens: Option<TokenFile>,
     budgets: Budgets,
-    audit: Audit,
+    audit: AuditLog,
 }
 
 impl Security {
@@ -38,7 +38,7 @@ impl Security {
         Ok(Self {
             tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?,
             budgets: Budgets::new(config.token_request_rate.unwrap_or(TOKEN_REQUEST_RATE)),
-            audit: Audit::open(&config.audit_file)?,
+            audit: AuditLog::open(&config.audit_file)?,
         })
     }
 
@@ -50,14 +50,14 @@ impl Security {
         self.tokens.as_ref()?.fault()
     }
 
-    pub fn audit(&self) -> &Audit {
+    pub fn audit(&self) -> &AuditLog {
         &self.audit
     }
 
     /// The account to which a request with this `Authorization` header is charged, whether or not it is let through.
     pub fn account(&self, header: Option<&str>, address: IpAddr) -> Arc<Account> {
         self.budgets.account(match &self.tokens {
-            Some(tokens) => find(tokens, header).map_or(Holder::Stranger(address), |grant| Holder::Token(grant.name)),
+            Some(tokens) => find(tokens, header).map_or(Holder::Anonymous(address), |grant| Holder::Token(grant.name)),
             None => Holder::Everyone,
         })
     }
@@ -115,7 +115,7 @@ impl Caller {
 pub async fn require(
     State((security, needed)): State<(Arc<Security>, Role)>,
     Extension(Peer(address)): Extension<Peer>,
-    Extension(seat): Extension<Arc<Seat>>,
+    Extension(connection): Extension<Arc<Connection>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
@@ -132,14 +132,14 @@ pub async fn require(
     let answer = security.audit.around(&caller, needed, request, next);
     let Some(revoked) = &caller.revoked else { return answer.await };
     // Until an answer has begun, a revocation can be put in words. After that it breaks the connection.
-    seat.close_on(None);
+    connection.close_on(None);
     let changed = || Refusal::unavailable("this token has just been changed; try again");
     let response = tokio::select! {
         biased;
         _ = revoked.wait() => return authorise().and(Err(changed())),
         response = answer => response,
     };
-    seat.close_on(Some(revoked.clone()));
+    connection.close_on(Some(revoked.clone()));
     response
 }
 

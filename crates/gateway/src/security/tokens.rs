@@ -77,6 +77,16 @@ pub struct Grant {
 }
 
 /// Makes a token, adds its hash to `file`, and returns it. It cannot be found out again.
+///
+/// ```
+/// use tidewater_gateway::{Role, issue_token};
+///
+/// let folder = tempfile::tempdir()?;
+/// let token = issue_token(&folder.path().join("tokens"), "Rae", Role::Analyst)?;
+/// let stored = std::fs::read_to_string(folder.path().join("tokens"))?;
+/// assert!(stored.contains("Rae") && !stored.contains(&token));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub fn issue_token(file: &Path, name: &str, role: Role) -> Result<String, FileError> {
     if name.trim().is_empty() || name.contains(char::is_control) {
         return Err(FileError::new(file, "a token's name must be one line of text"));

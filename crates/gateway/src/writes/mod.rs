@@ -1,8 +1,8 @@
 //! Whether a write may be logged, and logging it.
 
 mod admission;
+mod grants;
 mod imports;
-mod permits;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -16,9 +16,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use self::admission::Kind;
 use self::admission::{Admission, Denial};
+use self::grants::SourceGrants;
+pub use self::grants::{LEADER_LIMIT, reserved_source};
 use self::imports::Unapplied;
-use self::permits::Permits;
-pub use self::permits::{LEADER_LIMIT, reserved_source};
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
 use crate::limits::CHUNK_CHECKS_MAX;
@@ -35,7 +35,7 @@ pub struct Writes {
     parsers: Semaphore,
     chunk_checks: Semaphore,
     admission: Mutex<Admission>,
-    permits: Permits,
+    grants: SourceGrants,
     /// Held until a chunk is in the log, where the next will find it.
     unapplied: tokio::sync::Mutex<Unapplied>,
 }
@@ -49,7 +49,7 @@ impl Writes {
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
-            permits: Permits::default(),
+            grants: SourceGrants::default(),
             unapplied: tokio::sync::Mutex::default(),
         }
     }
@@ -73,7 +73,7 @@ impl Writes {
             self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
         }
         verdict?;
-        self.permits.ensure(intent, self.cluster.reader(START_WAIT).await?, self.cluster.update_log()).await
+        self.grants.ensure(intent, self.cluster.reader(START_WAIT).await?, self.cluster.update_log()).await
     }
 
     /// Logs a record with so many updates. It is durable when this returns.

@@ -176,8 +176,8 @@ async fn only_the_audit_log_names_a_subscriber() {
     fs::create_dir(&audit).unwrap();
     let flag = Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)]);
     let unaudited = guarded.client(Some(writer)).with_patience(Duration::ZERO).write(&flag).await;
-    assert!(unaudited.unwrap_err().to_string().contains("audit trail"));
-    Reply::to(guarded.request(Method::GET, "/v1/suspects", reader)).await.assert_refused(503, "audit trail");
+    assert!(unaudited.unwrap_err().to_string().contains("audit log"));
+    Reply::to(guarded.request(Method::GET, "/v1/suspects", reader)).await.assert_refused(503, "audit log");
     let written = guarded.write(writer, "a,1,insert,1,2,1,\na,2,expire,3,4,,").await;
     assert_eq!(written.status, 200);
     let caller = format!("/v1/subscribers/1?min_cutoff={}", written.json()["position"]);

@@ -1,4 +1,4 @@
-//! How much each token may add to the audit trail, so that none can fill its disk and have the others refused.
+//! How much each token may add to the audit log, so that none can fill its disk and have the others refused.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_token_that_floods_the_trail_slows_only_itself() {
+    fn a_token_that_fills_the_log_slows_only_itself() {
         let (mut allowances, start) = (Allowances::default(), Instant::now());
         let (greedy, other) = ("greedy".into(), "other".into());
         assert!(allowances.take(&greedy, AUDIT_BURST_BYTES, start));

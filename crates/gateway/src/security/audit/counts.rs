@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::Deed;
+use super::Action;
 use crate::limits::AUDIT_COUNT_PERIOD;
 use crate::limits::AUDIT_COUNTS_MAX;
 use crate::security::Caller;
@@ -30,10 +30,10 @@ impl Subject {
         Self { who: caller.name.clone(), from: caller.address, activity }
     }
 
-    pub fn deed(&self, Count { times, bytes }: Count) -> Deed<'_> {
+    pub fn action(&self, Count { times, bytes }: Count) -> Action<'_> {
         match &self.activity {
-            Activity::Requests(route) => Deed::Request { route, requests: times, answer_bytes: bytes },
-            Activity::Expiries => Deed::Expire { edges: times },
+            Activity::Requests(route) => Action::Request { route, requests: times, answer_bytes: bytes },
+            Activity::Expiries => Action::Expire { edges: times },
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Telling a frozen or cut-off gateway from a slow request.
 //!
 //! A request may rightly take long, waiting for a superstep or for the log, so its own time limit has to be generous.
-//! But a gateway that runs answers `/readyz` at once. So a request that is overdue has its gateway's pulse taken.
+//! But a gateway that runs answers `/readyz` at once. So a request that is overdue has its gateway probed.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,9 +11,9 @@ use reqwest::{Method, StatusCode};
 
 use super::Gateway;
 
-/// A request is overdue after this long, and a pulse once taken stands for this long.
+/// A request is overdue after this long, and the result of a probe stands for this long.
 const INTERVAL: Duration = Duration::from_millis(300);
-const PULSE_LIMIT: Duration = Duration::from_secs(1);
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 /// How a gateway is, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +25,9 @@ pub enum Condition {
 
 /// What is known of how one gateway is.
 #[derive(Default)]
-pub struct Pulse {
-    /// When it was last taken, and what it showed. Locked meanwhile, so that overdue requests share the answer.
-    taken: tokio::sync::Mutex<Option<(Instant, Condition)>>,
+pub struct Probe {
+    /// When it was last probed, and what it showed. Locked meanwhile, so that overdue requests share the answer.
+    latest: tokio::sync::Mutex<Option<(Instant, Condition)>>,
     /// Set while others are preferred: when to ask again.
     avoided_until: Mutex<Option<Instant>>,
 }
@@ -35,15 +35,15 @@ pub struct Pulse {
 impl Gateway {
     /// Prefers other gateways until this one is ready again.
     pub fn avoid(&self) {
-        *self.pulse.avoided_until.lock() = Some(Instant::now() + PULSE_LIMIT);
+        *self.probe.avoided_until.lock() = Some(Instant::now() + PROBE_LIMIT);
     }
 
     /// Now and then this also asks an avoided gateway, in the background, so that no request is staked on it.
     pub fn is_avoided(self: &Arc<Self>) -> bool {
-        let mut avoided_until = self.pulse.avoided_until.lock();
+        let mut avoided_until = self.probe.avoided_until.lock();
         let Some(until) = avoided_until.as_mut() else { return false };
         if *until <= Instant::now() {
-            *until = Instant::now() + PULSE_LIMIT;
+            *until = Instant::now() + PROBE_LIMIT;
             let gateway = Arc::clone(self);
             tokio::spawn(async move { gateway.condition().await });
         }
@@ -51,7 +51,7 @@ impl Gateway {
     }
 
     /// Returns how this gateway is, once one of `all` is better. If none is, it may be the client that is slow.
-    pub async fn outdone(&self, all: &[Arc<Self>]) -> Condition {
+    pub async fn until_another_is_better(&self, all: &[Arc<Self>]) -> Condition {
         let others = || all.iter().filter(|other| !std::ptr::eq(other.as_ref(), self));
         loop {
             tokio::time::sleep(INTERVAL).await;
@@ -68,18 +68,18 @@ impl Gateway {
     }
 
     async fn condition(&self) -> Condition {
-        let mut taken = self.pulse.taken.lock().await;
-        if let Some((_, condition)) = taken.filter(|(at, _)| at.elapsed() < INTERVAL) {
+        let mut latest = self.probe.latest.lock().await;
+        if let Some((_, condition)) = latest.filter(|(at, _)| at.elapsed() < INTERVAL) {
             return condition;
         }
-        let condition = match self.request(Method::GET, "/readyz").timeout(PULSE_LIMIT).send().await {
+        let condition = match self.request(Method::GET, "/readyz").timeout(PROBE_LIMIT).send().await {
             Err(_) => Condition::Silent,
             Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Condition::Unready,
             Ok(_) => Condition::Ready,
         };
-        *taken = Some((Instant::now(), condition));
+        *latest = Some((Instant::now(), condition));
         if condition == Condition::Ready {
-            *self.pulse.avoided_until.lock() = None;
+            *self.probe.avoided_until.lock() = None;
         } else {
             self.avoid();
         }

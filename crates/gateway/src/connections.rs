@@ -1,8 +1,8 @@
 //! Who has the open connections.
 //!
-//! Until it shows a token, a connection is a stranger's. Strangers have seats of their own, and a newcomer always gets
-//! one: the oldest connection from the address that has most makes way. So silent connections shut nobody out, even
-//! behind a load balancer that gives all callers one address. With a token, a connection moves to that token's budget.
+//! Until it shows a token, a connection is anonymous. Those have a limit of their own, and a new one is always let in:
+//! the oldest from the address that has most is evicted. So silent connections shut nobody out, even behind a load
+//! balancer that gives all callers one address. With a token, a connection moves to that token's budget.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
@@ -13,16 +13,16 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
 use crate::budget::{Account, Holder, Lease};
-use crate::limits::{Resource, STRANGERS_MAX};
+use crate::limits::{ANONYMOUS_CONNECTIONS_MAX, Resource};
 use crate::refusal::Refusal;
 
 /// A gateway's connections.
 #[derive(Default)]
-pub struct Seats(Arc<Mutex<Strangers>>);
+pub struct Connections(Arc<Mutex<AnonymousConnections>>);
 
-/// One connection's place, until it is dropped.
-pub struct Seat {
-    strangers: Arc<Mutex<Strangers>>,
+/// One connection's entry, until it is dropped.
+pub struct Connection {
+    anonymous: Arc<Mutex<AnonymousConnections>>,
     address: IpAddr,
     number: u64,
     closing: Arc<Notify>,
@@ -31,7 +31,7 @@ pub struct Seat {
 }
 
 #[derive(Default)]
-struct Strangers {
+struct AnonymousConnections {
     arrivals: u64,
     count: usize,
     /// The means to close each connection, in their order of arrival.
@@ -40,17 +40,17 @@ struct Strangers {
     by_count: BTreeSet<(usize, IpAddr)>,
 }
 
-impl Seats {
-    pub fn admit(&self, address: IpAddr) -> Seat {
-        let (mut strangers, closing) = (self.0.lock(), Arc::<Notify>::default());
-        if strangers.count >= STRANGERS_MAX {
-            strangers.close_one();
+impl Connections {
+    pub fn admit(&self, address: IpAddr) -> Connection {
+        let (mut anonymous, closing) = (self.0.lock(), Arc::<Notify>::default());
+        if anonymous.count >= ANONYMOUS_CONNECTIONS_MAX {
+            anonymous.close_one();
         }
-        strangers.arrivals += 1;
-        let number = strangers.arrivals;
-        strangers.change(address, |seats| seats.insert(number, closing.clone()));
-        Seat {
-            strangers: self.0.clone(),
+        anonymous.arrivals += 1;
+        let number = anonymous.arrivals;
+        anonymous.change(address, |connections| connections.insert(number, closing.clone()));
+        Connection {
+            anonymous: self.0.clone(),
             address,
             number,
             closing,
@@ -59,39 +59,39 @@ impl Seats {
         }
     }
 
-    /// Closes a stranger's connection, if there is one.
-    pub fn make_way(&self) {
+    /// Closes an anonymous connection, if there is one.
+    pub fn evict_anonymous(&self) {
         self.0.lock().close_one();
     }
 }
 
-impl Strangers {
+impl AnonymousConnections {
     fn close_one(&mut self) {
         let Some(&(_, address)) = self.by_count.last() else { return };
         self.change(address, BTreeMap::pop_first).inspect(|(_, closing)| closing.notify_one());
     }
 
     fn change<T>(&mut self, address: IpAddr, change: impl FnOnce(&mut BTreeMap<u64, Arc<Notify>>) -> T) -> T {
-        let mut seats = self.by_address.remove(&address).unwrap_or_default();
-        self.by_count.remove(&(seats.len(), address));
-        self.count -= seats.len();
-        let outcome = change(&mut seats);
-        self.count += seats.len();
-        if !seats.is_empty() {
-            self.by_count.insert((seats.len(), address));
-            self.by_address.insert(address, seats);
+        let mut connections = self.by_address.remove(&address).unwrap_or_default();
+        self.by_count.remove(&(connections.len(), address));
+        self.count -= connections.len();
+        let outcome = change(&mut connections);
+        self.count += connections.len();
+        if !connections.is_empty() {
+            self.by_count.insert((connections.len(), address));
+            self.by_address.insert(address, connections);
         }
         outcome
     }
 }
 
-impl Seat {
-    /// Counts the connection against the account of its latest request, unless that is a stranger's.
+impl Connection {
+    /// Counts the connection against the account of its latest request, unless that is anonymous.
     pub fn assign(&self, account: &Account) -> Result<(), Refusal> {
         let (mut lease, holder) = (self.lease.lock(), account.holder());
-        if !matches!(holder, Holder::Stranger(_)) && lease.as_ref().is_none_or(|(present, _)| present != holder) {
+        if !matches!(holder, Holder::Anonymous(_)) && lease.as_ref().is_none_or(|(present, _)| present != holder) {
             *lease = Some((holder.clone(), account.take(Resource::Connections, 1)?));
-            self.leave_strangers();
+            self.leave_anonymous();
         }
         Ok(())
     }
@@ -119,14 +119,14 @@ impl Seat {
         }
     }
 
-    fn leave_strangers(&self) {
-        self.strangers.lock().change(self.address, |seats| seats.remove(&self.number));
+    fn leave_anonymous(&self) {
+        self.anonymous.lock().change(self.address, |connections| connections.remove(&self.number));
     }
 }
 
-impl Drop for Seat {
+impl Drop for Connection {
     fn drop(&mut self) {
-        self.leave_strangers();
+        self.leave_anonymous();
     }
 }
 
@@ -138,44 +138,44 @@ mod tests {
     use crate::budget::Budgets;
     use crate::limits::TOKEN_REQUEST_RATE;
 
-    fn is_closed(seat: &Seat) -> bool {
-        seat.closed().now_or_never().is_some()
+    fn is_closed(connection: &Connection) -> bool {
+        connection.closed().now_or_never().is_some()
     }
 
     #[test]
-    fn strangers_take_only_each_others_seats_and_the_greediest_address_makes_way() {
+    fn anonymous_connections_evict_only_each_other_and_the_address_with_most_goes_first() {
         let (greedy, other) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
-        let (seats, budgets) = (Seats::default(), Budgets::new(TOKEN_REQUEST_RATE));
-        let (known, elsewhere) = (seats.admit(greedy), seats.admit(other));
+        let (connections, budgets) = (Connections::default(), Budgets::new(TOKEN_REQUEST_RATE));
+        let (known, elsewhere) = (connections.admit(greedy), connections.admit(other));
         known.assign(&budgets.account(Holder::Token("feed".into()))).unwrap();
-        let flood = Vec::from_iter((0..3 * STRANGERS_MAX).map(|_| seats.admit(greedy)));
-        flood.iter().for_each(|seat| seat.assign(&budgets.account(Holder::Stranger(greedy))).unwrap());
+        let many = Vec::from_iter((0..3 * ANONYMOUS_CONNECTIONS_MAX).map(|_| connections.admit(greedy)));
+        many.iter().for_each(|connection| connection.assign(&budgets.account(Holder::Anonymous(greedy))).unwrap());
         assert!(!is_closed(&known) && !is_closed(&elsewhere));
-        let (old, new) = flood.split_at(2 * STRANGERS_MAX + 1);
+        let (old, new) = many.split_at(2 * ANONYMOUS_CONNECTIONS_MAX + 1);
         assert!(old.iter().all(is_closed) && !new.iter().any(is_closed));
-        drop((flood, elsewhere));
-        assert!(seats.0.lock().by_address.is_empty() && seats.0.lock().by_count.is_empty());
+        drop((many, elsewhere));
+        assert!(connections.0.lock().by_address.is_empty() && connections.0.lock().by_count.is_empty());
     }
 
     #[test]
     fn a_connection_that_a_proxy_shares_goes_with_the_token_of_its_latest_answer() {
-        let seat = Seats::default().admit(IpAddr::from([10, 0, 0, 1]));
+        let connection = Connections::default().admit(IpAddr::from([10, 0, 0, 1]));
         let [earlier, latest] = [(); 2].map(|()| Arc::new(SetOnce::new()));
-        seat.close_on(Some(earlier.clone()));
-        seat.close_on(Some(latest.clone()));
+        connection.close_on(Some(earlier.clone()));
+        connection.close_on(Some(latest.clone()));
         earlier.set(()).unwrap();
-        assert!(!is_closed(&seat));
+        assert!(!is_closed(&connection));
         latest.set(()).unwrap();
-        assert!(is_closed(&seat));
+        assert!(is_closed(&connection));
     }
 
     #[test]
     fn one_token_cannot_take_every_connection() {
-        let (seats, budgets, address) =
-            (Seats::default(), Budgets::new(TOKEN_REQUEST_RATE), IpAddr::from([10, 0, 0, 1]));
+        let (connections, budgets, address) =
+            (Connections::default(), Budgets::new(TOKEN_REQUEST_RATE), IpAddr::from([10, 0, 0, 1]));
         let connect = |name: &str| {
-            let seat = seats.admit(address);
-            seat.assign(&budgets.account(Holder::Token(name.into()))).ok().map(|()| seat)
+            let connection = connections.admit(address);
+            connection.assign(&budgets.account(Holder::Token(name.into()))).ok().map(|()| connection)
         };
         let mut greedy = Vec::from_iter(std::iter::from_fn(|| connect("greedy")));
         assert_eq!(greedy.len(), Resource::Connections.budget().share);

@@ -5,13 +5,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::PACE_BURST;
+use crate::limits::RATE_BURST;
 
 /// Allows a second of cost for each second that passes.
 ///
 /// A client that is ahead waits instead of being refused, since a refusal costs about as much as an answer, and can be
 /// asked for again at once.
-pub struct Pace {
+pub struct RateLimiter {
     /// When all costs so far will have been made up for. `None` if there is no limit.
     settled_at: Option<Mutex<Instant>>,
     /// A request is charged only on leaving this, so one that is given up while it waits costs nothing.
@@ -20,11 +20,11 @@ pub struct Pace {
 
 /// Charges the time for which it lives, however that ends.
 pub struct Timer<'a> {
-    pace: &'a Pace,
+    limiter: &'a RateLimiter,
     began: Instant,
 }
 
-impl Pace {
+impl RateLimiter {
     pub(super) fn new(is_limited: bool) -> Self {
         Self { settled_at: is_limited.then(|| Mutex::new(Instant::now())), queue: tokio::sync::Mutex::default() }
     }
@@ -34,8 +34,8 @@ impl Pace {
         let Some(settled_at) = &self.settled_at else { return };
         let _first = self.queue.lock().await;
         let settled_at = *settled_at.lock();
-        if settled_at > Instant::now() + PACE_BURST {
-            sleep_until(settled_at - PACE_BURST).await;
+        if settled_at > Instant::now() + RATE_BURST {
+            sleep_until(settled_at - RATE_BURST).await;
         }
         self.charge(cost);
     }
@@ -49,7 +49,7 @@ impl Pace {
     }
 
     pub fn timer(&self) -> Timer<'_> {
-        Timer { pace: self, began: Instant::now() }
+        Timer { limiter: self, began: Instant::now() }
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -59,7 +59,7 @@ impl Pace {
 
 impl Drop for Timer<'_> {
     fn drop(&mut self) {
-        self.pace.charge(self.began.elapsed());
+        self.limiter.charge(self.began.elapsed());
     }
 }
 
@@ -71,13 +71,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_is_ahead_waits_and_giving_up_is_free() {
-        let (pace, began, hour) = (Pace::new(true), Instant::now(), Duration::from_secs(3600));
-        futures::future::join_all((0..3).map(|_| pace.admit(PACE_BURST))).await;
-        assert!(began.elapsed() >= PACE_BURST);
-        pace.admit(hour).await;
-        assert!((0..100).all(|_| pace.admit(hour).now_or_never().is_none()));
-        assert!(*pace.settled_at.as_ref().unwrap().lock() < began + 2 * hour);
-        let unlimited = Pace::new(false);
+        let (limiter, began, hour) = (RateLimiter::new(true), Instant::now(), Duration::from_secs(3600));
+        futures::future::join_all((0..3).map(|_| limiter.admit(RATE_BURST))).await;
+        assert!(began.elapsed() >= RATE_BURST);
+        limiter.admit(hour).await;
+        assert!((0..100).all(|_| limiter.admit(hour).now_or_never().is_none()));
+        assert!(*limiter.settled_at.as_ref().unwrap().lock() < began + 2 * hour);
+        let unlimited = RateLimiter::new(false);
         assert!((0..100).all(|_| unlimited.admit(hour).now_or_never().is_some()));
     }
 }

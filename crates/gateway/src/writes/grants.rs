@@ -1,7 +1,7 @@
 //! Whether a write's ids are its sender's to use, and within their budgets.
 //!
 //! Only the leader knows, and an ordinary write must not wait for it. So a gateway asks once for each source, and keeps
-//! the permit until a superstep's figures cast doubt on it. A refusal always comes from the leader, and from after a
+//! the grant until a superstep's figures cast doubt on it. A refusal always comes from the leader, and from after a
 //! record that was logged for the purpose, so it is never out of date and two tokens cannot both win a source.
 
 use std::collections::HashMap;
@@ -23,17 +23,17 @@ const HEADROOM: u64 = 10;
 const RESERVED_PREFIX: &str = "reserved:";
 
 #[derive(Default)]
-pub struct Permits(Mutex<Held>);
+pub struct SourceGrants(Mutex<Cache>);
 
 #[derive(Default)]
-struct Held {
-    by_source: HashMap<Source, Permit>,
-    /// The permits are as of this many handovers.
+struct Cache {
+    by_source: HashMap<Source, Grant>,
+    /// The grants are as of this many handovers.
     handovers: u64,
 }
 
 #[derive(Default)]
-struct Permit {
+struct Grant {
     token: Option<String>,
     /// The most gaps that this gateway's writes may have opened since it heard of this superstep.
     gaps: u64,
@@ -42,10 +42,10 @@ struct Permit {
 
 /// What a gateway can say of a write by itself.
 #[derive(Debug, PartialEq, Eq)]
-enum Opinion {
-    Permitted,
-    /// Whatever the leader knows already may be enough to permit it.
-    Doubtful,
+enum LocalCheck {
+    Allowed,
+    /// Whatever the leader knows already may be enough to allow it.
+    AskLeader,
     /// The leader must first catch up with this gateway's own writes.
     TooFarAhead,
 }
@@ -63,7 +63,7 @@ fn reserved_prefix(token: Option<&str>) -> String {
     format!("{RESERVED_PREFIX}{:.16}:", Digest::of(token.unwrap_or_default().as_bytes()))
 }
 
-impl Permits {
+impl SourceGrants {
     /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget.
     pub async fn ensure(&self, intent: Intent, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
         let (budgets, declared) = reader.control().read(|state| {
@@ -71,21 +71,21 @@ impl Permits {
         });
         let budgets = budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
-        let opinion = self.0.lock().consider(&intent, latest.stamp.superstep, &latest.sources, budgets);
-        if opinion == Opinion::Permitted {
+        let outcome = self.0.lock().consider(&intent, latest.stamp.superstep, &latest.sources, budgets);
+        if outcome == LocalCheck::Allowed {
             return Ok(());
         }
         let own = reserved_prefix(intent.token());
-        let is_squatted =
+        let is_reserved_for_another =
             |source: &Source| source.as_str().starts_with(RESERVED_PREFIX) && !source.as_str().starts_with(&own);
-        if let Some((source, _)) = intent.sources().find(|(source, _)| is_squatted(source)) {
+        if let Some((source, _)) = intent.sources().find(|(source, _)| is_reserved_for_another(source)) {
             return Err(foreign(source));
         }
         let judge = async |position| {
             let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
-            verdict.map_err(|_| Refusal::unavailable("the workers cannot vouch for this source just now; try again"))
+            verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
         };
-        let known = if opinion == Opinion::Doubtful { Some(judge(declared).await?) } else { None };
+        let known = if outcome == LocalCheck::AskLeader { Some(judge(declared).await?) } else { None };
         let verdict = match known {
             Some(verdict @ Verdict::Granted { .. }) => verdict,
             _ => judge(log.append(claim(&intent, budgets).encode()).await?).await?,
@@ -127,30 +127,30 @@ fn foreign(source: &Source) -> Refusal {
     Refusal::new(StatusCode::FORBIDDEN, format!("the source {source} belongs to another token; {remedy}"))
 }
 
-impl Held {
+impl Cache {
     fn consider(
         &mut self,
         intent: &Intent,
         superstep: Superstep,
         figures: &SourceFigures,
         budgets: SourceBudgets,
-    ) -> Opinion {
+    ) -> LocalCheck {
         self.note_handovers(figures.handovers);
         let in_use = figures.unowned + (self.by_source.len() + intent.sources().count()) as u64;
-        let needs_no_permit = intent.token().is_none() && in_use * HEADROOM <= budgets.sources_per_token;
-        let mut opinion = Opinion::Permitted;
+        let needs_no_grant = intent.token().is_none() && in_use * HEADROOM <= budgets.sources_per_token;
+        let mut outcome = LocalCheck::Allowed;
         for (source, gaps) in intent.sources() {
-            if needs_no_permit && !self.by_source.contains_key(source) {
-                self.by_source.insert(source.clone(), Permit::default());
+            if needs_no_grant && !self.by_source.contains_key(source) {
+                self.by_source.insert(source.clone(), Grant::default());
             }
-            let permit = self.by_source.get_mut(source).filter(|permit| permit.token.as_deref() == intent.token());
-            match permit.map(|permit| permit.count(gaps, superstep)) {
-                Some(unreported) if unreported > budgets.gaps_per_source => return Opinion::TooFarAhead,
+            let grant = self.by_source.get_mut(source).filter(|grant| grant.token.as_deref() == intent.token());
+            match grant.map(|grant| grant.count(gaps, superstep)) {
+                Some(unreported) if unreported > budgets.gaps_per_source => return LocalCheck::TooFarAhead,
                 Some(_) if figures.over_budget.binary_search(source).is_err() => {}
-                _ => opinion = Opinion::Doubtful,
+                _ => outcome = LocalCheck::AskLeader,
             }
         }
-        opinion
+        outcome
     }
 
     fn grant(&mut self, intent: &Intent, handovers: u64) {
@@ -169,7 +169,7 @@ impl Held {
     }
 }
 
-impl Permit {
+impl Grant {
     /// Adds to the gaps that no superstep has reported, and returns how many there were before.
     fn count(&mut self, gaps: u64, superstep: Superstep) -> u64 {
         let before = if superstep > self.since { 0 } else { self.gaps };
@@ -190,30 +190,30 @@ mod tests {
     }
 
     #[test]
-    fn a_permit_is_one_tokens_and_lasts_until_a_handover() {
-        let (mut held, ours) = (Held::default(), intent(Some("feed"), "a", 1));
-        let consider = |held: &mut Held, intent, handovers| {
-            held.consider(intent, 1, &SourceFigures { handovers, ..SourceFigures::default() }, BUDGETS)
+    fn a_grant_is_one_tokens_and_lasts_until_a_handover() {
+        let (mut cache, ours) = (Cache::default(), intent(Some("feed"), "a", 1));
+        let consider = |cache: &mut Cache, intent, handovers| {
+            cache.consider(intent, 1, &SourceFigures { handovers, ..SourceFigures::default() }, BUDGETS)
         };
-        assert_eq!(consider(&mut held, &ours, 0), Opinion::Doubtful);
-        held.grant(&ours, 0);
-        assert_eq!(consider(&mut held, &ours, 0), Opinion::Permitted);
+        assert_eq!(consider(&mut cache, &ours, 0), LocalCheck::AskLeader);
+        cache.grant(&ours, 0);
+        assert_eq!(consider(&mut cache, &ours, 0), LocalCheck::Allowed);
         let theirs = intent(Some("other"), "a", 1);
-        assert_eq!(consider(&mut held, &theirs, 0), Opinion::Doubtful);
-        assert_eq!(consider(&mut held, &ours, 1), Opinion::Doubtful);
+        assert_eq!(consider(&mut cache, &theirs, 0), LocalCheck::AskLeader);
+        assert_eq!(consider(&mut cache, &ours, 1), LocalCheck::AskLeader);
         // A verdict from before the handover, which was slow to come.
-        held.grant(&ours, 0);
-        assert_eq!(consider(&mut held, &ours, 1), Opinion::Doubtful);
+        cache.grant(&ours, 0);
+        assert_eq!(consider(&mut cache, &ours, 1), LocalCheck::AskLeader);
     }
 
     #[test]
     fn while_supersteps_stand_still_a_gateway_takes_only_so_much_on_trust() {
-        let (mut held, figures) = (Held::default(), SourceFigures::default());
+        let (mut cache, figures) = (Cache::default(), SourceFigures::default());
         let mut consider =
-            |name, runs, superstep| held.consider(&intent(None, name, runs), superstep, &figures, BUDGETS);
-        let opinions = [1, 1, 1, 2].map(|superstep| consider("a", 600, superstep));
-        assert_eq!(opinions, [Opinion::Permitted, Opinion::Permitted, Opinion::TooFarAhead, Opinion::Permitted]);
-        let opinions = ["b", "c", "d", "a"].map(|name| consider(name, 1, 2));
-        assert_eq!(opinions, [Opinion::Permitted, Opinion::Permitted, Opinion::Doubtful, Opinion::Permitted]);
+            |name, runs, superstep| cache.consider(&intent(None, name, runs), superstep, &figures, BUDGETS);
+        let outcomes = [1, 1, 1, 2].map(|superstep| consider("a", 600, superstep));
+        assert_eq!(outcomes, [LocalCheck::Allowed, LocalCheck::Allowed, LocalCheck::TooFarAhead, LocalCheck::Allowed]);
+        let outcomes = ["b", "c", "d", "a"].map(|name| consider(name, 1, 2));
+        assert_eq!(outcomes, [LocalCheck::Allowed, LocalCheck::Allowed, LocalCheck::AskLeader, LocalCheck::Allowed]);
     }
 }
