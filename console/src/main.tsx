@@ -1,4 +1,4 @@
-// The frame around both pages: navigation, search, the cluster's pulse, and the request for a token.
+// The frame around both pages: navigation, search, the cluster's health, and the request for a token.
 
 import { render } from "preact";
 import { useState } from "preact/hooks";
@@ -35,7 +35,7 @@ function Pages() {
           </a>
         </nav>
         <Search />
-        <Pulse status={status} />
+        <HealthBadge status={status} />
       </header>
       {trouble && (
         <p class="notice" role="alert">
@@ -81,10 +81,13 @@ function Search() {
   );
 }
 
-function Pulse({ status: { value, error } }: { status: Live<Status & Stamp> }) {
+function HealthBadge({ status: { value, error } }: { status: Live<Status & Stamp> }) {
   const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
   return (
-    <span class={`pulse ${value?.health.state === "running" && !error ? "good" : "raised"}`} title={error?.message}>
+    <span
+      class={`health-badge ${value?.health.state === "running" && !error ? "good" : "raised"}`}
+      title={error?.message}
+    >
       {text}
     </span>
   );

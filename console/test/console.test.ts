@@ -87,7 +87,7 @@ test("the top ring opens by itself, drawn with its flagged members marked and it
     Number(await card(page, "Subscriber").getByLabel(name, { exact: true }).innerText());
   assert.equal(await part("Score"), Number(await resultOf(GANG[7], "score")));
   assert.equal(await part("Score"), (await part("Risk")) + (await part("Share of ring")));
-  await shows(card(page, "Ties").getByRole("row").nth(1), "flagged");
+  await shows(card(page, "Contacts").getByRole("row").nth(1), "flagged");
 
   await card(page, "Rankings")
     .getByRole("button", { name: await resultOf(FAMILY[0], "community") })
@@ -128,10 +128,10 @@ test("search takes a phone number, pages through a hub, and says so if nobody ha
   await search("+44 7700 900-103");
   await shows(card(page, "Members"), FAMILY[0]!);
   await search(HUB);
-  await shows(card(page, "Ties"), "0 of 1,100 ties count");
+  await shows(card(page, "Contacts"), "0 of 1,100 contacts count");
   await page.getByRole("tab", { name: "Contacts" }).click();
   await page.getByRole("button", { name: "Next" }).click();
-  await shows(card(page, "Ties").getByRole("row").nth(1), "1050");
+  await shows(card(page, "Contacts").getByRole("row").nth(1), "1050");
   await search("7");
   await shows(card(page, "Subscriber"), "no calls in the graph");
 });

@@ -29,7 +29,7 @@ def investigate(client: tidewater.Client, number: int) -> None:
         print("\nIt is in no ring.")
         return
     print(f"\nIts ring scores {ring.score}: {ring.flagged} of its {ring.size} members are flagged,")
-    print(f"and {ring.inside / ring.total:.0%} of their ties stay inside it.\n")
+    print(f"and {ring.inside / ring.total:.0%} of their contacts stay inside it.\n")
     members = to_pandas(community.members).set_index("id")[["score", "flagged"]]
     calls_made = to_pandas(community.edges).groupby("src")["weight"].sum()
     print(members.assign(calls_to_members=calls_made.reindex(members.index, fill_value=0)).to_string())

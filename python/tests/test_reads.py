@@ -48,9 +48,9 @@ def test_a_gateway_that_is_behind_is_never_believed(start: Callable[..., Cluster
     behind.client().status()
 
     reader = Client([ahead.urls[0], behind.urls[0]], patience=0)
-    reader._gateways._turn = 0
+    reader._gateways._current = 0
     assert reader.status().vertices == 20
-    reader._gateways._turn = 1
+    reader._gateways._current = 1
     assert reader.status().vertices == 20
 
     waiting = Client(behind.urls[0], patience=0)
@@ -70,7 +70,7 @@ def test_alerts_resume_on_another_gateway_and_admit_to_a_gap(cluster: Cluster) -
 
     client.flag(1, 2)
     assert crossings() == [(1, 0, 1000), (2, 0, 1000)]
-    cluster.signal(f"gateway-{client._gateways._turn}", signal.SIGKILL)
+    cluster.signal(f"gateway-{client._gateways._current}", signal.SIGKILL)
     client.unflag(2)
     assert crossings() == [(2, 1000, 0)]
     cluster.signal("worker-0", signal.SIGKILL)
@@ -88,7 +88,7 @@ def test_alerts_watch_any_column(cluster: Cluster) -> None:
 def test_the_example_investigates_a_ring(cluster: Cluster, client: Client) -> None:
     client.status()
     command = [sys.executable, str(Path(__file__).parents[1] / "examples/investigate.py")]
-    environment = {**os.environ, "TIDEWATER_URL": cluster.urls[client._gateways._turn]}
+    environment = {**os.environ, "TIDEWATER_URL": cluster.urls[client._gateways._current]}
     assert "Its ring scores" in subprocess.check_output(command, env=environment, text=True)
     report = subprocess.check_output([*command, "2"], env=environment, text=True)
     assert "2 scores 217" in report and "5 calls with 1 (flagged)" in report and "1 of its 4 members" in report

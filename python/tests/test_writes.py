@@ -50,7 +50,7 @@ def test_writes_and_reads_go_on_through_the_loss_of_either_gateway(cluster: Clus
     client, faults = cluster.client(), {5: signal.SIGKILL, 15: signal.SIGSTOP}
     for count in range(1, 21):
         if count in faults:
-            cluster.signal(f"gateway-{client._gateways._turn}", faults[count])
+            cluster.signal(f"gateway-{client._gateways._current}", faults[count])
         client.write([Insert(1, 2, time=67)])
         assert edges(client) == [(1, 2, count, 60)]
 

@@ -14,29 +14,29 @@ const FRAME_MIN = { width: 620, height: 360 };
 const TICKS = 250;
 
 type Node = SimulationNodeDatum & { id: Id; x: number; y: number };
-interface Tie {
+interface EdgePair {
   source: Id;
   target: Id;
   calls: number;
 }
 
 /** Both directions of a pair as one. */
-function tiesOf({ edges }: Community): Map<string, Tie> {
-  const ties = new Map<string, Tie>();
+function pairsOf({ edges }: Community): Map<string, EdgePair> {
+  const pairs = new Map<string, EdgePair>();
   for (const { src, dst, weight } of edges) {
     const key = [src, dst].sort().join(" ");
-    ties.set(key, { source: src, target: dst, calls: weight + (ties.get(key)?.calls ?? 0) });
+    pairs.set(key, { source: src, target: dst, calls: weight + (pairs.get(key)?.calls ?? 0) });
   }
-  return ties;
+  return pairs;
 }
 
-function layOut(ids: Id[], ties: Tie[], earlier: Map<Id, Node>): Map<Id, Node> {
+function layOut(ids: Id[], pairs: EdgePair[], earlier: Map<Id, Node>): Map<Id, Node> {
   const nodes = ids.map((id) => ({ ...earlier.get(id), id }) as Node);
   const isFamiliar = ids.filter((id) => earlier.has(id)).length > ids.length / 2;
-  const links = forceLink<Node, Tie>(ties.map((tie) => ({ ...tie }))).id(({ id }) => id);
+  const links = forceLink<Node, EdgePair>(pairs.map((pair) => ({ ...pair }))).id(({ id }) => id);
   forceSimulation(nodes)
     .alpha(isFamiliar ? 0.2 : 1)
-    .force("ties", links.distance(110))
+    .force("pairs", links.distance(110))
     .force("apart", forceManyBody().strength(-700))
     .force("clear", forceCollide(1.6 * RADIUS))
     // Screens are wider than they are tall.
@@ -56,30 +56,30 @@ function span(nodes: Map<Id, Node>, axis: "x" | "y", least: number): [start: num
 }
 
 export function Graph({ community, selected }: { community: Community; selected: Id }) {
-  const [ids, ties] = [community.members.map(({ id }) => id).sort(), tiesOf(community)];
+  const [ids, pairs] = [community.members.map(({ id }) => id).sort(), pairsOf(community)];
   const places = useRef(new Map<Id, Node>());
-  const shape = [...ids, ...[...ties.keys()].sort()].join();
-  const nodes = useMemo(() => (places.current = layOut(ids, [...ties.values()], places.current)), [shape]);
+  const shape = [...ids, ...[...pairs.keys()].sort()].join();
+  const nodes = useMemo(() => (places.current = layOut(ids, [...pairs.values()], places.current)), [shape]);
   const [left, width] = span(nodes, "x", FRAME_MIN.width);
   const [top, height] = span(nodes, "y", FRAME_MIN.height);
-  const isSelected = ({ source, target }: Tie) => source === selected || target === selected;
-  const selectedLast = [...ties].sort(([, one], [, other]) => Number(isSelected(one)) - Number(isSelected(other)));
+  const isSelected = ({ source, target }: EdgePair) => source === selected || target === selected;
+  const selectedLast = [...pairs].sort(([, one], [, other]) => Number(isSelected(one)) - Number(isSelected(other)));
   return (
     <figure class="graph">
       <svg viewBox={`${left} ${top} ${width} ${height}`} role="group" aria-label="Calls among the members">
-        {selectedLast.map(([key, tie]) => {
-          const [from, to] = [nodes.get(tie.source)!, nodes.get(tie.target)!];
+        {selectedLast.map(([key, pair]) => {
+          const [from, to] = [nodes.get(pair.source)!, nodes.get(pair.target)!];
           return (
             <line
               key={key}
-              class={isSelected(tie) ? "selected" : ""}
+              class={isSelected(pair) ? "selected" : ""}
               x1={from.x}
               y1={from.y}
               x2={to.x}
               y2={to.y}
-              stroke-width={Math.min(4, 0.6 + 0.45 * Math.log2(tie.calls))}
+              stroke-width={Math.min(4, 0.6 + 0.45 * Math.log2(pair.calls))}
             >
-              <title>{tie.calls} calls</title>
+              <title>{pair.calls} calls</title>
             </line>
           );
         })}

@@ -4,7 +4,7 @@ import { Card, Empty } from "../parts";
 import type { Id } from "../shapes";
 import { Alerts } from "./alerts";
 import { useCase } from "./case";
-import { Dossier } from "./dossier";
+import { SubscriberView } from "./subscriber";
 import { Rankings } from "./rankings";
 import { Members, RingCard } from "./ring";
 
@@ -27,7 +27,7 @@ export function Investigate({ subscriber }: { subscriber: Id | null }) {
             <RingCard live={live} selected={subscriber} />
             {members && <Members members={members} selected={subscriber} />}
           </div>
-          <Dossier key={subscriber} id={subscriber} />
+          <SubscriberView key={subscriber} id={subscriber} />
         </>
       )}
     </main>

@@ -32,7 +32,7 @@ class Gateways:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give the URLs of gateways, which look like http://127.0.0.1:7400")
         self._urls = [url.rstrip("/") for url in urls]
-        self._turn = random.randrange(len(urls))
+        self._current = random.randrange(len(urls))
         self._patience = patience
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._pool = urllib3.PoolManager(ca_certs=ca, maxsize=IDLE_CONNECTIONS_MAX)
@@ -53,15 +53,15 @@ class Gateways:
         target = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
         deadline, pause, attempts = time.monotonic() + self._patience, PAUSE_MIN_SECONDS, 0
         while True:
-            turn = self._turn
+            current = self._current
             attempts += 1
             try:
-                return self._attempt(self._urls[turn], target, body, media_type, streamed)
+                return self._attempt(self._urls[current], target, body, media_type, streamed)
             except (Refused, Unreachable) as error:
                 if isinstance(error, Refused) and not error.is_temporary:
                     raise
-                self._turn = (turn + 1) % len(self._urls)
-                # A frozen gateway can use up all patience by itself, and the others still deserve their turn.
+                self._current = (current + 1) % len(self._urls)
+                # A frozen gateway can use up all patience by itself, and the others still deserve an attempt.
                 if attempts >= len(self._urls) and time.monotonic() >= deadline:
                     raise
             time.sleep(pause)

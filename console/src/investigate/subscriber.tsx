@@ -10,14 +10,14 @@ import type { Contacts, Explanation, Id } from "../shapes";
 const CONTRIBUTORS = 25;
 const PAGE = 50;
 
-export function Dossier({ id }: { id: Id }) {
+export function SubscriberView({ id }: { id: Id }) {
   const live = useLive(id, () => read<Explanation>(`subscribers/${id}/explanation`, { limit: CONTRIBUTORS }));
   const [tab, setTab] = useState<"Contributors" | "Contacts">("Contributors");
   const parts = live.value;
   // Known fraud can be flagged before its first call.
   const isUnknown = live.error instanceof Refusal && live.error.status === 404;
   return (
-    <div class="column dossier">
+    <div class="column subscriber-view">
       <Card
         name="Subscriber"
         title={<span class="id">{id}</span>}
@@ -29,9 +29,9 @@ export function Dossier({ id }: { id: Id }) {
       </Card>
       {parts && (
         <Card
-          name="Ties"
+          name="Contacts"
           title={<Tabs names={["Contributors", "Contacts"]} chosen={tab} choose={setTab} />}
-          aside={`${count(parts.live_ties)} of ${count(parts.degree)} ties count`}
+          aside={`${count(parts.live_ties)} of ${count(parts.degree)} contacts count`}
         >
           {tab === "Contributors" ? <Contributors {...parts} /> : <ContactPages id={id} />}
         </Card>
@@ -45,7 +45,7 @@ function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total
     ? "A flag is believed."
     : `Nearness to flagged subscribers: exposure ${count(exposure)} ÷ ${Math.max(total, 32)}, rounded down, × 4.`;
   const whyShare = ring
-    ? `The ring's ${ring.score} × ${inside}/${total}, the part of this subscriber's ties that stay in it.`
+    ? `The ring's ${ring.score} × ${inside}/${total}, the part of this subscriber's contacts that stay in it.`
     : "Their community is not on the ring list.";
   return (
     <div class="parts">
