@@ -7,12 +7,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all, join4};
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tidewater_host::{Address, Host};
 use tidewater_model::hash::{below, checksum};
 
-use super::{Shared, Status};
+use super::WorkerState;
+use super::status::EpochStatus;
 use crate::calls::ask;
 use crate::protocol::ToWorker;
+use crate::publish::ResultVersions;
 use crate::sickness::{CheckResults, FAILED, SLOW_CHECK};
 use crate::{Epoch, Member};
 
@@ -26,7 +29,7 @@ const PEERS_ASKED: usize = 4;
 const CALLS_MAX: u32 = 4;
 
 /// Together they are one [`PAUSE`]. They are uneven so that no regular stopping of the process keeps step with them.
-const NAPS_MS: [u64; 4] = [130, 190, 290, 390];
+const SLEEPS_MS: [u64; 4] = [130, 190, 290, 390];
 /// Long enough to use up the head start that a scheduler gives to a thread that has been asleep.
 const TRIAL_WORK: Duration = Duration::from_millis(20);
 /// Where a machine has more workers than this, they space out their trials so as to take no more of it than these do.
@@ -34,39 +37,61 @@ const TRIALS_AT_FULL_RATE: usize = 32;
 /// A trial's result stands until the next. With a longer pause, one or two unlucky ones would have a worker left out.
 const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 
-impl Shared {
-    pub(super) async fn keep_checking(self: Arc<Self>) {
+pub(super) struct SelfChecks {
+    host: Host,
+    member: Member,
+    memory_limit: Option<u64>,
+    status: Arc<EpochStatus>,
+    versions: Arc<ResultVersions>,
+    results: Mutex<CheckResults>,
+}
+
+impl SelfChecks {
+    pub(super) fn new(worker: &WorkerState) -> Self {
+        Self {
+            host: worker.host.clone(),
+            member: worker.config.member.clone(),
+            memory_limit: worker.config.memory_limit,
+            status: Arc::clone(&worker.status),
+            versions: Arc::clone(&worker.versions),
+            results: Mutex::default(),
+        }
+    }
+
+    pub(super) async fn run(self: Arc<Self>) {
         match join4(self.check_processor(), self.check_network(), self.check_store(), self.check_logs()).await.0 {}
     }
 
+    /// The latest result of each check.
+    pub(super) fn results(&self) -> CheckResults {
+        *self.results.lock()
+    }
+
     fn note_check(&self, note: impl FnOnce(&mut CheckResults)) {
-        self.status.with(|status| note(&mut status.checks));
+        note(&mut self.results.lock());
     }
 
     /// Waking late shows a process that is being stopped. A sleeper is woken promptly on a crowded processor, so that
     /// shows only in a trial, which is the same work on every worker.
     async fn check_processor(&self) -> Infallible {
-        let (runtime, me) = (&self.host.runtime, &self.config.member);
+        let (runtime, me) = (&self.host.runtime, &self.member);
         let (mut late, mut waited) = (Duration::ZERO, Duration::ZERO);
         let mut next_trial = Duration::ZERO;
         loop {
-            let memory_percent =
-                self.config.memory_limit.map_or(0, |limit| runtime.resident_bytes() * 100 / limit.max(1));
+            let memory_percent = self.memory_limit.map_or(0, |limit| runtime.resident_bytes() * 100 / limit.max(1));
             self.note_check(|checks| (checks.processor, checks.memory_percent) = (Some(late + waited), memory_percent));
             late = Duration::ZERO;
-            for nap in NAPS_MS.map(Duration::from_millis) {
-                let due = runtime.now() + nap;
-                runtime.sleep(nap).await;
+            for sleep in SLEEPS_MS.map(Duration::from_millis) {
+                let due = runtime.now() + sleep;
+                runtime.sleep(sleep).await;
                 late += runtime.now().saturating_sub(due);
             }
-            let (epoch, is_asked) = self
-                .status
-                .with(|status| (status.control.replica.epoch.clone(), std::mem::take(&mut status.is_trial_wanted)));
+            let (epoch, is_asked) = (self.status.epoch(), self.status.take_trial_request());
             let members = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
             // One that has been left out has no supersteps to go by, and tries until it does well.
             let is_due = if members.contains(me) { is_asked } else { waited >= SLOW_CHECK / 2 };
-            let neighbours = members.iter().filter(|member| member.machine == me.machine).count();
-            match trial_pause(neighbours).filter(|_| is_due) {
+            let workers_here = members.iter().filter(|member| member.machine == me.machine).count();
+            match trial_pause(workers_here).filter(|_| is_due) {
                 None => waited = Duration::ZERO,
                 Some(pause) if runtime.now() >= next_trial => {
                     waited = runtime.wait_while_computing(TRIAL_WORK).await;
@@ -80,8 +105,8 @@ impl Shared {
     /// Only the quickest peer counts, so a fault at the other end is not taken for one here.
     async fn check_network(&self) -> Infallible {
         loop {
-            let epoch = self.status.until(|status| status.control.replica.epoch.clone()).await;
-            let peers = peers_to_ask(&self.config.member, &epoch.members);
+            let epoch = self.status.await_epoch().await;
+            let peers = peers_to_ask(&self.member, &epoch.members);
             let timings: FuturesUnordered<_> = peers.iter().map(|peer| self.time_calls(&peer.address)).collect();
             let quickest = timings.filter_map(std::future::ready).next().await;
             self.note_check(|checks| checks.network = quickest.or(Some(result(!peers.is_empty()))));
@@ -91,7 +116,7 @@ impl Shared {
 
     /// How long it takes to call a peer and be called back. Delays vary, so unless that is quick it is a mean of several.
     async fn time_calls(&self, peer: &Address) -> Option<Duration> {
-        let (me, began) = (&self.config.member, self.host.runtime.now());
+        let (me, began) = (&self.member, self.host.runtime.now());
         let request = ToWorker::CallBack { asker: me.address.clone(), incarnation: me.incarnation };
         let mut mean = Duration::ZERO;
         for count in 1..=CALLS_MAX {
@@ -116,19 +141,12 @@ impl Shared {
     /// Other workers do not connect to the logs, so a leader that fails has a few of them try, to compare itself with.
     async fn check_logs(&self) -> Infallible {
         let mut has_failed = false;
-        let led = |status: &mut Status| {
-            status
-                .control
-                .replica
-                .epoch
-                .clone()
-                .filter(|epoch| epoch.members.get(Epoch::LEADER) == Some(&self.config.member))
-        };
+        let is_led_here = |epoch: &Arc<Epoch>| epoch.members.get(Epoch::LEADER) == Some(&self.member);
         loop {
             self.note_check(|checks| checks.logs = Some(result(has_failed)));
             let (cutoff, had_failed) = (self.versions.cutoff(), has_failed);
             self.host.runtime.sleep(PAUSE * 2).await;
-            has_failed = match self.status.with(led) {
+            has_failed = match self.status.epoch().filter(is_led_here) {
                 // A cutoff that moves shows that both logs work, so a busy leader asks nothing.
                 Some(_) if self.versions.cutoff() != cutoff => false,
                 Some(epoch) => !reaches_logs(&self.host).await && self.has_peer_with_logs(&epoch).await,
@@ -147,8 +165,8 @@ impl Shared {
 }
 
 /// `None` if a machine has too many workers for each to make trials often enough to be judged by them.
-fn trial_pause(neighbours: usize) -> Option<Duration> {
-    Some(PAUSE * (neighbours / TRIALS_AT_FULL_RATE) as u32).filter(|&pause| pause <= TRIAL_PAUSE_MAX)
+fn trial_pause(workers_here: usize) -> Option<Duration> {
+    Some(PAUSE * (workers_here / TRIALS_AT_FULL_RATE) as u32).filter(|&pause| pause <= TRIAL_PAUSE_MAX)
 }
 
 fn result(has_failed: bool) -> Duration {
@@ -174,9 +192,9 @@ fn peers_to_ask<'a>(me: &Member, members: &'a [Member]) -> Vec<&'a Member> {
         machines.retain(is_elsewhere);
     }
     let (start, count) = (below(checksum(0, me.name.as_bytes()), 1 << 16), machines.len());
-    let turns = (start..start + PEERS_ASKED).filter(|_| count > 0);
+    let picks = (start..start + PEERS_ASKED).filter(|_| count > 0);
     let mut peers: Vec<&Member> =
-        turns.map(|turn| machines[turn % count][turn / count % machines[turn % count].len()]).collect();
+        picks.map(|pick| machines[pick % count][pick / count % machines[pick % count].len()]).collect();
     peers.sort_by_key(|peer| &peer.name);
     peers.dedup();
     peers

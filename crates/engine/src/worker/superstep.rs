@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewater_graph::Slot;
 use tidewater_placement::MigrationStep;
 
-use super::Shared;
+use super::WorkerState;
 use super::recovery::{Recovered, recover};
 use super::report::{Reporter, summarise};
 use super::timing::{Pace, PhaseTimer};
@@ -23,7 +23,7 @@ use crate::{ControlState, EpochError, Summary};
 
 /// One worker's parts in one epoch. None of them survives a failure, and none needs to.
 pub(super) struct Driver<'a> {
-    worker: &'a Shared,
+    worker: &'a WorkerState,
     peers: Peers,
     shard: Shard,
     programs: Programs,
@@ -38,14 +38,14 @@ pub(super) struct Driver<'a> {
 impl<'a> Driver<'a> {
     /// Recovers, and then runs supersteps until something goes wrong.
     pub(super) async fn run(
-        worker: &'a Shared,
+        worker: &'a WorkerState,
         mut peers: Peers,
         control: ControlState,
     ) -> Result<Infallible, EpochError> {
-        worker.note_pace(Pace::begin);
+        worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
         let reporter = Reporter::start(&peers, worker.config.memory_limit);
-        let Recovered { shard, leader, mut fallback } = recover(&mut peers, control, &worker.pin_queue).await?;
+        let Recovered { shard, leader, mut fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
         let mut driver = Self {
             programs: Programs::default(),
             publisher: Publisher::new(&peers, schemas, &worker.versions),
@@ -68,7 +68,7 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let first_wave = self.next_wave(fallback.as_ref()).await?;
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
-        self.worker.note_pace(Pace::begin);
+        self.worker.status.note_pace(Pace::begin);
 
         let plan = self.apply(first_wave, fallback).await?;
         timer.end("apply");
@@ -94,7 +94,7 @@ impl<'a> Driver<'a> {
         timer.end("migrate");
 
         timer.log(&plan);
-        self.worker.note_pace(Pace::end);
+        self.worker.status.note_pace(Pace::end);
         Ok(migration)
     }
 

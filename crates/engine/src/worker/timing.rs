@@ -13,18 +13,18 @@ const SLOW: Duration = Duration::from_millis(500);
 pub(super) struct PhaseTimer {
     runtime: Arc<dyn Runtime>,
     began: Duration,
-    lap_began: Duration,
-    timer: Vec<(&'static str, Duration)>,
+    phase_began: Duration,
+    phases: Vec<(&'static str, Duration)>,
 }
 
 impl PhaseTimer {
     pub(super) fn start(runtime: &Arc<dyn Runtime>) -> Self {
-        Self { runtime: Arc::clone(runtime), began: runtime.now(), lap_began: runtime.now(), timer: Vec::new() }
+        Self { runtime: Arc::clone(runtime), began: runtime.now(), phase_began: runtime.now(), phases: Vec::new() }
     }
 
     pub(super) fn end(&mut self, phase: &'static str) {
         let now = self.runtime.now();
-        self.timer.push((phase, now - std::mem::replace(&mut self.lap_began, now)));
+        self.phases.push((phase, now - std::mem::replace(&mut self.phase_began, now)));
     }
 
     pub(super) fn elapsed(&self) -> Duration {
@@ -32,15 +32,15 @@ impl PhaseTimer {
     }
 
     pub(super) fn log_loading(&self, vertices: u64) {
-        tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.timer);
+        tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.phases);
     }
 
     pub(super) fn log(&self, plan: &SuperstepPlan) {
-        let (superstep, cut, timer) = (plan.superstep, plan.cut, &self.timer);
+        let (superstep, cut, phases) = (plan.superstep, plan.cut, &self.phases);
         if self.elapsed() > SLOW {
-            tracing::info!(superstep, ?cut, "a slow superstep: {timer:.1?}");
+            tracing::info!(superstep, ?cut, "a slow superstep: {phases:.1?}");
         } else {
-            tracing::debug!(superstep, ?cut, "{timer:.1?}");
+            tracing::debug!(superstep, ?cut, "{phases:.1?}");
         }
     }
 }
@@ -68,5 +68,18 @@ impl Pace {
         let (ended, took) = self.last;
         let present = now.saturating_sub(self.began.unwrap_or(now));
         if now < ended + took { present.max(took) } else { present }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_superstep_goes_on_counting_for_as_long_again() {
+        let mut pace = Pace::default();
+        pace.begin(Duration::from_secs(10));
+        pace.end(Duration::from_secs(14));
+        assert_eq!([17, 18].map(|now| pace.at(Duration::from_secs(now)).as_secs()), [4, 0]);
     }
 }

@@ -1,0 +1,58 @@
+//! How a worker tells the coordinators that it is alive, and learns of new epochs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_host::{Address, Host};
+
+use super::WorkerState;
+use super::checks::SelfChecks;
+use super::status::EpochStatus;
+use crate::SharedStore;
+use crate::calls::ask;
+use crate::control::EpochAssignment;
+use crate::protocol::{HeartbeatReply, ToCoordinator};
+use crate::tasks::RETRY_PAUSE;
+
+const LIMIT: Duration = Duration::from_secs(3);
+const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
+
+pub(super) struct Heartbeats {
+    host: Host,
+    store: Arc<SharedStore>,
+    is_spare: bool,
+    status: Arc<EpochStatus>,
+    checks: Arc<SelfChecks>,
+}
+
+impl Heartbeats {
+    pub(super) fn new(worker: &WorkerState, checks: &Arc<SelfChecks>) -> Self {
+        Self {
+            host: worker.host.clone(),
+            store: Arc::clone(&worker.store),
+            is_spare: worker.config.is_spare,
+            status: Arc::clone(&worker.status),
+            checks: Arc::clone(checks),
+        }
+    }
+
+    /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
+    pub(super) async fn send_to(self, coordinator: Address) {
+        loop {
+            // A worker with a foreign store falls silent, so that the cluster goes on without it.
+            while self.store.is_foreign() && self.store.check().await.is_err() {
+                self.host.runtime.sleep(STORE_RECHECK_PAUSE).await;
+            }
+            let request = ToCoordinator::Heartbeat(self.status.heartbeat(self.is_spare, self.checks.results()));
+            let reply = ask::<HeartbeatReply>(&self.host, &coordinator, &request, LIMIT).await;
+            if reply.as_ref().is_some_and(|reply| reply.is_trial_wanted) {
+                self.status.request_trial();
+            }
+            match reply.map(|reply| reply.assignment.as_ref().map(EpochAssignment::open)) {
+                Some(Some(Ok(control))) => self.status.adopt(control),
+                Some(None) => {}
+                None | Some(Some(Err(_))) => self.host.runtime.sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}

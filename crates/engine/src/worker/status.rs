@@ -1,0 +1,131 @@
+//! The newest epoch that a worker has been told of, and how its part in it is going.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_host::Runtime;
+
+use super::timing::Pace;
+use crate::protocol::{Heartbeat, Trouble};
+use crate::sickness::CheckResults;
+use crate::watched::Watched;
+use crate::{ControlState, Epoch, EpochError, Member};
+
+pub(super) struct EpochStatus {
+    runtime: Arc<dyn Runtime>,
+    member: Member,
+    state: Watched<State>,
+}
+
+/// All of it starts again with each epoch.
+#[derive(Default)]
+struct State {
+    /// The control log as of that epoch.
+    control: ControlState,
+    /// Why this worker has given it up, if it has.
+    trouble: Option<Trouble>,
+    pace: Pace,
+    /// Whether a coordinator has asked for a trial of the processor since the last one.
+    is_trial_wanted: bool,
+}
+
+impl EpochStatus {
+    pub(super) fn new(runtime: &Arc<dyn Runtime>, member: &Member) -> Self {
+        Self { runtime: Arc::clone(runtime), member: member.clone(), state: Watched::default() }
+    }
+
+    /// The newest epoch, which need not name this worker.
+    pub(super) fn epoch(&self) -> Option<Arc<Epoch>> {
+        self.state.with(|state| state.control.replica.epoch.clone())
+    }
+
+    /// The same, once there is one.
+    pub(super) async fn await_epoch(&self) -> Arc<Epoch> {
+        self.state.until(|state| state.control.replica.epoch.clone()).await
+    }
+
+    /// Waits for an epoch after this one, and returns the control log as of then.
+    pub(super) async fn await_epoch_after(&self, number: u64) -> ControlState {
+        self.state.until(|state| (state.control.epoch_number() > number).then(|| state.control.clone())).await
+    }
+
+    /// Takes in a coordinator's view of the control log, unless it has no newer epoch.
+    pub(super) fn adopt(&self, control: ControlState) {
+        self.state.update(|state| {
+            if control.epoch_number() > state.control.epoch_number() {
+                *state = State { control, ..State::default() };
+            }
+        });
+    }
+
+    /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.
+    pub(super) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
+        let suspect = match *error {
+            EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
+            EpochError::CutOff => Some(self.member.name.clone()),
+            _ => None,
+        };
+        self.state.with(|state| {
+            if state.control.epoch_number() == epoch.number {
+                state.trouble = Some(Trouble { reason: error.to_string(), suspect, halt: error.halt().map(Box::new) });
+            }
+        });
+    }
+
+    /// Whether this worker takes part in the newest epoch, or else why not.
+    pub(super) fn is_at_work(&self) -> Result<(), String> {
+        self.state.with(|state| match (&state.control.replica.epoch, &state.trouble) {
+            (_, Some(trouble)) => Err(format!("has given up ({})", trouble.reason)),
+            (Some(epoch), None) if epoch.members.contains(&self.member) => Ok(()),
+            _ => Err("has restarted or been left out".into()),
+        })
+    }
+
+    pub(super) fn note_pace(&self, note: fn(&mut Pace, Duration)) {
+        self.state.with(|state| note(&mut state.pace, self.runtime.now()));
+    }
+
+    pub(super) fn request_trial(&self) {
+        self.state.with(|state| state.is_trial_wanted = true);
+    }
+
+    pub(super) fn take_trial_request(&self) -> bool {
+        self.state.with(|state| std::mem::take(&mut state.is_trial_wanted))
+    }
+
+    pub(super) fn heartbeat(&self, is_spare: bool, checks: CheckResults) -> Heartbeat {
+        self.state.with(|state| Heartbeat {
+            member: self.member.clone(),
+            is_spare,
+            epoch: state.control.epoch_number(),
+            trouble: state.trouble.clone(),
+            pace: state.pace.at(self.runtime.now()),
+            checks,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    #[test]
+    fn trouble_lasts_for_its_own_epoch_only() {
+        let [first, second] = [1, 2].map(|number| Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        let status = EpochStatus::new(&MemoryCluster::default().host().runtime, &first.members[0]);
+        let adopt = |epoch: &Arc<Epoch>| {
+            let mut control = ControlState::default();
+            control.replica.epoch = Some(Arc::clone(epoch));
+            status.adopt(control);
+        };
+        adopt(&first);
+        status.give_up(&first, &EpochError::CutOff);
+        adopt(&first);
+        assert!(status.is_at_work().is_err(), "hearing of the same epoch again is no new start");
+        adopt(&second);
+        status.give_up(&first, &EpochError::CutOff);
+        assert_eq!(status.is_at_work(), Ok(()));
+    }
+}
