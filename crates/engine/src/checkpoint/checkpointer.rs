@@ -125,7 +125,7 @@ impl Checkpointer {
         let (cache, nonce) = (Arc::clone(&self.host.cache), self.epoch.nonce);
         self.clearing = Some(Task::spawn(&*self.host.runtime, async move {
             let is_stale =
-                |key: &String| Origin::of(key).is_none_or(|origin| origin.nonce != nonce || origin.cut < base);
+                |key: &String| Origin::of(key).is_none_or(|origin| origin.nonce != nonce || origin.barrier < base);
             for key in cache.list(FOLDER).await.unwrap_or_default().into_iter().filter(is_stale) {
                 if let Err(error) = cache.delete(&key).await {
                     tracing::debug!("could not clear the cache: {error}");
@@ -139,7 +139,7 @@ impl Checkpointer {
 mod tests {
     use std::time::Duration;
 
-    use super::super::{Loader, Share, Urgency};
+    use super::super::{Loader, Restored, Urgency};
     use super::*;
     use crate::leader::Sequencer;
     use crate::peers::in_memory;
@@ -162,7 +162,8 @@ mod tests {
             assert_eq!([progress.unsaved_deltas, progress.unsaved_bases, progress.gaps], [0; 3]);
 
             let checkpoint = Checkpoint { epoch: Arc::clone(peers.epoch()), base: 1, head: 2, cutoff: 0 };
-            let Share { graph, .. } = Share::read(&Loader::new(peers.host(), &[]), &checkpoint, &peers, drop).await?;
+            let Restored { graph, .. } =
+                Restored::read(&Loader::new(peers.host(), &[]), &checkpoint, &peers, drop).await?;
             assert_eq!(Shard::new(&peers, graph).partition().counts(), shard.partition().counts());
             Ok(())
         });

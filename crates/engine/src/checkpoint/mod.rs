@@ -9,7 +9,7 @@ mod checkpointer;
 mod fallback;
 mod load;
 mod plan;
-mod share;
+mod restore;
 mod upload;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
 pub(crate) use self::plan::Planner;
 pub use self::plan::{Barrier, Urgency};
-pub(crate) use self::share::Share;
+pub(crate) use self::restore::Restored;
 use crate::{Checkpoint, Epoch};
 
 const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 4 };
@@ -78,21 +78,25 @@ fn open(key: &str, object: &[u8]) -> Result<Vec<u8>, FormatError> {
 pub(crate) struct Origin {
     pub epoch: u64,
     pub nonce: u64,
-    pub cut: u64,
+    pub barrier: u64,
 }
 
 impl Origin {
     pub(crate) fn of(key: &str) -> Option<Self> {
         let (folder, name) = key.strip_prefix(FOLDER)?.strip_prefix('/')?.split_once('/')?;
-        let ((epoch, nonce), (cut, _)) = (folder.split_once('-')?, name.split_once('.')?);
-        Some(Self { epoch: epoch.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()?, cut: cut.parse().ok()? })
+        let ((epoch, nonce), (barrier, _)) = (folder.split_once('-')?, name.split_once('.')?);
+        Some(Self {
+            epoch: epoch.parse().ok()?,
+            nonce: u64::from_str_radix(nonce, 16).ok()?,
+            barrier: barrier.parse().ok()?,
+        })
     }
 
     /// Whether the object is no use to these checkpoints, nor to any that `current_epoch` or a later one may yet
     /// commit. Once true it stays true, so it is safe to act on an old view of the control log.
     pub(crate) fn is_garbage(&self, kept: &[Checkpoint], current_epoch: u64) -> bool {
         let own = || kept.iter().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
-        let is_past = self.epoch < current_epoch || own().any(|checkpoint| self.cut < checkpoint.base);
-        is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.cut))
+        let is_past = self.epoch < current_epoch || own().any(|checkpoint| self.barrier < checkpoint.base);
+        is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.barrier))
     }
 }

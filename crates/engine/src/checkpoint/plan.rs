@@ -1,4 +1,4 @@
-//! When to cut, and when a checkpoint is whole. The leader decides, from sums that ride on every superstep.
+//! When to call for a barrier, and when a checkpoint is whole. The leader decides, from an aggregate in every superstep.
 
 use std::time::Duration;
 
@@ -26,23 +26,23 @@ pub enum Urgency {
     Urgent,
 }
 
-/// At most one delta and one base are on their way at a time, so a slow store makes cuts rarer and queues nothing.
+/// At most one delta and one base are on their way at a time, so a slow store makes barriers rarer and queues nothing.
 #[derive(Debug)]
 pub(crate) struct Planner {
     epoch: u64,
     interval: Duration,
     deltas_max: u64,
-    /// The last cut: its number, its cutoff, and when it was made.
+    /// The last barrier: its number, its cutoff, and when it was made.
     head: u64,
     head_cutoff: Position,
     head_time: Option<Duration>,
     is_head_saved: bool,
-    /// The last cut with a base, and the last whose base is saved.
+    /// The last barrier with a base, and the last whose base is saved.
     base: u64,
     saved_base: u64,
-    /// The last cut for which some worker had no delta. No later cut can be reached from an earlier base.
+    /// The last barrier for which some worker had no delta. No later barrier can be reached from an earlier base.
     last_gap: u64,
-    /// The number and cutoff of the last cut that can be reached from the newest base, without crossing a gap.
+    /// The number and cutoff of the last barrier that can be reached from the newest base, without crossing a gap.
     reach: (u64, Position),
     /// Whether an import awaits its base, and whether the newest base is an import's.
     has_import: bool,
@@ -64,7 +64,7 @@ impl Planner {
             is_head_saved: true,
             base: 0,
             saved_base: 0,
-            // No journal is kept until the first cut.
+            // No journal is kept until the first barrier.
             last_gap: 1,
             reach: (0, 0),
             has_import: false,
@@ -97,8 +97,8 @@ impl Planner {
         self.has_import = true;
     }
 
-    /// The cut to make in the superstep with this cutoff, if one is due.
-    pub(crate) fn cut(&mut self, cutoff: Position, now: Duration) -> Option<Barrier> {
+    /// The barrier for the superstep with this cutoff, if one is due.
+    pub(crate) fn barrier(&mut self, cutoff: Position, now: Duration) -> Option<Barrier> {
         if !self.is_due(cutoff, now) {
             return None;
         }
@@ -162,12 +162,12 @@ mod tests {
         second: u64,
         progress: SaveProgress,
     ) -> (Option<Urgency>, Option<(u64, Position)>) {
-        let cut = planner.cut(second, Duration::from_secs(second));
+        let barrier = planner.barrier(second, Duration::from_secs(second));
         let committed = planner.observe(progress).map(|record| match record {
             ControlRecord::Checkpoint { base, cutoff, .. } => (base, cutoff),
             other => panic!("{other:?} commits nothing"),
         });
-        (cut.and_then(|cut| cut.base), committed)
+        (barrier.and_then(|barrier| barrier.base), committed)
     }
 
     fn planner() -> Planner {

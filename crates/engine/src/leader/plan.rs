@@ -35,7 +35,7 @@ pub(crate) struct SuperstepPlan {
     /// Whether it brings an import large enough for a full run, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
     pub pins: Vec<PinId>,
-    pub cut: Option<Barrier>,
+    pub barrier: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.
     pub committed_base: u64,
     /// The most load that a worker may offer to move after this superstep. At 0 there is no migration step.

@@ -104,7 +104,7 @@ impl Scheduler {
             has_news,
             has_import,
             pins: self.next_pins().take(self.pin_requests.len()).collect(),
-            cut: if may_checkpoint { self.checkpoints.cut(cutoff, now) } else { None },
+            barrier: if may_checkpoint { self.checkpoints.barrier(cutoff, now) } else { None },
             committed_base: committed.map_or(0, |newest| newest.base),
             load_allowance: if is_behind {
                 0
@@ -174,7 +174,7 @@ mod tests {
     fn checkpoints_and_migration_wait_until_a_recovery_has_caught_up() {
         let scheduler = &mut scheduler();
         let plans = [900, 300, 300, 300].map(|took| superstep(scheduler, 11, Vec::new(), took));
-        assert_eq!(plans.each_ref().map(|plan| plan.cut.is_some()), [false, false, false, true]);
+        assert_eq!(plans.each_ref().map(|plan| plan.barrier.is_some()), [false, false, false, true]);
         assert_eq!(plans.map(|plan| plan.load_allowance > 0), [false, false, false, true]);
     }
 

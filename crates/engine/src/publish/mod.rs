@@ -67,7 +67,7 @@ pub struct VertexResult {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerReport {
     /// Its share of the graph.
-    pub standing: LoadReport,
+    pub share: LoadReport,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
     /// How far that is from its limit, if it has one.
@@ -115,19 +115,19 @@ pub struct Summary {
 impl Summary {
     /// The number of directed edges.
     pub fn edges(&self) -> u64 {
-        self.total(|standing| standing.edges)
+        self.total(|share| share.edges)
     }
 
     /// The share of edges whose ends are on different workers.
     pub fn cut(&self) -> f64 {
-        self.total(|standing| standing.cut_edges) as f64 / self.edges().max(1) as f64
+        self.total(|share| share.cut_edges) as f64 / self.edges().max(1) as f64
     }
 
     /// The heaviest worker's load over the mean.
     pub fn imbalance(&self) -> f64 {
-        match self.workers.iter().map(|worker| worker.standing.load).max() {
+        match self.workers.iter().map(|worker| worker.share.load).max() {
             None | Some(0) => 1.0,
-            Some(heaviest) => heaviest as f64 * self.workers.len() as f64 / self.total(|standing| standing.load) as f64,
+            Some(heaviest) => heaviest as f64 * self.workers.len() as f64 / self.total(|share| share.load) as f64,
         }
     }
 
@@ -138,6 +138,6 @@ impl Summary {
     }
 
     fn total(&self, figure: impl Fn(&LoadReport) -> u64) -> u64 {
-        self.workers.iter().map(|worker| figure(&worker.standing)).sum()
+        self.workers.iter().map(|worker| figure(&worker.share)).sum()
     }
 }

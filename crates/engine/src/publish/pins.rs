@@ -1,7 +1,7 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
 //! Every worker pins the same superstep because the leader's plan says so. A pin costs only the pages that change while
-//! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it also gives way
+//! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it is also evicted
 //! when memory is short.
 
 use std::cmp::Reverse;
@@ -23,13 +23,13 @@ use crate::calls::respond;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Enough for the budgets of several gateways. What pins cost is bounded by their giving way, not by this.
+/// Enough for the budgets of several gateways. What pins cost is bounded by eviction, not by this.
 pub(crate) const PINS_MAX: usize = 256;
 /// Memory is short from this share of its limit, in percent, which is a little before inserts are refused.
 const MEMORY_SHORT_PERCENT: u64 = 75;
 /// However short memory is, it may grow this much under a pin, so that a full cluster can still be read.
 const GROWTH_BYTES_MIN: u64 = 16 << 20;
-/// A pin also keeps what expiry would free, so while memory is full it gives way at this age.
+/// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
 const FULL_AGE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,9 +128,9 @@ struct Footprint {
 }
 
 impl Footprint {
-    /// Whether a pin that was made at this footprint must give way at a later one. While the graph stays as it was, the
+    /// Whether a pin that was made at this footprint must be evicted at a later one. While the graph stays as it was, the
     /// pin shares all its pages, and nothing would be gained.
-    fn must_give_way(self, now: Self, limit_bytes: u64, is_full: bool) -> bool {
+    fn must_be_evicted(self, now: Self, limit_bytes: u64, is_full: bool) -> bool {
         let ceiling = (limit_bytes / 100 * MEMORY_SHORT_PERCENT).max(self.resident_bytes + GROWTH_BYTES_MIN);
         now.cutoff > self.cutoff && (now.resident_bytes > ceiling || (is_full && now.at > self.at + FULL_AGE_MAX))
     }
@@ -160,7 +160,7 @@ impl Pins {
         let resident_bytes = summary.workers[graph.rank()].resident_mebibytes << 20;
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
         if let Some(limit) = self.memory_limit {
-            let pins = self.release_where(|_, held| held.made.must_give_way(now, limit, summary.is_memory_full));
+            let pins = self.release_where(|_, held| held.made.must_be_evicted(now, limit, summary.is_memory_full));
             if pins > 0 {
                 tracing::info!(pins, "memory is short, so the reads of some pinned supersteps end");
             }
@@ -320,18 +320,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pin_gives_way_only_if_memory_is_short_and_it_may_be_to_blame() {
+    fn a_pin_is_evicted_only_if_memory_is_short_and_it_may_be_to_blame() {
         let at = |seconds, cutoff, mebibytes: u64| Footprint {
             at: Duration::from_secs(seconds),
             cutoff,
             resident_bytes: mebibytes << 20,
         };
-        let gives_way =
-            |made: Footprint, now: Footprint| made.must_give_way(now, 1000 << 20, now.resident_bytes >= 800 << 20);
-        assert!(!gives_way(at(0, 1, 300), at(999, 2, 740)), "there is room");
-        assert!(gives_way(at(0, 1, 300), at(1, 2, 760)), "it goes before inserts are refused");
-        assert!(!gives_way(at(0, 1, 300), at(999, 1, 900)), "it shares all its pages");
-        assert!(!gives_way(at(0, 1, 900), at(5, 2, 905)), "a full cluster can be read");
-        assert!(gives_way(at(0, 1, 900), at(31, 2, 900)), "but not kept full");
+        let is_evicted =
+            |made: Footprint, now: Footprint| made.must_be_evicted(now, 1000 << 20, now.resident_bytes >= 800 << 20);
+        assert!(!is_evicted(at(0, 1, 300), at(999, 2, 740)), "there is room");
+        assert!(is_evicted(at(0, 1, 300), at(1, 2, 760)), "it goes before inserts are refused");
+        assert!(!is_evicted(at(0, 1, 300), at(999, 1, 900)), "it shares all its pages");
+        assert!(!is_evicted(at(0, 1, 900), at(5, 2, 905)), "a full cluster can be read");
+        assert!(is_evicted(at(0, 1, 900), at(31, 2, 900)), "but not kept full");
     }
 }

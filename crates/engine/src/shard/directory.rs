@@ -66,9 +66,9 @@ impl Directory {
     /// Shares each worker's spare room among the homes, so that newcomers cannot all pick the same worker.
     pub(super) fn allot_vacancies(&mut self, workers: &[WorkerReport]) {
         let homes = self.homes.count() as u64;
-        let mean = workers.iter().map(|worker| worker.standing.load).sum::<u64>() / homes;
+        let mean = workers.iter().map(|worker| worker.share.load).sum::<u64>() / homes;
         for (vacancies, worker) in self.vacancies.iter_mut().zip(workers) {
-            let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.standing.load);
+            let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.share.load);
             *vacancies = room.div_ceil(homes * NEWCOMER_LOAD);
         }
     }
@@ -114,7 +114,7 @@ mod tests {
     fn a_new_vertex_joins_its_neighbour_only_while_that_worker_has_room() {
         let mut directory = Directory::new(&Epoch::on_machines(0..2), 0);
         let report =
-            |load| WorkerReport { standing: LoadReport { load, ..LoadReport::default() }, ..WorkerReport::default() };
+            |load| WorkerReport { share: LoadReport { load, ..LoadReport::default() }, ..WorkerReport::default() };
         directory.allot_vacancies(&[report(120), report(80)]);
         assert_eq!(directory.find_or_place(9, Some(Place::new(1, true))).owner(), 0, "nobody joins a hub");
         let owners = [1, 2, 3, 1].map(|id| directory.find_or_place(id, Some(Place::new(1, false))).owner());

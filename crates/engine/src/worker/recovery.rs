@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Graph;
 
 use super::timing::PhaseTimer;
-use crate::checkpoint::{Fallback, Loader, Share};
+use crate::checkpoint::{Fallback, Loader, Restored};
 use crate::leader::{Leader, LeaderRequests, Sequencer};
 use crate::peers::{Aggregate, Channel, Outbox, Peers};
 use crate::shard::Shard;
@@ -63,8 +63,8 @@ pub(super) async fn recover(
         let Some(checkpoint) = checkpoints.next() else {
             break (0, start(peers, Graph::new(peers.rank()), Sequencer::default()));
         };
-        let (started, mut outbox) = match Share::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
-            Ok(Share { graph, reassigned, sequencer }) => {
+        let (started, mut outbox) = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
+            Ok(Restored { graph, reassigned, sequencer }) => {
                 (Some(start(peers, graph, sequencer)), Outbox::of(Channel::MigratedEdges, reassigned))
             }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.

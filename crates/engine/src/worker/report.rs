@@ -44,7 +44,7 @@ impl Reporter {
         let resident_bytes = runtime.resident_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
         let report = WorkerReport {
-            standing: load,
+            share: load,
             resident_mebibytes: resident_bytes >> 20,
             room_mebibytes: self.memory_limit.map(|limit| limit.saturating_sub(resident_bytes) >> 20),
             busy_milliseconds: busy.as_millis() as u64,
@@ -68,7 +68,7 @@ pub(super) fn summarise(
     if workers.len() != peers.size() {
         return Err(EpochError::Inconsistent("there is not one report from each worker"));
     }
-    let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.standing.vertices).sum());
+    let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());
     Ok(Summary {
         stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices },
         sources: plan.sources.clone(),

@@ -105,7 +105,7 @@ impl WorkerService {
                 respond(&Some(()))
             }
             query => {
-                // The pin is looked up afterwards, so that a question in the queue does not keep it from giving way.
+                // The pin is looked up afterwards, so that a question in the queue does not keep it from being evicted.
                 let permit = self.scans.acquire().await;
                 let Some(pinned) = renew() else { return respond(&None::<()>) };
                 self.in_background(permit, move || pinned.answer(&query)).await

@@ -161,7 +161,7 @@ impl<'a> Driver<'a> {
         let mut outbox = publisher.send(shard, &migration.arrived, results);
         let changed = shard.commit();
         migrator.notice(shard, changed, migration);
-        if let Some(barrier) = plan.cut {
+        if let Some(barrier) = plan.barrier {
             checkpointer.save(barrier, shard, leader.as_ref().map(Leader::sequencer));
         }
         checkpointer.clear_cache_before(plan.committed_base);
@@ -203,7 +203,7 @@ impl<'a> Driver<'a> {
         } else if load_allowance == 0 {
             (Placing::PutOff, Migration::default())
         } else {
-            let loads: Vec<_> = summary.workers.iter().map(|worker| worker.standing).collect();
+            let loads: Vec<_> = summary.workers.iter().map(|worker| worker.share).collect();
             let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
             let migration = self.migrator.step(&mut self.peers, &mut self.shard, &mut self.programs, step).await?;
             (Placing::Asked { is_at_work: migration.is_at_work, has_moved: migration.has_moved }, migration)

@@ -36,11 +36,11 @@ impl PhaseTimer {
     }
 
     pub(super) fn log(&self, plan: &SuperstepPlan) {
-        let (superstep, cut, phases) = (plan.superstep, plan.cut, &self.phases);
+        let (superstep, barrier, phases) = (plan.superstep, plan.barrier, &self.phases);
         if self.elapsed() > SLOW {
-            tracing::info!(superstep, ?cut, "a slow superstep: {phases:.1?}");
+            tracing::info!(superstep, ?barrier, "a slow superstep: {phases:.1?}");
         } else {
-            tracing::debug!(superstep, ?cut, "{phases:.1?}");
+            tracing::debug!(superstep, ?barrier, "{phases:.1?}");
         }
     }
 }

@@ -100,7 +100,7 @@ pub(super) fn one_owner(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
             cut_edges += u64::from(is_from_here && !is_to_here);
             mirrors.extend((is_from_here != is_to_here).then_some(if is_to_here { edge.src } else { edge.dst }));
         }
-        let (held, due) = (worker.standing, [vertices, load, edges, cut_edges, mirrors.len() as u64]);
+        let (held, due) = (worker.share, [vertices, load, edges, cut_edges, mirrors.len() as u64]);
         let is_right = [held.vertices, held.load, held.edges, held.cut_edges, held.mirrors] == due;
         require!("one owner", is_right, "worker {rank} has {held:?}, not {due:?}");
     }

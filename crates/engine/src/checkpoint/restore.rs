@@ -11,7 +11,7 @@ use crate::peers::{Peers, SendBuffers};
 use crate::{Checkpoint, EpochError, Member};
 
 /// What one worker reads from a checkpoint.
-pub(crate) struct Share {
+pub(crate) struct Restored {
     /// The vertices that stay with it.
     pub graph: Graph,
     /// The ones that it read on behalf of others, addressed to their new owners.
@@ -20,7 +20,7 @@ pub(crate) struct Share {
     pub sequencer: Sequencer,
 }
 
-impl Share {
+impl Restored {
     /// `end_stage` is told as each stage ends.
     pub(crate) async fn read(
         loader: &Loader<'_>,
