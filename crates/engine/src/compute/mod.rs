@@ -45,8 +45,7 @@ use tidewater_programs::Schema;
 
 pub use self::catalog::{Catalog, CatalogError};
 pub use self::programs::Programs;
-pub use self::publication::Publication;
-pub(crate) use self::publication::RankChange;
+pub use self::publication::{Publication, RankChange};
 use crate::error::EpochError;
 use crate::peers::{Inbox, Outbox};
 
