@@ -2,8 +2,8 @@
 //!
 //! Most changes around a vertex leave it as it was, and finding that out by reading all its neighbours is most of a
 //! superstep's work. So a program may [set](crate::VertexContext::set_margin) a margin with each result: one byte that
-//! says how safe the result is. The engine lets the program [update](crate::Program::update_margin) it with each change,
-//! and recomputes when nothing is left.
+//! says how safe the result is. The engine lets the program [update](crate::Program::update_margin) it with each
+//! change, and recomputes when nothing is left.
 
 use tidewater_model::Weights;
 

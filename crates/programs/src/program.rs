@@ -175,7 +175,8 @@ pub trait Program: Send + Sync + 'static {
         0
     }
 
-    /// Whether the program can tell apart two weights of a neighbour that stays. Saying no saves work on repeated calls.
+    /// Whether the program can tell apart two weights of a neighbour that stays. Saying no saves work on repeated
+    /// calls.
     fn distinguishes(&self, before: Weights, after: Weights) -> bool {
         before != after
     }

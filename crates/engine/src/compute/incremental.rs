@@ -80,7 +80,7 @@ impl<P: Program> Incremental<P> {
     }
 
     /// Round 0: sees what the updates did, backfills new mirrors, and computes starting values.
-    fn start(&mut self, partition: &Partition, outbox: &mut Outbox) {
+    fn start(&mut self, partition: &Partition, outbox: &mut Outbox) -> Vec<Changed<P::Value>> {
         self.make_room(partition);
         let new_mirrors;
         (self.visible, new_mirrors) =
@@ -90,29 +90,25 @@ impl<P: Program> Incremental<P> {
         self.active.begin_superstep(partition);
         self.active.extend(self.visible.slots());
         let active = self.active.take(partition);
-        let changed = self.gather(0, partition).start(&active);
-        drop(active);
-        self.scatter(0, &changed, partition, outbox);
+        self.gather(0, partition).start(&active)
     }
 
     /// A round in the middle: computes the vertices whose margins the last round's changes have used up.
-    fn step(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
+    fn step(&mut self, round: usize, partition: &Partition) -> Vec<Changed<P::Value>> {
         if assumes_repeats(round, partition) {
             self.values.repeat_previous(round, partition.index().slot_count());
         }
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
         let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
-        self.margins.update(round, changes.as_slice(), current, &mut self.active, |_, value, margin, change| {
+        self.margins.update(round, changes, current, &mut self.active, |_, value, margin, change| {
             program.update_margin(round, value, margin, change)
         });
-        drop(changes);
 
         let active = self.active.take(partition);
         let (changed, margins) =
             self.gather(round - 1, partition).compute(&active, current, |vertex| program.step(round, vertex));
         self.margins.set(round, &active, &margins);
-        drop((active, margins));
-        self.scatter(round, &changed, partition, outbox);
+        changed
     }
 
     /// The last round: the same for outcomes, except that the program may amend those without a recomputation.
@@ -120,7 +116,7 @@ impl<P: Program> Incremental<P> {
         let (round, mut amended) = (self.rounds, Map::default());
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
         let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
-        self.margins.update(round, changes.as_slice(), current, &mut self.active, |slot, stored, margin, change| {
+        self.margins.update(round, changes, current, &mut self.active, |slot, stored, margin, change| {
             let before = amended.get(&slot).copied().unwrap_or(stored);
             let mut outcome = before;
             let margin = program.update_outcome(&mut outcome, margin, change);
@@ -129,7 +125,6 @@ impl<P: Program> Incremental<P> {
             }
             margin
         });
-        drop(changes);
 
         let active = self.active.take(partition);
         let (mut changed, margins) =
@@ -157,6 +152,7 @@ impl<P: Program> Incremental<P> {
         Gather::new(&self.program, round, self.values.round(round), self.totals[round], &self.tallies, partition)
     }
 
+    /// Stores a round's changed values and passes them on. Their number decides whether the next round is dense.
     fn scatter(&mut self, round: usize, changed: &[Changed<P::Value>], partition: &Partition, outbox: &mut Outbox) {
         let mut scatter = Scatter::new(&self.program, round, &mut self.values, &self.visible.vanished, partition);
         self.active.note_changes(changed.len(), partition.counts().vertices as usize);
@@ -213,10 +209,9 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
-        if round == 0 {
-            self.start(partition, outbox);
-        } else if round < self.rounds {
-            self.step(round, partition, outbox);
+        if round < self.rounds {
+            let changed = if round == 0 { self.start(partition, outbox) } else { self.step(round, partition) };
+            self.scatter(round, &changed, partition, outbox);
         } else if round == self.rounds {
             let changed = self.finish(partition);
             self.end(changed, partition, outbox);

@@ -29,19 +29,19 @@ impl Margins {
         self.0.iter_mut().for_each(|margins| _ = margins.set(slot, 0));
     }
 
-    /// Lets `update` say what each change leaves of a vertex's margin, given its result, and activates the vertices that
-    /// have none left.
+    /// Lets `update` say what each change leaves of a vertex's margin, given its result, and activates the vertices
+    /// that have none left.
     #[inline]
     pub(super) fn update<Change: Copy, T: Copy>(
         &mut self,
         round: usize,
-        changes: &[(Slot, Change)],
+        changes: impl AsRef<[(Slot, Change)]>,
         results: SlotView<T>,
         active: &mut ActiveSet,
         mut update: impl FnMut(Slot, T, Margin, Change) -> Margin,
     ) {
         let margins = &mut self.0[round - 1];
-        for batch in changes.chunks(PREFETCH_BATCH) {
+        for batch in changes.as_ref().chunks(PREFETCH_BATCH) {
             for &(slot, _) in batch {
                 margins.view().prefetch(slot);
                 results.prefetch(slot);

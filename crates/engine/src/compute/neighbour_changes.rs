@@ -54,7 +54,7 @@ impl<Value: Copy> NeighbourChanges<Value> {
         self.note_changed(mirrors);
     }
 
-    /// Adds the changes of weights, given the last round's values, and gives up all changes. Dense mode needs none.
+    /// Adds the changes of weights, given the last round's values, and hands over all changes. Dense mode needs none.
     pub(super) fn drain(
         &mut self,
         weights: &[WeightChange],

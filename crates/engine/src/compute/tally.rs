@@ -94,7 +94,8 @@ pub(super) struct Tally {
     total: u64,
     /// The greatest amount, and the least key that has it.
     winner: Option<(u64, Reverse<u64>)>,
-    /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is rare.
+    /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is
+    /// rare.
     is_winner_in_doubt: bool,
 }
 
