@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from ..history import Recording
 from .operators import Operators
 from .readers import INVESTIGATIONS, SCORES, Readers
-from .workload import Substream, Population
+from .workload import Population, Substream
 from .writers import Writers
 
 WRITERS = 4
