@@ -13,7 +13,7 @@ use crate::load::Load;
 use crate::setup::pick;
 use crate::world::{Condition, Effect, Parties};
 
-/// A worker, or all of a machine's, falls sick. One epoch leaves out those and no others, and the roster says why.
+/// A worker, or all of a machine's, falls sick. One epoch leaves out those and no others, and their status says why.
 pub(crate) async fn sick_worker(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let before = warm_up(load).await?.layout.epoch.clone();
@@ -43,13 +43,13 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         }
         load.during(world.sleep(A_WHILE * 8)).await;
         let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
-        let (members, roster) = (names(&after), cluster.control().worker_statuses);
+        let (members, statuses) = (names(&after), cluster.control().worker_statuses);
         let is_fair = workers.iter().all(|node| members.contains(&name(*node)) != sick.contains(node));
         require!("replaced", is_fair, "{sick:?} were sick ({sickness:?}), and {members:?} went on");
         let due = workers.len() - sick.len().saturating_sub(spares);
         require!("spares", members.len() == due, "{} workers went on, not {due}", members.len());
-        let is_told = sick.iter().all(|&node| roster.get(&name(node)) == Some(&WorkerStatus::Sick(sickness)));
-        require!("roster", is_told, "{sick:?} were sick ({sickness:?}), and it says {roster:?}");
+        let is_told = sick.iter().all(|&node| statuses.get(&name(node)) == Some(&WorkerStatus::Sick(sickness)));
+        require!("status", is_told, "{sick:?} were sick ({sickness:?}), and it says {statuses:?}");
         require!("one epoch", after.number <= epoch, "epoch {} was followed by {}", before.number, after.number);
         undisturbed(load, after.number).await
     };
@@ -75,7 +75,7 @@ pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
         cluster.boot(newcomer);
         load.during(cluster.world.sleep(A_WHILE * 4)).await;
         let state = cluster.control().worker_statuses.get(&name(newcomer)).copied();
-        require!("roster", state == Some(WorkerStatus::Sick(sickness)), "it says {state:?}, not {sickness:?}");
+        require!("status", state == Some(WorkerStatus::Sick(sickness)), "it says {state:?}, not {sickness:?}");
         undisturbed(load, epoch).await
     };
     Fault::Network(vec![condition]).during(cluster, knocking).await?;
