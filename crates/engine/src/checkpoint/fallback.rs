@@ -1,7 +1,8 @@
 //! Replaying the log in place of a checkpoint that the store would not give, and knowing when to stop.
 //!
 //! Nobody can say how long an outage will last, so the workers replay while they wait. If the store is gone for good,
-//! the replay ends the recovery. If it comes back, and much of the replay is left, they start again from the checkpoint.
+//! the replay ends the recovery. If it comes back, and much of the replay is left, they start again from the
+//! checkpoint.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,9 +1,9 @@
 //! Checkpoints: edges, flags, owners and the sequencer's state, and never a computed value.
 //!
-//! Every few seconds the leader calls for a *barrier*. Each worker then seals its journal as a *delta*, and now and then
-//! copies its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a checkpoint,
-//! which counts only once the control log says so.
-//! Deltas go on being added to the old base while a new one is on its way.
+//! Every few seconds the leader calls for a *barrier*. Each worker then seals its journal as a *delta*, and now and
+//! then copies its whole graph as a *base*. Both are saved in the background. A base and the deltas after it make a
+//! checkpoint, which counts only once the control log says so. Deltas go on being added to the old base while a new one
+//! is on its way.
 
 mod checkpointer;
 mod fallback;

@@ -1,4 +1,5 @@
-//! When to call for a barrier, and when a checkpoint is whole. The leader decides, from an aggregate in every superstep.
+//! When to call for a barrier, and when a checkpoint is whole. The leader decides, from an aggregate in every
+//! superstep.
 
 use std::time::Duration;
 
@@ -92,7 +93,8 @@ impl Planner {
         self.has_import && (self.saved_base == self.base || !self.is_base_urgent)
     }
 
-    /// Notes that this superstep has applied so much that its journals are unlikely to hold it, or to be worth replaying.
+    /// Notes that this superstep has applied so much that its journals are unlikely to hold it, or to be worth
+    /// replaying.
     pub(crate) fn note_import(&mut self) {
         self.has_import = true;
     }

@@ -141,8 +141,8 @@ impl Writer {
         }
     }
 
-    /// Even while the cluster is idle, which may end at any moment: bases at full speed fill every link, and stall the next superstep.
-    /// Only after an import is that the lesser evil.
+    /// Even on an idle cluster, since updates may come at any moment: bases at full speed fill every link, and stall
+    /// the next superstep. Only after an import is that the lesser evil.
     async fn rest(&self, duration: Duration) {
         if !self.is_urgent {
             self.host.runtime.sleep(duration.min(REST_MAX)).await;

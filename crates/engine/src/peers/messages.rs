@@ -1,5 +1,8 @@
 //! What goes into an exchange, and what comes out.
 
+use std::any::TypeId;
+use std::collections::BTreeMap;
+
 use bytemuck::Pod;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -150,6 +153,8 @@ impl SendBuffers {
 pub struct Outbox {
     pub(super) messages: Vec<(Channel, Option<Rank>, Bytes)>,
     pub(super) sums: Aggregates,
+    /// Two aggregates with one tag would be added to each other.
+    tags: BTreeMap<[u8; 4], TypeId>,
 }
 
 impl Outbox {
@@ -179,7 +184,9 @@ impl Outbox {
     }
 
     /// The same, for an aggregate of which there are several instances, such as one for each program.
-    pub fn add_for(&mut self, instance: u8, amounts: impl Aggregate) {
+    pub fn add_for<A: Aggregate>(&mut self, instance: u8, amounts: A) {
+        let owner = *self.tags.entry(A::TAG).or_insert(TypeId::of::<A>());
+        assert!(owner == TypeId::of::<A>(), "each aggregate has a tag of its own");
         self.sums.add(instance, amounts);
     }
 }
@@ -248,4 +255,21 @@ fn pieces<T>(
     read: impl Fn(&mut &[u8]) -> Result<T, FormatError>,
 ) -> impl Iterator<Item = Result<T, FormatError>> {
     std::iter::from_fn(move || (!body.is_empty()).then(|| read(&mut body).inspect_err(|_| body = &[])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Aggregate for [u64; 1] {
+        const TAG: [u8; 4] = <[u64; 3]>::TAG;
+    }
+
+    #[test]
+    #[should_panic = "each aggregate has a tag of its own"]
+    fn two_aggregates_cannot_share_a_tag() {
+        let mut outbox = Outbox::default();
+        outbox.add([1_u64; 3]);
+        outbox.add([1_u64; 1]);
+    }
 }

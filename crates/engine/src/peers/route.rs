@@ -1,8 +1,8 @@
 //! Who sends frames to whom.
 //!
 //! An exchange costs its frames far more than its bytes, and sent directly it is a frame for every pair of workers. So
-//! a large cluster passes messages on, in two or three *legs*. On every route there is exactly one path from each worker
-//! to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
+//! a large cluster passes messages on, in two or three *legs*. On every route there is exactly one path from each
+//! worker to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;

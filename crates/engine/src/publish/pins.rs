@@ -1,8 +1,8 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
 //! Every worker pins the same superstep because the leader's plan says so. A pin costs only the pages that change while
-//! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it is also evicted
-//! when memory is short.
+//! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it is also
+//! evicted when memory is short.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -128,8 +128,8 @@ struct Footprint {
 }
 
 impl Footprint {
-    /// Whether a pin that was made at this footprint must be evicted at a later one. While the graph stays as it was, the
-    /// pin shares all its pages, and nothing would be gained.
+    /// Whether a pin that was made at this footprint must be evicted at a later one. While the graph stays as it was,
+    /// the pin shares all its pages, and nothing would be gained.
     fn must_be_evicted(self, now: Self, limit_bytes: u64, is_full: bool) -> bool {
         let ceiling = (limit_bytes / 100 * MEMORY_SHORT_PERCENT).max(self.resident_bytes + GROWTH_BYTES_MIN);
         now.cutoff > self.cutoff && (now.resident_bytes > ceiling || (is_full && now.at > self.at + FULL_AGE_MAX))

@@ -84,7 +84,7 @@ impl Shard {
         self.partition.journal()
     }
 
-    /// Applies every worker's `changes`, without a log or a leader, and with stream time standing at zero.
+    /// Applies every worker's `changes`, without a log or a leader, and at stream time zero.
     pub async fn apply_changes(
         &mut self,
         peers: &mut Peers,
