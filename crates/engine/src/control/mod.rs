@@ -211,3 +211,35 @@ async fn last_snapshot(log: &dyn Log, after: Position, end: Position) -> Result<
     }
     Ok(last)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    /// The term that a node arrives at, if it connects to a control log with these records.
+    fn term_after(payloads: impl IntoIterator<Item = bytes::Bytes>) -> u64 {
+        let cluster = MemoryCluster::default();
+        let host = cluster.host();
+        for payload in payloads {
+            cluster.block_on(host.control.append(payload)).unwrap();
+        }
+        cluster.block_on(Control::connect(&host)).unwrap().read(|state| state.term)
+    }
+
+    fn take_over(term: u64) -> bytes::Bytes {
+        ControlRecord::TakeOver { term, coordinator: "c".into() }.encode()
+    }
+
+    #[test]
+    fn a_stray_record_is_passed_over() {
+        assert_eq!(term_after([take_over(1), "somebody else's message, in the wrong topic".into(), take_over(2)]), 2);
+    }
+
+    #[test]
+    fn a_new_reader_goes_on_from_where_the_newest_snapshot_was_taken() {
+        let snapshot = ControlState { position: 1, term: 7, ..ControlState::default() };
+        assert_eq!(term_after([take_over(1), take_over(8), ControlRecord::Snapshot(Box::new(snapshot)).encode()]), 8);
+    }
+}

@@ -147,3 +147,32 @@ impl WorkerPool {
 fn names(members: &[Member]) -> BTreeSet<&str> {
     members.iter().map(|member| &*member.name).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sickness::CheckResults;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn member(name: &str) -> Member {
+        Member { name: name.into(), machine: name.into(), address: name.into(), incarnation: 0 }
+    }
+
+    #[test]
+    fn a_slow_worker_is_fitter_than_one_that_is_unreachable_or_quarantined() {
+        let (mut pool, quick) = (WorkerPool::new(2 * SECOND, Duration::ZERO), Some(Duration::ZERO));
+        let networks =
+            [("well", Duration::ZERO), ("slow", SECOND), ("unreachable", FAILED), ("blamed", Duration::ZERO)];
+        for (name, network) in networks {
+            let checks =
+                CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, memory_percent: 0 };
+            let (member, pace) = (member(name), Duration::ZERO);
+            pool.hear(Heartbeat { member, is_spare: false, epoch: 1, trouble: None, pace, checks }, SECOND);
+        }
+        pool.examine(&[member("well"), member("blamed")], false, SECOND, SECOND);
+        pool.blame(1, "blamed", Failure::Unreachable, SECOND);
+        let fitness = networks.map(|(name, _)| pool.fitness(&member(name), SECOND));
+        assert_eq!(fitness, [Fitness::Well, Fitness::Slow, Fitness::Unfit, Fitness::Unfit]);
+    }
+}

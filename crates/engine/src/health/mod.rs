@@ -2,8 +2,8 @@
 //!
 //! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
 //! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
-//! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it,
-//! and no decision of the engine's.
+//! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision
+//! of the engine's.
 
 mod probe_results;
 

@@ -19,7 +19,7 @@ use crate::{ControlState, Declaration, Epoch, SourceFigures, StreamTime};
 /// One that stays short for this many checks, a second apart, has lost records.
 const SHORT_LOG_CHECKS_MAX: usize = 30;
 
-/// Reads the update log, and cuts it into supersteps and waves. It knows nothing of what else a superstep does.
+/// Reads the update log, and divides it into supersteps and waves. It knows nothing of what else a superstep does.
 ///
 /// Each superstep is one call of [`begin`](Self::begin), and then [`wave`](Self::wave) and
 /// [`finish`](Self::finish) in turn, with [`gather`](Self::gather) before every wave but the first.
