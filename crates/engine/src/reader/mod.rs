@@ -302,10 +302,7 @@ impl Reader {
             // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
             let state = Arc::clone(&self.0);
             self.0.host.runtime.spawn(Box::pin(async move {
-                let pin = Pin::request(&state.host, &state.control, layout, is_full_run).await;
-                if let Some(pin) = &pin {
-                    state.view.note_answer(pin.layout().epoch.number, pin.stamp());
-                }
+                let pin = Pin::request(&state.host, &state.control, &state.view, layout, is_full_run).await;
                 drop((sender.send(pin), permit));
             }));
             if let Ok(Some(pin)) = outcome.await {

@@ -13,6 +13,7 @@ use tidewater_model::{Edge, Rank, Time, VertexId};
 use tidewater_programs::Row;
 
 use super::ReadError;
+use super::view::View;
 use crate::calls::ask;
 use crate::protocol::ToWorker;
 use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
@@ -75,6 +76,7 @@ impl Pin {
     pub(super) async fn request(
         host: &Host,
         control: &Control,
+        view: &View,
         layout: Arc<Layout>,
         is_full_run: bool,
     ) -> Option<Self> {
@@ -84,6 +86,7 @@ impl Pin {
         let superseded = control.epoch_after(epoch).map(|_| None);
         let granted: Option<Option<(PinId, Arc<Summary>)>> = race(superseded, ask(host, leader, &request, limit)).await;
         let (id, summary) = granted.flatten()?;
+        view.note_answer(epoch, summary.stamp);
         Some(Self::new(Handle { host: host.clone(), layout, id }, summary))
     }
 
