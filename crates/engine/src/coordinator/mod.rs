@@ -180,10 +180,10 @@ impl Coordinator {
     /// Takes over from an active coordinator that is gone, or that hears fewer workers than this one does.
     async fn stand_by(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
-        let (mut last_served, mut backoff) = (runtime.now(), Backoff::default());
+        let (mut last_satisfied, mut backoff) = (runtime.now(), Backoff::default());
         loop {
             let (term, active) = control.read(|state| (state.term, state.coordinator.clone()));
-            let is_served = match &active {
+            let is_satisfied = match &active {
                 None => false,
                 Some(active) if *active == self.config.address => true,
                 Some(active) => {
@@ -191,15 +191,16 @@ impl Coordinator {
                     self.state.workers_heard() <= theirs
                 }
             };
-            if is_served {
-                last_served = runtime.now();
-            } else if active.is_none() || (runtime.now() - last_served >= patience && backoff.allows(runtime.now())) {
+            if is_satisfied {
+                last_satisfied = runtime.now();
+            } else if active.is_none() || (runtime.now() - last_satisfied >= patience && backoff.allows(runtime.now()))
+            {
                 tracing::info!(term = term + 1, "taking over as the active coordinator");
                 control
                     .propose(&ControlRecord::TakeOver { term: term + 1, coordinator: self.config.address.clone() })
                     .await?;
-                last_served = runtime.now();
-                backoff.note_attempt(last_served);
+                last_satisfied = runtime.now();
+                backoff.note_attempt(last_satisfied);
             }
             runtime.sleep(TICK * 2).await;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join_all, join4};
+use futures::future::{join, join4};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host};
@@ -13,7 +13,7 @@ use tidewater_model::hash::{below, checksum};
 
 use super::WorkerState;
 use super::status::EpochStatus;
-use crate::calls::ask;
+use crate::calls::{ask, ask_all};
 use crate::protocol::ToWorker;
 use crate::publish::ResultVersions;
 use crate::sickness::{CheckResults, FAILED, SLOW_CHECK};
@@ -159,8 +159,8 @@ impl SelfChecks {
     }
 
     async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
-        let question = |peer: usize| ask(&self.host, &epoch.members[peer].address, &ToWorker::ReachesLogs, LIMIT);
-        join_all(epoch.sample(&[Epoch::LEADER]).map(question)).await.contains(&Some(true))
+        let sample = epoch.addresses(epoch.sample(&[Epoch::LEADER]));
+        ask_all(&self.host, &sample, &ToWorker::ReachesLogs, LIMIT).await.contains(&Some(true))
     }
 }
 
