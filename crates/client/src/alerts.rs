@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{Alert, AlertEvent, Subscription, Wanted};
 use tidewater_model::Superstep;
 
-use crate::reads::answer_limit;
-use crate::{Client, Error};
+use crate::Error;
+use crate::session::{Session, answer_limit};
 
 /// A gateway says something every few seconds, so one that is silent for this long is gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(15);
@@ -33,26 +33,18 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 /// # }
 /// ```
 pub struct Alerts<A = Alert> {
-    client: Client,
+    session: Session,
     subscription: Subscription,
     after: Superstep,
     events: Option<BoxStream<'static, Result<Event, EventStreamError<reqwest::Error>>>>,
     alert: PhantomData<fn() -> A>,
 }
 
-impl Client {
-    /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
-    pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
-        self.alerts_for(Subscription::at(threshold), after)
-    }
-
-    /// The same for any program and column. `A` has `id`, the program's columns and `previous_COLUMN` as fields.
-    pub fn alerts_for<A>(&self, subscription: Subscription, after: Superstep) -> Alerts<A> {
-        Alerts { client: self.clone(), subscription, after, events: None, alert: PhantomData }
-    }
-}
-
 impl<A: DeserializeOwned> Alerts<A> {
+    pub(crate) fn new(session: Session, subscription: Subscription, after: Superstep) -> Self {
+        Self { session, subscription, after, events: None, alert: PhantomData }
+    }
+
     /// Waits for the next event. After an error it can be called again, and goes on where it left off.
     pub async fn next(&mut self) -> Result<AlertEvent<A>, Error> {
         loop {
@@ -69,14 +61,14 @@ impl<A: DeserializeOwned> Alerts<A> {
                 Error::Unexpected(error.to_string())
             })?;
             self.after = event.superstep();
-            self.client.saw(self.after);
+            self.session.saw(self.after);
             return Ok(event);
         }
     }
 
     fn connect(&self) -> impl Future<Output = Result<reqwest::Response, Error>> + use<'_, A> {
         let (subscription, after) = (&self.subscription, [("after", self.after)]);
-        self.client.persist(answer_limit(Wanted::LATEST), move |gateway| async move {
+        self.session.persist(answer_limit(Wanted::LATEST), move |gateway| async move {
             gateway.send(gateway.request(Method::GET, "/v1/alerts").query(subscription).query(&after)).await
         })
     }

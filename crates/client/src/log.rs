@@ -1,17 +1,15 @@
 //! The update log, record by record. A long download outlasts gateways, so it carries on wherever it was broken off.
 
-use reqwest::Method;
-use tidewater_api::LogEnd;
 use tidewater_model::export::{Decoder, LogEntry};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Edge, Position, Record};
 
-use crate::gateways::ANSWER_LIMIT;
-use crate::{Client, Download, Error};
+use crate::session::Session;
+use crate::{Download, Error};
 
 /// The log on its way, from its beginning up to a cutoff.
 pub struct Log {
-    client: Client,
+    session: Session,
     cutoff: Position,
     /// The last position that was handed out.
     position: Position,
@@ -19,28 +17,12 @@ pub struct Log {
     decoder: Decoder,
 }
 
-impl Client {
-    /// Starts to download the log from its beginning up to `cutoff`.
-    pub async fn log(&self, cutoff: Position) -> Result<Log, Error> {
-        let download = self.download_log(0, cutoff).await?;
-        Ok(Log { client: self.clone(), cutoff, position: 0, download, decoder: Decoder::default() })
-    }
-
-    /// Where the log ends, whether or not supersteps have got that far.
-    pub async fn log_end(&self) -> Result<LogEnd, Error> {
-        self.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/log/end")).await }).await
-    }
-
-    async fn download_log(&self, after: Position, cutoff: Position) -> Result<Download, Error> {
-        self.persist(ANSWER_LIMIT, |gateway| async move {
-            let request = gateway.request(Method::GET, "/v1/log").query(&[("after", after), ("cutoff", cutoff)]);
-            Ok(Download::new(gateway.url(), gateway.send(request).await?))
-        })
-        .await
-    }
-}
-
 impl Log {
+    pub(crate) async fn open(session: Session, cutoff: Position) -> Result<Self, Error> {
+        let download = session.download_log(0, cutoff).await?;
+        Ok(Self { session, cutoff, position: 0, download, decoder: Decoder::default() })
+    }
+
     /// The next record, with the inserts that it names if it is a bulk chunk, or `None` after the cutoff.
     pub async fn next_record(&mut self) -> Result<Option<(Record, Vec<Edge>)>, Error> {
         let Some(entry) = self.next_entry().await? else { return Ok(None) };
@@ -55,7 +37,7 @@ impl Log {
         }
         let entry = match self.receive().await {
             Err(error) if error.is_temporary() => {
-                self.download = self.client.download_log(self.position, self.cutoff).await?;
+                self.download = self.session.download_log(self.position, self.cutoff).await?;
                 self.decoder = Decoder::default();
                 self.receive().await?
             }

@@ -1,4 +1,4 @@
-//! Telling a frozen or cut-off gateway from a slow request.
+//! One gateway: sending it a request, and telling whether it is frozen or cut off, or the request is just slow.
 //!
 //! A request may rightly take long, waiting for a superstep or for the log, so its own time limit has to be generous.
 //! But a gateway that runs answers `/readyz` at once. So a request that is overdue has its gateway probed.
@@ -6,10 +6,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::{Method, StatusCode};
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
+use tidewater_api::Problem;
 
-use super::Gateway;
+use crate::Error;
 
 /// A request is overdue after this long, and the result of a probe stands for this long.
 const INTERVAL: Duration = Duration::from_millis(300);
@@ -25,14 +29,73 @@ pub enum Condition {
 
 /// What is known of how one gateway is.
 #[derive(Default)]
-pub struct Probe {
+struct Probe {
     /// When it was last probed, and what it showed. Locked meanwhile, so that overdue requests share the answer.
     latest: tokio::sync::Mutex<Option<(Instant, Condition)>>,
     /// Set while others are preferred: when to ask again.
     avoided_until: Mutex<Option<Instant>>,
 }
 
+/// A failed attempt.
+pub struct Failure {
+    pub error: Error,
+    pub retry_after: Option<Duration>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, retry_after: None }
+    }
+}
+
+pub struct Gateway {
+    url: String,
+    http: reqwest::Client,
+    probe: Probe,
+}
+
 impl Gateway {
+    pub fn new(url: String, http: reqwest::Client) -> Self {
+        Self { url, http, probe: Probe::default() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    /// The head of a successful answer.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
+        let response = request.send().await.map_err(|error| Error::unreachable(&self.url, &error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let problem = serde_json::from_slice(&self.body(response).await?).unwrap_or_else(|_| Problem {
+            status: status.as_u16(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            detail: format!("{} did not answer as a Tidewater gateway does", self.url),
+            row: None,
+            superstep: None,
+            cutoff: None,
+        });
+        Err(Failure { error: Error::Refused(Box::new(problem)), retry_after: retry_after.map(Duration::from_secs) })
+    }
+
+    /// The whole of a successful answer.
+    pub async fn fetch<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Failure> {
+        let body = self.body(self.send(request).await?).await?;
+        Ok(serde_json::from_slice(&body).map_err(|error| Error::Unexpected(error.to_string()))?)
+    }
+
+    async fn body(&self, response: Response) -> Result<Bytes, Error> {
+        response.bytes().await.map_err(|error| Error::unreachable(&self.url, &error))
+    }
+
     /// Prefers other gateways until this one is ready again.
     pub fn avoid(&self) {
         *self.probe.avoided_until.lock() = Some(Instant::now() + PROBE_LIMIT);

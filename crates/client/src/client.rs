@@ -1,0 +1,299 @@
+//! One method for each operation of the API.
+//!
+//! Sending a write twice does what sending it once does. The `limit` of an analyst's read is from 1 to 1,024, and an
+//! unknown subscriber or label gives `None`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use tidewater_api::{
+    Acknowledgement, BINARY, Closing, Community, Contacts, Explanation, Export, ExportOptions, Found, HandOver,
+    IdsWanted, LogEnd, MigrationCap, Neighbourhoods, Orders, Pinned, Profile, Recomputation, ReservedIds, Retirement,
+    Ring, Rings, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber,
+    Subscription, Suspects, Wanted,
+};
+use tidewater_model::{Batch, BulkChunk, Position, Record, Source, Superstep, VertexId};
+
+use crate::gateways::Gateways;
+use crate::session::{ANSWER_LIMIT, Session, answer_limit};
+use crate::{Alerts, Credentials, Download, Error, Log, Pin};
+
+/// A chunk is tens of megabytes, which go to the store and back.
+const CHUNK_LIMIT: Duration = Duration::from_secs(120);
+
+const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(1_200);
+/// Pinning takes a superstep of its own, which may be a long one.
+const PINNING_LIMIT: Duration = Duration::from_secs(30);
+/// A pin that was lost with a worker or with its gateway does not come back, so waiting long is no use.
+const PINNED_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A way into one cluster. Clones share their connections, and the latest superstep that any of them has seen.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// use tidewater_client::{Client, Wanted};
+///
+/// # tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+/// // Nothing listens there, so the one attempt fails, in a way that is worth retrying.
+/// let client = Client::new(["http://127.0.0.1:1"])?.with_patience(Duration::ZERO);
+/// assert!(client.status(Wanted::LATEST).await.is_err_and(|error| error.is_temporary()));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// # })?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone)]
+pub struct Client {
+    session: Session,
+}
+
+impl Client {
+    /// A client for the gateways at these URLs. It connects on first use, and tries each request for up to a minute.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        Self::with_credentials(urls, &Credentials::default())
+    }
+
+    /// The same, for a cluster that uses tokens or its own certificates.
+    pub fn with_credentials(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: &Credentials,
+    ) -> Result<Self, Error> {
+        Ok(Self { session: Session::new(Gateways::new(urls, credentials)?) })
+    }
+
+    /// A clone that goes on retrying for this long. With zero it makes one attempt, so that every refusal shows.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { session: self.session.with_patience(patience) }
+    }
+
+    /// A clone for each gateway, which uses no other.
+    pub fn for_each_gateway(&self) -> impl Iterator<Item = Self> {
+        self.session.for_each_gateway().map(|session| Self { session })
+    }
+
+    /// Returns once the whole batch is durable.
+    pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
+        let body = Record::Batch(batch.clone()).encode();
+        let answer: Acknowledgement = self.session.post("/v1/updates", BINARY, body, ANSWER_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    /// Puts what [`BulkChunk::pack`] made into the cluster's store. Chunks may be stored in any order.
+    pub async fn store_chunk(&self, chunk: &BulkChunk, object: Bytes) -> Result<StoredChunk, Error> {
+        let path = format!("/v1/imports/chunks?source={}&seq={}", chunk.source, chunk.seq);
+        self.session.post(&path, BINARY, object, CHUNK_LIMIT).await
+    }
+
+    /// Gives a stored chunk its place in the log, which makes it apply.
+    pub async fn log_chunk(&self, chunk: &StoredChunk) -> Result<Position, Error> {
+        let answer: Acknowledgement = self.session.post_json("/v1/imports", chunk, CHUNK_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    /// Leaves a worker out of the cluster, or with `retired` false lets it back in.
+    pub async fn retire(&self, worker: &str, retired: bool) -> Result<Orders, Error> {
+        self.session.post_json("/v1/admin/retire", &Retirement { worker: worker.into(), retired }, ANSWER_LIMIT).await
+    }
+
+    /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
+    pub async fn cap_migration(&self, bytes_per_s: Option<u64>) -> Result<Orders, Error> {
+        self.session.post_json("/v1/admin/migration", &MigrationCap { bytes_per_s }, ANSWER_LIMIT).await
+    }
+
+    /// Has a halted cluster go on, for ever, without the position that it cannot read. Returns all that was skipped.
+    pub async fn skip(&self, position: Position, accept_loss: bool) -> Result<Vec<Skipped>, Error> {
+        self.session.post_json("/v1/admin/skip", &Skip { position, accept_loss }, ANSWER_LIMIT).await
+    }
+
+    /// Has the cluster compute everything from scratch, and returns digests of its results before and after.
+    pub async fn recompute(&self) -> Result<Recomputation, Error> {
+        self.session.post_json("/v1/admin/recompute", &(), RECOMPUTATION_LIMIT).await
+    }
+
+    /// Makes every `seq` below `below` count as seen, for good. Wait for the acknowledgements of those that were sent.
+    pub async fn close(&self, source: Source, below: u64) -> Result<Position, Error> {
+        let answer: Acknowledgement =
+            self.session.post_json("/v1/sources/close", &Closing { source, below }, ANSWER_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    /// Gets so many ids that nothing else has had. Any that are left unused stay a gap.
+    pub async fn reserve(&self, count: u32) -> Result<ReservedIds, Error> {
+        self.session.post_json("/v1/sources/reserve", &IdsWanted { count }, ANSWER_LIMIT).await
+    }
+
+    /// Gives a source to the token of this name.
+    pub async fn hand_over(&self, source: Source, token: &str) -> Result<Position, Error> {
+        let order = HandOver { source, token: token.into() };
+        let answer: Acknowledgement = self.session.post_json("/v1/admin/hand-over", &order, ANSWER_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    /// The sources whose names begin with `prefix`, as of the position `min_cutoff` or later.
+    pub async fn sources(&self, prefix: Option<Source>, min_cutoff: Position) -> Result<Vec<SourceStatus>, Error> {
+        let (mut query, mut sources) = (SourceQuery { prefix, after: None, min_cutoff }, Vec::new());
+        loop {
+            let asked = &query;
+            let page = self.session.persist(ANSWER_LIMIT, |gateway| async move {
+                gateway.fetch(gateway.request(Method::GET, "/v1/sources").query(asked)).await
+            });
+            let page: SourceList = page.await?;
+            sources.extend(page.sources);
+            if page.next.is_none() {
+                return Ok(sources);
+            }
+            query.after = page.next;
+        }
+    }
+
+    /// What the fraud program says of a subscriber, if the graph has it.
+    pub async fn subscriber(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Option<Subscriber>>, Error> {
+        self.results(id, Some("fraud"), wanted).await
+    }
+
+    /// What any program says of a vertex, by default the cluster's first. `T` has the program's columns as fields.
+    pub async fn results<T: DeserializeOwned>(
+        &self,
+        id: VertexId,
+        program: Option<&str>,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        let query = program.map(|name| ("program", name));
+        self.session.find(&format!("/v1/subscribers/{id}"), query.as_slice(), wanted).await
+    }
+
+    /// The head of the ring list.
+    pub async fn rings(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Vec<Ring>>, Error> {
+        let answer = self.session.read::<Rings>("/v1/rings", &[("limit", &limit.to_string())], wanted).await?;
+        Ok(answer.map(|list| list.rings))
+    }
+
+    /// The state of the cluster.
+    pub async fn status(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
+        self.session.read("/v1/status", &[], wanted).await
+    }
+
+    /// The same, with each worker's figures.
+    pub async fn status_by_worker(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
+        self.session.read("/v1/status", &[("workers", "true")], wanted).await
+    }
+
+    /// Starts to download a table of one superstep.
+    pub async fn export(&self, table: Export, options: &ExportOptions, wanted: Wanted) -> Result<Download, Error> {
+        let path = &format!("/v1/export/{}", table.name());
+        let download = self.session.persist(answer_limit(wanted) + PINNING_LIMIT, |gateway| async move {
+            let wanted = if options.pin.is_some() { wanted } else { self.session.not_behind(wanted) };
+            let request = gateway.request(Method::GET, path).query(options).query(&wanted);
+            Ok(Download::new(gateway.url(), gateway.send(request).await?))
+        });
+        let download = download.await?;
+        self.session.saw(download.stamp()?.superstep);
+        Ok(download)
+    }
+
+    /// Tries once to release a pin. If the gateway cannot be told, the pin lapses by itself.
+    pub(crate) async fn release(&self, pin: &str) {
+        let (path, once) = (&format!("/v1/pins/{pin}"), self.session.with_patience(Duration::ZERO));
+        once.persist(ANSWER_LIMIT, |at| async move { at.send(at.request(Method::DELETE, path)).await }).await.ok();
+    }
+
+    /// Holds a superstep still, so that several exports agree.
+    pub async fn pin(&self, wanted: Wanted) -> Result<Pin, Error> {
+        let pin = self.session.persist(answer_limit(wanted) + PINNING_LIMIT, |gateway| async move {
+            let request = gateway.request(Method::POST, "/v1/pins").query(&self.session.not_behind(wanted));
+            let Stamped { superstep, cutoff, value: Pinned { pin } } = gateway.fetch(request).await?;
+            self.session.saw(superstep);
+            let client = Self { session: self.session.only(gateway, PINNED_PATIENCE) };
+            Ok(Pin::new(client, pin, Stamp { superstep, cutoff }))
+        });
+        pin.await
+    }
+
+    /// Up to 10,000 subscribers, all from one superstep.
+    pub async fn lookup(&self, ids: &[VertexId], wanted: Wanted) -> Result<Stamped<Found>, Error> {
+        self.session.ask_about(ids, "/v1/lookup", wanted).await
+    }
+
+    /// The degrees of up to 10,000 subscribers, and the first `limit` contacts of each, which may be 0.
+    /// The ids times the limit must not be over [`NEIGHBOURS_MAX`](tidewater_api::NEIGHBOURS_MAX).
+    pub async fn neighbourhoods(
+        &self,
+        ids: &[VertexId],
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Neighbourhoods>, Error> {
+        self.session.ask_about(ids, &format!("/v1/neighbourhoods?limit={limit}"), wanted).await
+    }
+
+    /// The unflagged subscribers with the highest scores.
+    pub async fn suspects(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Vec<Profile>>, Error> {
+        let answer = self.session.read::<Suspects>("/v1/suspects", &[("limit", &limit.to_string())], wanted).await?;
+        Ok(answer.map(|list| list.suspects))
+    }
+
+    /// A page of a subscriber's contacts. The first is `from` 0, and each says where the next starts.
+    pub async fn contacts(
+        &self,
+        id: VertexId,
+        from: VertexId,
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<Contacts>>, Error> {
+        let query = [("from", &*from.to_string()), ("limit", &*limit.to_string())];
+        self.session.find(&format!("/v1/subscribers/{id}/contacts"), &query, wanted).await
+    }
+
+    /// The parts of a subscriber's score, with the `limit` contacts that contribute most.
+    pub async fn explain(
+        &self,
+        id: VertexId,
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<Explanation>>, Error> {
+        self.session.find(&format!("/v1/subscribers/{id}/explanation"), &[("limit", &limit.to_string())], wanted).await
+    }
+
+    /// The members of the community with this label, and the calls among them.
+    pub async fn ring(
+        &self,
+        label: VertexId,
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<Community>>, Error> {
+        self.session.find(&format!("/v1/rings/{label}"), &[("limit", &limit.to_string())], wanted).await
+    }
+
+    /// The same for the community that a subscriber is in, whatever its label has become.
+    pub async fn ring_of(
+        &self,
+        id: VertexId,
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<Community>>, Error> {
+        self.session.find(&format!("/v1/subscribers/{id}/ring"), &[("limit", &limit.to_string())], wanted).await
+    }
+
+    /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
+    pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
+        self.alerts_for(Subscription::at(threshold), after)
+    }
+
+    /// The same for any program and column. `A` has `id`, the program's columns and `previous_COLUMN` as fields.
+    pub fn alerts_for<A: DeserializeOwned>(&self, subscription: Subscription, after: Superstep) -> Alerts<A> {
+        Alerts::new(self.session.clone(), subscription, after)
+    }
+
+    /// Starts to download the log from its beginning up to `cutoff`.
+    pub async fn log(&self, cutoff: Position) -> Result<Log, Error> {
+        Log::open(self.session.clone(), cutoff).await
+    }
+
+    /// Where the log ends, whether or not supersteps have got that far.
+    pub async fn log_end(&self) -> Result<LogEnd, Error> {
+        self.session
+            .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/log/end")).await })
+            .await
+    }
+}
