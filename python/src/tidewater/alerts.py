@@ -60,7 +60,9 @@ _SCORES: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 _COLUMNS: msgspec.json.Decoder[ColumnEvent] = msgspec.json.Decoder(ColumnEvent)
 
 
-def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int) -> Iterator[_E]:
+def _follow(
+    gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int
+) -> Iterator[_E]:
     while True:
         response = gateways.request("/v1/alerts", {**query, "after": after}, streamed=True)
         try:
