@@ -98,6 +98,7 @@ impl Homes {
     pub(crate) const SINGLE: Self = Self { key: 0, count: 1 };
 
     /// How many there are.
+    #[inline]
     pub fn count(self) -> usize {
         self.count
     }

@@ -19,12 +19,14 @@ impl Margins {
     }
 
     /// Keeps the margins with which some vertices have just been computed.
+    #[inline]
     pub(super) fn set(&mut self, round: usize, slots: &[Slot], new: &[Margin]) {
         let margins = &mut self.0[round - 1];
         slots.iter().zip(new).for_each(|(&slot, &margin)| _ = margins.set(slot, margin));
     }
 
     /// For a vertex whose margins were not kept up here: one that has moved in, or that is or was a hub.
+    #[inline]
     pub(super) fn forget(&mut self, slot: Slot) {
         self.0.iter_mut().for_each(|margins| _ = margins.set(slot, 0));
     }

@@ -40,6 +40,7 @@ impl PublicationWriter {
         Self { schema, homes, publication: Publication::default(), misfit: None }
     }
 
+    #[inline]
     pub(super) fn schema(&self) -> &Schema {
         &self.schema
     }
@@ -53,6 +54,7 @@ impl PublicationWriter {
         }
     }
 
+    #[inline]
     pub(super) fn rank(&mut self, change: RankChange) {
         self.publication.ranks.push(change);
     }

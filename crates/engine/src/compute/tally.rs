@@ -31,6 +31,7 @@ impl Tallies {
         Self { rounds, by_hub: Map::default() }
     }
 
+    #[inline]
     pub(super) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
         self.by_hub.get(&hub).map(|tallies| &tallies[round])
     }
@@ -100,10 +101,12 @@ pub(super) struct Tally {
 }
 
 impl Tally {
+    #[inline]
     pub(super) fn winner(&self) -> Option<u64> {
         self.winner.map(|(_, Reverse(key))| key)
     }
 
+    #[inline]
     pub(super) fn total(&self) -> u64 {
         self.total
     }
@@ -140,6 +143,7 @@ impl FromIterator<Vote> for Tally {
 pub(super) struct VoteChanges(Map<(Slot, u64), i64>);
 
 impl VoteChanges {
+    #[inline]
     pub(super) fn replace(&mut self, hub: Slot, old: Option<Vote>, new: Option<Vote>) {
         if old == new {
             return;
