@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 import msgspec
 import urllib3
 
-from ._gateways import Gateways
+from ._gateways import Gateways, Query
 from .answers import Profile
 
 
@@ -60,9 +60,7 @@ _SCORES: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 _COLUMNS: msgspec.json.Decoder[ColumnEvent] = msgspec.json.Decoder(ColumnEvent)
 
 
-def _follow(
-    gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int
-) -> Iterator[_E]:
+def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query, after: int) -> Iterator[_E]:
     while True:
         response = gateways.request("/v1/alerts", {**query, "after": after}, streamed=True)
         try:

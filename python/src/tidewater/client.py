@@ -193,10 +193,9 @@ class Client:
         self, threshold: int, *, program: str | None = None, column: str | None = None, after: int | None = None
     ) -> Iterator[ColumnEvent]:
         """The same for any program and column. Each alert is a dictionary with that program's columns."""
-        named = {key: name for key, name in [("program", program), ("column", column)] if name is not None}
-        return self._alerts(_COLUMNS, {"threshold": threshold, **named}, after)
+        return self._alerts(_COLUMNS, {"threshold": threshold, "program": program, "column": column}, after)
 
-    def _alerts(self, decoder: msgspec.json.Decoder[_E], query: dict[str, object], after: int | None) -> Iterator[_E]:
+    def _alerts(self, decoder: msgspec.json.Decoder[_E], query: Query, after: int | None) -> Iterator[_E]:
         events = _follow(self._gateways, decoder, query, self.status().superstep if after is None else after)
 
         def seen(event: _E) -> _E:
