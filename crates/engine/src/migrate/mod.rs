@@ -306,6 +306,11 @@ mod tests {
             let (mut shard, mut migrator) = (cycle(&mut peers, 40).await?, Migrator::new(Box::new(Rotate(1))));
             let migration = step(&mut migrator, &mut peers, &mut shard).await?;
             reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
+            // Every vertex began at its home, and every mirror must know that it has moved on by one.
+            let partition = shard.partition();
+            for (other, _) in partition.owned().flat_map(|slot| partition.neighbours(slot)) {
+                assert_eq!(partition.place(other).owner(), (peers.homes().of(partition.id(other)) + 1) % 3);
+            }
             Ok(migration.arrived.len())
         });
         assert_eq!(arrivals.unwrap().iter().sum::<usize>(), 40);
