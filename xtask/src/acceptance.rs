@@ -1,7 +1,7 @@
 //! The black-box checks, which live outside this repository and know only Tidewater's contract.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -9,7 +9,6 @@ use std::thread;
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
-const ACCEPT: &str = "../shared/acceptance/accept";
 const CALLS: &str = "target/calls";
 const CORES_PER_RUN: usize = 4;
 
@@ -25,13 +24,9 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];
 
-pub fn checker(shell: &Shell) -> PathBuf {
-    shell.current_dir().join(ACCEPT)
-}
-
 /// Runs them all, as many side by side as the machine has room for.
-pub fn run(shell: &Shell) -> Result<()> {
-    ensure!(checker(shell).exists(), "there is no {ACCEPT}");
+pub fn run(shell: &Shell, checker: &Path) -> Result<()> {
+    ensure!(checker.exists(), "there is no {}", checker.display());
     cmd!(shell, "cargo build --release --locked --package tidewater").run()?;
     shell.remove_path(CALLS)?;
     let workload = ["--subscribers", "20000", "--seed", "1", "--rate", "2000", "--duration", "60"];
@@ -40,7 +35,7 @@ pub fn run(shell: &Shell) -> Result<()> {
     let (next, passed, root) = (AtomicUsize::new(0), AtomicUsize::new(0), shell.current_dir());
     let take_runs = || {
         while let Some(arguments) = RUNS.get(next.fetch_add(1, Ordering::Relaxed)) {
-            let verdict = check(Command::new("python3").arg(ACCEPT).args(*arguments).current_dir(&root));
+            let verdict = check(Command::new("python3").arg(checker).args(*arguments).current_dir(&root));
             passed.fetch_add(verdict.is_ok().into(), Ordering::Relaxed);
             println!("accept {}\n    {}", arguments.join(" "), verdict.unwrap_or_else(|why| format!("FAILED: {why}")));
         }

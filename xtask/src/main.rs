@@ -3,7 +3,6 @@
 mod acceptance;
 mod architecture;
 mod console;
-mod graphalytics;
 mod install;
 mod licences;
 mod links;
@@ -11,7 +10,7 @@ mod monitoring;
 mod mutants;
 mod python;
 
-use std::path::Path;
+use std::path::{self, Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -21,8 +20,15 @@ use xshell::{Shell, cmd};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Install what is missing, then lint, run every test, and run the two outside checks if their files are there
-    Test,
+    /// Install what is missing, then lint, run every test, and run the outside checks whose files are given
+    Test {
+        /// The acceptance checker, as for `accept`
+        #[arg(long, value_name = "CHECKER", value_parser = absolute)]
+        acceptance: Option<PathBuf>,
+        /// LDBC Graphalytics' files, as for `graphalytics`
+        #[arg(long, value_name = "FOLDER", value_parser = absolute)]
+        graphalytics: Option<PathBuf>,
+    },
     /// Install the tools that the tests need, if they are missing
     Install,
     /// Check formatting, lints, documentation, the architecture, links, licences, the planted bugs and the monitoring files
@@ -31,10 +37,18 @@ enum Task {
     Console,
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
     Python,
-    /// Run the acceptance checks in ../shared/acceptance against a release build
-    Accept,
-    /// Compare cdlp and pagerank with LDBC Graphalytics' outputs, in the folder that GRAPHALYTICS names
-    Graphalytics,
+    /// Run the acceptance checks against a release build
+    Accept {
+        /// The checker, a Python program that is kept outside this repository
+        #[arg(value_parser = absolute)]
+        checker: PathBuf,
+    },
+    /// Compare cdlp and pagerank with LDBC Graphalytics' outputs
+    Graphalytics {
+        /// The graphs and their expected outputs; crates/tidewater/tests/graphalytics.rs says where to get them
+        #[arg(value_parser = absolute)]
+        folder: PathBuf,
+    },
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
     Mutants,
 }
@@ -47,19 +61,24 @@ fn main() -> Result<()> {
         Task::Lint => lint(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
-        Task::Accept => acceptance::run(&shell),
-        Task::Graphalytics => graphalytics::run(&shell),
+        Task::Accept { checker } => acceptance::run(&shell, &checker),
+        Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
         Task::Mutants => mutants::run(&shell),
-        Task::Test => {
+        Task::Test { acceptance, graphalytics } => {
             stage("install", || install::missing_tools(&shell))?;
             stage("lint", || lint(&shell))?;
             stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
             stage("console", || console::test(&shell))?;
             stage("python", || python::check(&shell))?;
-            outside_stage("graphalytics", &graphalytics::folder(&shell), || graphalytics::run(&shell))?;
-            outside_stage("acceptance", &acceptance::checker(&shell), || acceptance::run(&shell))
+            outside_stage("graphalytics", graphalytics, |folder| compare_with_graphalytics(&shell, folder))?;
+            outside_stage("acceptance", acceptance, |checker| acceptance::run(&shell, checker))
         }
     }
+}
+
+/// The tasks run in the repository's root, wherever they were called from.
+fn absolute(path: &str) -> std::io::Result<PathBuf> {
+    path::absolute(path)
 }
 
 fn lint(shell: &Shell) -> Result<()> {
@@ -73,6 +92,10 @@ fn lint(shell: &Shell) -> Result<()> {
     Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
 }
 
+fn compare_with_graphalytics(shell: &Shell, folder: &Path) -> Result<()> {
+    Ok(cmd!(shell, "cargo test --workspace --locked --test graphalytics").env("GRAPHALYTICS", folder).run()?)
+}
+
 fn stage(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
     let started = Instant::now();
     eprintln!("==> {name}");
@@ -82,10 +105,11 @@ fn stage(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
 }
 
 /// A stage that needs something from outside the repository, which a fresh clone does not have.
-fn outside_stage(name: &str, needed: &Path, work: impl FnOnce() -> Result<()>) -> Result<()> {
-    if needed.exists() {
-        return stage(name, work);
+fn outside_stage(name: &str, needed: Option<PathBuf>, work: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    match needed {
+        Some(path) if path.exists() => return stage(name, || work(&path)),
+        Some(path) => eprintln!("==> {name}: NOT RUN, as there is no {}", path.display()),
+        None => eprintln!("==> {name}: NOT RUN, as --{name} was not given"),
     }
-    eprintln!("==> {name}: NOT RUN, as there is no {}", needed.display());
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! CDLP and PageRank against LDBC Graphalytics' own expected outputs, which were made outside this project.
 //!
 //! The files are not in this repository, so a plain `cargo test` leaves this out. Get the folder `validation-graphs` of
-//! github.com/ldbc/ldbc_graphalytics, and run `GRAPHALYTICS=THAT_FOLDER cargo xtask graphalytics`.
+//! github.com/ldbc/ldbc_graphalytics, and run `cargo xtask graphalytics THAT_FOLDER`.
 
 #![cfg(test)]
 
