@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
+const CARGO_DENY: &str = "cargo-deny@0.22.3";
+
 /// A program, and the Debian package that has it.
 const TOOLS: &[(&str, &str)] = &[
     ("make", "make"),
@@ -28,7 +30,15 @@ pub fn missing_tools(shell: &Shell) -> Result<()> {
             cmd!(shell, "rustup component add {component}").run()?;
         }
     }
+    install_packages(shell)?;
+    if cmd!(shell, "cargo deny --version").ignore_stderr().read().is_err() {
+        // Unoptimised, since it runs for seconds and optimising it takes minutes.
+        cmd!(shell, "cargo install --locked --debug {CARGO_DENY}").env("CARGO_PROFILE_DEV_DEBUG", "false").run()?;
+    }
+    Ok(())
+}
 
+fn install_packages(shell: &Shell) -> Result<()> {
     let packages: Vec<_> = TOOLS.iter().filter(|(program, _)| !is_installed(program)).map(|tool| tool.1).collect();
     if packages.is_empty() {
         return Ok(());
