@@ -1,14 +1,15 @@
 //! The black-box checks, which live outside this repository and know only Tidewater's contract.
 
-use std::num::NonZero;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
 
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
+use crate::parallel;
+
+/// Cargo's arguments for the binary that is checked.
+pub const BUILD: &str = "build --release --locked";
 const CALLS: &str = "target/calls";
 const CORES_PER_RUN: usize = 4;
 
@@ -27,32 +28,20 @@ const RUNS: &[&[&str]] = &[
 /// Runs them all, as many side by side as the machine has room for.
 pub fn run(shell: &Shell, checker: &Path) -> Result<()> {
     ensure!(checker.exists(), "there is no {}", checker.display());
-    cmd!(shell, "cargo build --release --locked --package tidewater").run()?;
+    cmd!(shell, "cargo").args(BUILD.split(' ')).run()?;
     shell.remove_path(CALLS)?;
     let workload = ["--subscribers", "20000", "--seed", "1", "--rate", "2000", "--duration", "60"];
     cmd!(shell, "target/release/tidewater simulate {workload...} --out {CALLS}").run()?;
 
-    let (next, passed, root) = (AtomicUsize::new(0), AtomicUsize::new(0), shell.current_dir());
-    let take_runs = || {
-        while let Some(arguments) = RUNS.get(next.fetch_add(1, Ordering::Relaxed)) {
-            let verdict = check(Command::new("python3").arg(checker).args(*arguments).current_dir(&root));
-            passed.fetch_add(verdict.is_ok().into(), Ordering::Relaxed);
-            println!("accept {}\n    {}", arguments.join(" "), verdict.unwrap_or_else(|why| format!("FAILED: {why}")));
-        }
-    };
-    let lanes = thread::available_parallelism().map_or(1, NonZero::get).div_ceil(CORES_PER_RUN);
-    thread::scope(|scope| (0..lanes).for_each(|_| drop(scope.spawn(take_runs))));
-
-    let passed = passed.into_inner();
+    let root = shell.current_dir();
+    let verdicts = parallel::run(RUNS, CORES_PER_RUN, |arguments, _| {
+        let verdict = parallel::output(Command::new("python3").arg(checker).args(*arguments).current_dir(&root));
+        let has_passed = verdict.is_ok();
+        println!("accept {}\n    {}", arguments.join(" "), verdict.unwrap_or_else(|why| format!("FAILED: {why}")));
+        has_passed
+    })?;
+    let passed = verdicts.into_iter().filter(|&has_passed| has_passed).count();
     println!("acceptance: {passed} passed, {} failed", RUNS.len() - passed);
     ensure!(passed == RUNS.len(), "an acceptance run failed");
     Ok(())
-}
-
-/// What a run printed, if it passed.
-fn check(accept: &mut Command) -> Result<String> {
-    let output = accept.output()?;
-    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();
-    ensure!(output.status.success(), "{printed}");
-    Ok(printed)
 }

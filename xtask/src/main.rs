@@ -8,7 +8,9 @@ mod licences;
 mod links;
 mod monitoring;
 mod mutants;
+mod parallel;
 mod python;
+mod rust_tests;
 
 use std::path::{self, Path, PathBuf};
 use std::time::Instant;
@@ -50,7 +52,10 @@ enum Task {
         folder: PathBuf,
     },
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
-    Mutants,
+    Mutants {
+        /// Plant only the bugs whose names contain one of these, in any case
+        names: Vec<String>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -63,11 +68,12 @@ fn main() -> Result<()> {
         Task::Python => python::check(&shell),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
-        Task::Mutants => mutants::run(&shell),
+        Task::Mutants { names } => mutants::run(&shell, &names),
         Task::Test { acceptance, graphalytics } => {
             stage("install", || install::missing_tools(&shell))?;
             stage("lint", || lint(&shell))?;
-            stage("tests", || Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()?))?;
+            let release_build = acceptance.as_ref().filter(|checker| checker.exists()).map(|_| acceptance::BUILD);
+            stage("tests", || rust_tests::run(&shell, release_build))?;
             stage("console", || console::test(&shell))?;
             stage("python", || python::check(&shell))?;
             outside_stage("graphalytics", graphalytics, |folder| compare_with_graphalytics(&shell, folder))?;

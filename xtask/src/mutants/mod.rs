@@ -2,14 +2,19 @@
 
 mod bugs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use xshell::{Shell, cmd};
 
 use self::bugs::{BUGS, Bug};
+use crate::parallel;
 
-const COPY: &str = "target/mutants/source";
+const COPIES: &str = "target/mutants";
+/// A build leaves most cores idle, so the builds of some bugs overlap the seeds of others.
+const CORES_PER_BUG: usize = 8;
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
 const SCENARIOS: [(&str, u64); 10] = [
@@ -33,49 +38,90 @@ pub fn check(shell: &Shell) -> Result<()> {
     Ok(())
 }
 
-pub fn run(shell: &Shell) -> Result<()> {
+/// Plants the bugs whose names contain one of `names`, or all of them if there are no names.
+pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
     check(shell)?;
-    let copy = Shell::new()?;
-    shell.remove_path(COPY)?;
-    copy.change_dir(shell.create_dir(COPY)?);
-    for path in cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?.lines() {
-        copy.write_file(path, shell.read_binary_file(path)?)?;
+    let is_named = |bug: &Bug, name: &String| bug.name.to_lowercase().contains(&name.to_lowercase());
+    for name in names {
+        ensure!(BUGS.iter().any(|bug| is_named(bug, name)), "no planted bug has {name:?} in its name");
     }
-    ensure!(hunt(&copy)?.is_none(), "the simulator fails with no bug planted");
+    let chosen: Vec<_> =
+        BUGS.iter().filter(|bug| names.is_empty() || names.iter().any(|name| is_named(bug, name))).collect();
 
-    let mut survivors = 0;
-    println!("| Planted bug | Caught in | By these checks, in so many of {SEEDS_AT_ONCE} seeds |\n|---|---|---|");
-    for Bug { name, file, find, replace } in BUGS {
-        let original = copy.read_file(file)?;
-        copy.write_file(file, original.replace(find, replace))?;
-        let catch = hunt(&copy)?;
-        survivors += usize::from(catch.is_none());
-        println!("| {name} | {} |", catch.as_deref().unwrap_or("NOT CAUGHT |"));
-        copy.write_file(file, original)?;
+    // Read once, so that work in the repository meanwhile changes no result.
+    let paths = cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?;
+    let paths = paths.lines().filter(|path| shell.path_exists(path));
+    let source = paths.map(|path| Ok((path, shell.read_binary_file(path)?))).collect::<Result<Vec<_>>>()?;
+    let copies = shell.create_dir(COPIES)?;
+    for earlier in shell.read_dir(&copies)? {
+        shell.remove_path(earlier.join("source"))?;
     }
-    ensure!(survivors == 0, "{survivors} planted bugs were not caught");
+
+    println!("| Planted bug | Caught in | By these checks, in so many of {SEEDS_AT_ONCE} seeds |\n|---|---|---|");
+    let build =
+        |bug, thread: usize| Simulator::build(&write_copy(&copies.join(format!("{thread}/source")), &source, bug)?);
+    let outcomes = parallel::run(&chosen, CORES_PER_BUG, |&bug, thread| {
+        let simulator = build(Some(bug), thread).context(bug.name)?;
+        for (scenario, seeds) in SCENARIOS {
+            for first in (0..seeds).step_by(SEEDS_AT_ONCE as usize) {
+                if let Some(checks) = simulator.failed_checks(scenario, first)? {
+                    println!("| {} | {scenario}, from seed {first} | {checks} |", bug.name);
+                    return Ok((scenario, first));
+                }
+            }
+        }
+        bail!("NOT CAUGHT: {}", bug.name)
+    })?;
+
+    // A bug was caught only if the seeds that failed with it pass without it.
+    let simulator = build(None, 0)?;
+    let mut failures: Vec<_> =
+        outcomes.iter().filter_map(|outcome| Some(format!("{:#}", outcome.as_ref().err()?))).collect();
+    for (scenario, first) in outcomes.into_iter().flatten().collect::<BTreeSet<_>>() {
+        if let Some(checks) = simulator.failed_checks(scenario, first)? {
+            failures.push(format!("{scenario}, from seed {first}, fails with no bug planted: {checks}"));
+        }
+    }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
 
-/// The first batch of seeds with any failure, and the checks that failed in it.
-fn hunt(copy: &Shell) -> Result<Option<String>> {
-    let build = cmd!(copy, "cargo build --quiet -p tidewater-sim --target-dir ..").quiet().ignore_status().output()?;
-    ensure!(build.status.success(), "{}", String::from_utf8_lossy(&build.stderr));
-    let simulator = copy.current_dir().join("../debug/tidewater-sim");
-    for (scenario, seeds) in SCENARIOS {
-        for first in (0..seeds).step_by(SEEDS_AT_ONCE as usize) {
-            let range = [format!("--seed={first}"), format!("--count={SEEDS_AT_ONCE}")];
-            let report =
-                cmd!(copy, "{simulator} {scenario} {range...}").quiet().ignore_status().ignore_stderr().read()?;
-            let mut checks = BTreeMap::<&str, usize>::new();
-            for line in report.lines().filter(|line| line.starts_with("seed ")) {
-                *checks.entry(line.split(['[', ']']).nth(1).unwrap_or(line)).or_default() += 1;
-            }
-            if !checks.is_empty() {
-                let checks: Vec<String> = checks.iter().map(|(check, count)| format!("`{check}` {count}")).collect();
-                return Ok(Some(format!("{scenario}, from seed {first} | {}", checks.join(", "))));
-            }
+/// Makes `folder` hold the source with this bug and no other. Files that are right already are left alone, so that
+/// Cargo rebuilds only what differs from the folder's last build.
+fn write_copy(folder: &Path, source: &[(&str, Vec<u8>)], bug: Option<&Bug>) -> Result<Shell> {
+    let copy = Shell::new()?;
+    copy.change_dir(copy.create_dir(folder)?);
+    for (path, original) in source {
+        let wanted = match bug.filter(|bug| bug.file == *path) {
+            Some(bug) => &str::from_utf8(original)?.replace(bug.find, bug.replace).into_bytes(),
+            None => original,
+        };
+        if !copy.read_binary_file(path).is_ok_and(|present| present == *wanted) {
+            copy.write_file(path, wanted)?;
         }
     }
-    Ok(None)
+    Ok(copy)
+}
+
+/// The simulator's binary, as built from one copy of the source.
+struct Simulator(PathBuf);
+
+impl Simulator {
+    fn build(copy: &Shell) -> Result<Self> {
+        let build = cmd!(copy, "cargo build --quiet -p tidewater-sim --target-dir .. --config profile.dev.debug=false");
+        parallel::output(&mut build.into())?;
+        Ok(Self(copy.current_dir().join("../debug/tidewater-sim")))
+    }
+
+    /// Runs a batch of seeds. If any fail, names the checks that did, and how often.
+    fn failed_checks(&self, scenario: &str, first: u64) -> Result<Option<String>> {
+        let range = [format!("--seed={first}"), format!("--count={SEEDS_AT_ONCE}")];
+        let report = String::from_utf8(Command::new(&self.0).arg(scenario).args(range).output()?.stdout)?;
+        let mut checks = BTreeMap::<&str, usize>::new();
+        for line in report.lines().filter(|line| line.starts_with("seed ")) {
+            *checks.entry(line.split(['[', ']']).nth(1).unwrap_or(line)).or_default() += 1;
+        }
+        let checks: Vec<_> = checks.iter().map(|(check, count)| format!("`{check}` {count}")).collect();
+        Ok((!checks.is_empty()).then(|| checks.join(", ")))
+    }
 }
