@@ -12,6 +12,7 @@ const CARGO_DENY: &str = "cargo-deny@0.22.3";
 const TOOLS: &[(&str, &str)] = &[
     ("make", "make"),
     ("c++", "g++"),
+    ("pkg-config", "pkg-config"),
     ("java", "default-jre-headless"),
     ("mvn", "maven"),
     // Too old to build SeaweedFS, but the tests use it to fetch a Go that is not.
@@ -39,7 +40,10 @@ pub fn missing_tools(shell: &Shell) -> Result<()> {
 }
 
 fn install_packages(shell: &Shell) -> Result<()> {
-    let packages: Vec<_> = TOOLS.iter().filter(|(program, _)| !is_installed(program)).map(|tool| tool.1).collect();
+    let mut packages: Vec<_> = TOOLS.iter().filter(|(program, _)| !is_installed(program)).map(|tool| tool.1).collect();
+    if cmd!(shell, "pkg-config --exists openssl").quiet().run().is_err() {
+        packages.push("libssl-dev");
+    }
     if packages.is_empty() {
         return Ok(());
     }
