@@ -127,7 +127,7 @@ fn replay(mut substream: History) -> Effect {
                 _ = touched.insert((src, dst), Touched { has_expired: true, ..Touched::default() })
             }
             Change::Flag(id) => _ = flags.insert(id, true),
-            Change::Unflag(id) => _ = flags.insert(id, false),
+            Change::Unflag(id) | Change::Clear(id) => _ = flags.insert(id, false),
         }
     }
     let before = Fingerprint::of(substream.stream.base_visited().filter_map(|edge| {

@@ -100,7 +100,7 @@ fn replay(
                 edges.entry(pair).and_modify(|calls| *calls = calls.and(more)).or_insert(more);
             }),
             Change::Flag(id) => flags.push((id, true)),
-            Change::Unflag(id) => flags.push((id, false)),
+            Change::Unflag(id) | Change::Clear(id) => flags.push((id, false)),
             Change::Expire { .. } => unreachable!("a stream for a window has no expiries"),
         }
     }

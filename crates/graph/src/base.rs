@@ -45,7 +45,7 @@ mod tests {
             for (src, dst, weight, time) in edges {
                 let (src, dst) = (vertex(src), vertex(dst));
                 match weight {
-                    _ if src == dst => partition.set_flag(src, true),
+                    _ if src == dst => partition.set_mark(src, Some(crate::marks::Marks::KINDS[src.id as usize % 2])),
                     0 => partition.remove_edge(src, dst),
                     _ => partition.add_calls(Edge { src: src.id, dst: dst.id, weight, time }, src.place, dst.place),
                 }

@@ -20,7 +20,7 @@ pub struct Counts {
     pub checksum_out: u64,
     /// The same over the edges that end here. Over all workers the two are equal, unless an edge is lost or doubled.
     pub checksum_in: u64,
-    /// The sum of [`owner_checksum`] over the owned vertices.
+    /// The sum of [`owner_checksum`] over the owned slots.
     pub checksum_owners: u64,
 }
 
@@ -49,7 +49,8 @@ impl Counts {
         let (mut counts, owned) = (Self::default(), Vec::from_iter(graph.owned()));
         for slot in graph.prefetching(&owned, |slot| graph.index().prefetch_id(slot)) {
             let id = graph.id(slot);
-            counts.count_vertex(Sign::ADD, id, graph.rank());
+            counts.count_owned(Sign::ADD, id, graph.rank());
+            counts.vertices += u64::from(graph.exists(slot));
             graph.neighbours(slot).for_each(|(other, weights)| {
                 counts.count_weights(Sign::ADD, id, graph.id(other), weights, !graph.owns(other));
             });
@@ -57,8 +58,7 @@ impl Counts {
         counts
     }
 
-    pub(crate) fn count_vertex(&mut self, sign: Sign, id: VertexId, rank: Rank) {
-        sign.apply(&mut self.vertices, 1);
+    pub(crate) fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
         sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
     }
 

@@ -3,12 +3,13 @@
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Edge, Rank, VertexId, Weights};
+use tidewater_model::{Edge, Mark, Rank, VertexId, Weights};
 
 use crate::adjacency::Adjacency;
 use crate::base::{self, Encoder, MALFORMED};
 use crate::clock::Clock;
 use crate::lists::{Item, Lists};
+use crate::marks::Marks;
 use crate::order::owned_by_closeness;
 use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
 
@@ -36,7 +37,7 @@ pub struct Graph {
     places: Vec<Place>,
     /// The vertices whose edges are here. It agrees with `places` except while vertices are being handed over.
     owned: FixedBitSet,
-    flagged: FixedBitSet,
+    marks: Marks,
     adjacency: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
     clock: Clock,
@@ -47,8 +48,8 @@ pub struct Graph {
 pub struct MigratedVertex {
     /// The vertex, and its new place.
     pub vertex: VertexRef,
-    /// Whether it is known fraud.
-    pub is_flagged: bool,
+    /// Whether it is flagged or cleared.
+    pub mark: Option<Mark>,
     /// Its neighbours, where they will be once everything has moved.
     pub neighbours: Vec<(VertexRef, EdgePair)>,
 }
@@ -107,7 +108,7 @@ impl Graph {
         self.owned.contains(slot as usize)
     }
 
-    /// The owned vertices, in the order of their slots.
+    /// The owned slots, in order. A few may be only [remembered](Graph::is_remembered).
     pub fn owned(&self) -> impl Iterator<Item = Slot> {
         self.owned.ones().map(|slot| slot as Slot)
     }
@@ -115,13 +116,26 @@ impl Graph {
     /// Whether an owned vertex is known fraud.
     #[inline]
     pub fn is_flagged(&self, slot: Slot) -> bool {
-        self.flagged.contains(slot as usize)
+        self.marks.has(slot, Mark::Flagged)
+    }
+
+    /// Whether an owned vertex is known to be honest.
+    #[inline]
+    pub fn is_cleared(&self, slot: Slot) -> bool {
+        self.marks.has(slot, Mark::Cleared)
     }
 
     /// Whether an owned slot has what makes a vertex: an edge or a flag.
     #[inline]
     pub fn exists(&self, slot: Slot) -> bool {
         self.degree(slot) > 0 || self.is_flagged(slot)
+    }
+
+    /// Whether an owned slot has anything to remember. One that is cleared and has no edges is no vertex, but it keeps
+    /// its owner and its entry in the directory, and is saved and moved like one.
+    #[inline]
+    pub fn is_remembered(&self, slot: Slot) -> bool {
+        self.exists(slot) || self.is_cleared(slot)
     }
 
     /// An owned vertex's neighbours, each with its edge pair, in no particular order.
@@ -209,7 +223,7 @@ impl Graph {
     pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
         let neighbours =
             self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
-        MigratedVertex { vertex: self.vertex_ref(slot), is_flagged: self.is_flagged(slot), neighbours }
+        MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours }
     }
 
     /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
@@ -237,7 +251,7 @@ impl Graph {
     /// While a pinned view is held, each page that the partition changes exists twice.
     /// So this lets go of each page once it is written.
     pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
-        Encoder::new(self.rank, &self.index, &self.places, &self.flagged, self.owned, self.adjacency, part_bytes)
+        Encoder::new(self.rank, &self.index, &self.places, &self.marks, self.owned, self.adjacency, part_bytes)
     }
 
     /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours.
@@ -259,7 +273,9 @@ impl Graph {
             let is_first = |(other, weights): (Slot, Weights)| {
                 weights != Weights::default() && std::mem::replace(&mut last_seen_by[other as usize], slot) != slot
             };
-            !is_misplaced && self.exists(slot) == self.owns(slot) && self.neighbour_slice(slot).iter().all(is_first)
+            !is_misplaced
+                && self.is_remembered(slot) == self.owns(slot)
+                && self.neighbour_slice(slot).iter().all(is_first)
         };
         if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
     }
@@ -285,7 +301,6 @@ impl Graph {
         if slot as usize == self.places.len() {
             self.places.push(vertex.place);
             self.owned.grow(self.places.len());
-            self.flagged.grow(self.places.len());
             self.adjacency.grow(slot + 1);
         }
         self.places[slot as usize] = vertex.place;
@@ -306,8 +321,13 @@ impl Graph {
     }
 
     #[inline]
-    pub(crate) fn set_flag(&mut self, slot: Slot, is_flagged: bool) {
-        self.flagged.set(slot as usize, is_flagged);
+    pub(crate) fn mark(&self, slot: Slot) -> Option<Mark> {
+        self.marks.get(slot)
+    }
+
+    #[inline]
+    pub(crate) fn set_mark(&mut self, slot: Slot, mark: Option<Mark>) {
+        self.marks.set(slot, mark);
     }
 
     #[inline]
@@ -320,10 +340,10 @@ impl Graph {
         self.index.remove_all(slots);
     }
 
-    /// Makes an owned vertex a mirror, without its edges and its flag.
+    /// Makes an owned vertex a mirror, without its edges and its mark.
     pub(crate) fn disown(&mut self, slot: Slot) {
         self.owned.remove(slot as usize);
-        self.flagged.remove(slot as usize);
+        self.marks.set(slot, None);
         self.adjacency.replace(slot, &[]);
     }
 
@@ -353,12 +373,9 @@ impl Graph {
         drop(self.adjacency);
         let vertices =
             old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });
-        let flagged = self.flagged.ones().map(|old| new_slots[old]);
+        let marks = self.marks.renumbered(&new_slots);
         (
-            Self {
-                clock: self.clock,
-                ..Self::assemble(self.rank, vertices, 0..owned_count as Slot, flagged, adjacency)
-            },
+            Self { clock: self.clock, ..Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency) },
             old_slots,
         )
     }
@@ -367,21 +384,18 @@ impl Graph {
         rank: Rank,
         vertices: impl ExactSizeIterator<Item = VertexRef> + Clone,
         owned: impl Iterator<Item = Slot>,
-        flagged: impl Iterator<Item = Slot>,
+        marks: Marks,
         mut adjacency: Adjacency,
     ) -> Self {
-        let bits = |slots: &mut dyn Iterator<Item = Slot>| {
-            let mut bits = FixedBitSet::with_capacity(vertices.len());
-            bits.extend(slots.map(|slot| slot as usize));
-            bits
-        };
+        let mut owned_bits = FixedBitSet::with_capacity(vertices.len());
+        owned_bits.extend(owned.map(|slot| slot as usize));
         adjacency.grow(vertices.len() as Slot);
         Self {
             rank,
             index: IdIndex::from_ids(vertices.clone().map(|vertex| vertex.id)),
             places: vertices.clone().map(|vertex| vertex.place).collect(),
-            owned: bits(&mut { owned }),
-            flagged: bits(&mut { flagged }),
+            owned: owned_bits,
+            marks,
             adjacency,
             clock: Clock::default(),
         }

@@ -3,6 +3,7 @@
 //! Entries state outcomes, not causes, so replaying them needs no window, no sequencer and no other worker.
 
 use serde::{Deserialize, Serialize};
+use tidewater_model::Mark;
 use tidewater_model::format::{FormatError, take};
 
 use crate::parts::Parts;
@@ -14,8 +15,8 @@ const PART_BYTES: usize = 64 << 10;
 pub(crate) enum Entry {
     /// An owned vertex's edge pair with a neighbour is now this.
     EdgePair(VertexRef, VertexRef, EdgePair),
-    /// An owned vertex is now flagged, or not.
-    Flag(VertexRef, bool),
+    /// An owned vertex now has this mark, or none.
+    Mark(VertexRef, Option<Mark>),
     /// A vertex is now here. If that is another worker, its edges have gone with it.
     Place(VertexRef),
 }
@@ -24,10 +25,11 @@ pub(crate) enum Entry {
 ///
 /// ```
 /// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
+/// # use tidewater_model::Mark;
 /// let mut partition = Partition::new(Graph::new(0), None);
 /// let mut restored = Graph::clone(&partition);
 /// partition.journal().restart(1 << 20);
-/// partition.set_flag(VertexRef { id: 7, place: Place::new(0, false) }, true);
+/// partition.set_mark(VertexRef { id: 7, place: Place::new(0, false) }, Some(Mark::Flagged));
 ///
 /// for part in partition.journal().restart(1 << 20).expect("it is within its bound") {
 ///     restored.replay(&part)?;
@@ -80,7 +82,7 @@ pub(crate) fn replay(graph: &mut Graph, mut journal: &[u8]) -> Result<(), Format
 
 fn prefetch_for(graph: &Graph, batch: &[Entry]) {
     let vertices =
-        batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Flag(vertex, _) | Entry::Place(vertex))| vertex.id);
+        batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Mark(vertex, _) | Entry::Place(vertex))| vertex.id);
     let neighbours = batch.iter().filter_map(|entry| match entry {
         Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
         _ => None,
@@ -104,9 +106,9 @@ fn redo(graph: &mut Graph, entry: Entry) {
             graph.set_edge_pair(slot, other, edges);
             slot
         }
-        Entry::Flag(vertex, is_flagged) => {
+        Entry::Mark(vertex, mark) => {
             let slot = graph.admit(vertex);
-            graph.set_flag(slot, is_flagged);
+            graph.set_mark(slot, mark);
             slot
         }
         Entry::Place(vertex) => {
@@ -117,6 +119,5 @@ fn redo(graph: &mut Graph, entry: Entry) {
             return;
         }
     };
-    let exists = graph.exists(slot);
-    graph.set_owned(slot, exists);
+    graph.set_owned(slot, graph.is_remembered(slot));
 }

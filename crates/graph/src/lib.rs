@@ -18,6 +18,7 @@ mod graph;
 mod index;
 mod journal;
 mod lists;
+mod marks;
 mod mirrors;
 mod neighbour;
 mod order;

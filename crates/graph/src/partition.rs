@@ -7,7 +7,7 @@ mod expiry;
 use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Edge, Rank, Time, VertexId, Window};
+use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Window};
 
 pub use self::changes::{Changes, WeightChange};
 pub use self::compaction::Compacted;
@@ -154,7 +154,10 @@ impl Partition {
 
     /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
     pub fn regard_all_as_created(&mut self) {
-        self.changes.regard_as_created(&self.graph);
+        let Self { graph, changes, counts, .. } = self;
+        counts.vertices +=
+            graph.owned().filter(|&slot| !graph.exists(slot) && !changes.touched.contains(slot)).count() as u64;
+        changes.regard_as_created(graph);
     }
 
     /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
@@ -200,15 +203,15 @@ impl Partition {
         self.edit_edge(src, dst, |_| TimedWeight::default(), |_| 0);
     }
 
-    /// Flags or unflags a vertex, if it is owned here.
-    pub fn set_flag(&mut self, vertex: VertexRef, is_flagged: bool) {
+    /// Flags, clears or unflags a vertex, if it is owned here.
+    pub fn set_mark(&mut self, vertex: VertexRef, mark: Option<Mark>) {
         let slot = self.admit(vertex);
-        if self.owns(slot) && self.is_flagged(slot) != is_flagged {
-            self.graph.set_flag(slot, is_flagged);
+        if self.owns(slot) && self.mark(slot) != mark {
+            self.graph.set_mark(slot, mark);
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
-            self.journal.record(|| Entry::Flag(vertex, is_flagged));
-            self.note_for_copy(|_| MissedChange::Flag((vertex, slot), is_flagged));
+            self.journal.record(|| Entry::Mark(vertex, mark));
+            self.note_for_copy(|_| MissedChange::Mark((vertex, slot), mark));
         }
     }
 
@@ -279,9 +282,9 @@ impl Partition {
             self.journal.record(|| Entry::EdgePair(migrated.vertex, neighbour, edges));
             neighbours.push(Neighbour { other, edges });
         }
-        if migrated.is_flagged {
-            self.graph.set_flag(slot, true);
-            self.journal.record(|| Entry::Flag(migrated.vertex, true));
+        if migrated.mark.is_some() {
+            self.graph.set_mark(slot, migrated.mark);
+            self.journal.record(|| Entry::Mark(migrated.vertex, migrated.mark));
         }
         self.count_moving_vertex(Sign::ADD, slot, &neighbours);
         self.mirrors.make_owned(slot);
@@ -296,9 +299,12 @@ impl Partition {
     pub fn commit(&mut self) -> Vec<Slot> {
         let mut touched = self.changes.clear();
         for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
-            self.count_vertex(Sign::REMOVE, slot);
-            self.graph.set_owned(slot, false);
-            self.mirrors.make_mirror(slot, &[]);
+            self.counts.vertices -= 1;
+            if !self.is_remembered(slot) {
+                self.count_owned(Sign::REMOVE, slot);
+                self.graph.set_owned(slot, false);
+                self.mirrors.make_mirror(slot, &[]);
+            }
         }
         let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
         self.graph.free(&unused);
@@ -329,14 +335,15 @@ impl Partition {
     ///
     /// ```
     /// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
+    /// # use tidewater_model::Mark;
     /// let vertex = |id| VertexRef { id, place: Place::new(0, false) };
     /// let mut partition = Partition::new(Graph::new(0), None);
-    /// (0..100).for_each(|id| partition.set_flag(vertex(id), id == 99));
+    /// (0..100).for_each(|id| partition.set_mark(vertex(id), (id == 99).then_some(Mark::Flagged)));
     /// partition.commit();
     /// assert_eq!(partition.free_slots(), 99);
     ///
     /// let background = std::thread::spawn(partition.begin_compaction());
-    /// partition.set_flag(vertex(7), true); // The copy will catch up with this.
+    /// partition.set_mark(vertex(7), Some(Mark::Flagged)); // The copy will catch up with this.
     /// partition.commit();
     /// partition.adopt(background.join().unwrap()).expect("the checksums agree");
     /// assert_eq!((partition.counts().vertices, partition.free_slots()), (2, 0));
@@ -380,11 +387,19 @@ impl Partition {
         let slot = self.admit_as_mirror(vertex);
         if vertex.place.owner() == self.rank() && !self.owns(slot) {
             self.graph.set_owned(slot, true);
-            self.count_vertex(Sign::ADD, slot);
-            self.changes.created.insert(slot);
-            self.changes.touched.insert(slot);
+            self.count_owned(Sign::ADD, slot);
+            self.create(slot);
+        } else if self.is_cleared(slot) && !self.exists(slot) && !self.changes.touched.contains(slot) {
+            self.create(slot);
         }
         slot
+    }
+
+    /// The slot counts as a vertex until the commit, and after that if it exists.
+    fn create(&mut self, slot: Slot) {
+        self.counts.vertices += 1;
+        self.changes.created.insert(slot);
+        self.changes.touched.insert(slot);
     }
 
     fn admit_as_mirror(&mut self, vertex: VertexRef) -> Slot {
@@ -397,10 +412,10 @@ impl Partition {
         slot
     }
 
-    /// Accounts for a vertex that comes to be owned here, or ceases to be.
-    fn count_vertex(&mut self, sign: Sign, slot: Slot) {
+    /// Accounts for a slot that comes to be owned here, or ceases to be.
+    fn count_owned(&mut self, sign: Sign, slot: Slot) {
         let id = self.id(slot);
-        self.counts.count_vertex(sign, id, self.graph.rank());
+        self.counts.count_owned(sign, id, self.graph.rank());
         if let Some(schedule) = &mut self.schedule {
             schedule.set(slot, id, sign == Sign::ADD);
         }
@@ -408,7 +423,9 @@ impl Partition {
 
     fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
         let id = self.id(slot);
-        self.count_vertex(sign, slot);
+        self.count_owned(sign, slot);
+        let exists = !neighbours.is_empty() || self.is_flagged(slot);
+        sign.apply(&mut self.counts.vertices, exists.into());
         for neighbour in neighbours {
             let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
             self.counts.count_weights(sign, id, self.graph.id(neighbour.other), weights, !is_local);

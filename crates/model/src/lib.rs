@@ -14,7 +14,7 @@ mod window;
 pub use omission::Omission;
 pub use record::{BulkChunk, Record};
 pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
-pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Update, Weights};
+pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Update, Weights};
 pub use window::Window;
 
 /// A subscriber's number. Every value is allowed.

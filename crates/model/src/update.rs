@@ -33,18 +33,34 @@ pub enum Change {
     Expire { src: VertexId, dst: VertexId },
     /// Marks a subscriber as known fraud.
     Flag(VertexId),
-    /// Takes that mark away.
+    /// Takes away a subscriber's mark, whichever it is.
     Unflag(VertexId),
+    /// Marks a subscriber as known to be honest.
+    Clear(VertexId),
+}
+
+/// What an analyst has found a subscriber to be. Each mark replaces the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    /// Known fraud. This alone makes a vertex.
+    Flagged,
+    /// Known to be honest. Without edges it is remembered, but makes no vertex.
+    Cleared,
 }
 
 impl Change {
-    /// The caller and the callee. A flag has one vertex for both.
+    /// Whether it sets or removes a [`Mark`], and so touches no edge.
+    pub fn is_mark(self) -> bool {
+        matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_))
+    }
+
+    /// The caller and the callee. A mark has one vertex for both.
     #[inline]
     pub fn ends(self) -> (VertexId, VertexId) {
         match self {
             Self::Insert(edge) => (edge.src, edge.dst),
             Self::Expire { src, dst } => (src, dst),
-            Self::Flag(id) | Self::Unflag(id) => (id, id),
+            Self::Flag(id) | Self::Unflag(id) | Self::Clear(id) => (id, id),
         }
     }
 }

@@ -15,6 +15,6 @@ mod votes;
 pub use cdlp::Cdlp;
 pub use margin::{Margin, NeighbourChange};
 pub use pagerank::PageRank;
-pub use program::{HUB_DEGREE, Hubs, Program, Totals, Vertex, VertexContext, Word};
+pub use program::{HUB_DEGREE, Hubs, Program, TRIANGLE_DEGREE_MAX, Totals, Vertex, VertexContext, Word};
 pub use schema::{Column, Meaning, Misfit, ROW_COLUMNS_MAX, Row, Schema, row};
 pub use votes::{Vote, Winner, plurality};

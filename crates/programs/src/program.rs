@@ -9,6 +9,10 @@ use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
 /// results depend on it.
 pub const HUB_DEGREE: usize = 1024;
 
+/// A vertex with more neighbours than this is in no triangle: it has no common neighbours with any vertex, and is not
+/// one for any pair. Results depend on it.
+pub const TRIANGLE_DEGREE_MAX: usize = 1024;
+
 /// Plain data that can be compared, stored and sent as it is.
 pub trait Word: Pod + PartialEq + Send + Sync {}
 
@@ -55,6 +59,8 @@ pub trait Vertex {
     fn id(&self) -> VertexId;
     /// Whether it is known fraud.
     fn is_flagged(&self) -> bool;
+    /// Whether it is known to be honest. No vertex is both.
+    fn is_cleared(&self) -> bool;
     /// How many neighbours it has, in either direction.
     fn degree(&self) -> usize;
     /// How many edges start at it.
@@ -67,6 +73,9 @@ pub trait VertexContext<Value>: Vertex {
     fn value(&self) -> Value;
     /// Its neighbours' values, with the weights of its edges to and from each. Their order must not matter.
     fn neighbours(&self) -> impl Iterator<Item = (Weights, Value)>;
+    /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
+    /// if there are more. See [`TRIANGLE_DEGREE_MAX`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
+    fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
     /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
     fn winner(&self) -> Option<Winner>;
     /// The sum of all their votes.
@@ -135,6 +144,10 @@ pub trait Program: Send + Sync + 'static {
     /// See [`Hubs`].
     const HUBS: Hubs = Hubs::Scanned;
 
+    /// Whether the program calls [`VertexContext::neighbours_with_common`]. The engine counts common neighbours only
+    /// if some program does.
+    const READS_COMMON_NEIGHBOURS: bool = false;
+
     /// The program's name, its number of rounds, and the columns that it publishes.
     fn schema(&self) -> Schema;
 
@@ -181,9 +194,14 @@ pub trait Program: Send + Sync + 'static {
         before != after
     }
 
+    /// The same for two counts of the neighbours that a vertex has in common with one that stays.
+    fn distinguishes_common(&self, before: u8, after: u8) -> bool {
+        before != after
+    }
+
     /// What is left of the margin with which a round gave a vertex its `value`, once a neighbour has changed, come or
     /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed
-    /// too. A change to its own earlier value, its flag or the totals always has it recomputed.
+    /// too. A change to its own earlier value, its mark or the totals always has it recomputed.
     fn update_margin(
         &self,
         _round: usize,

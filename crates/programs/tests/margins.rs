@@ -28,6 +28,10 @@ impl<P: Program> Vertex for Star<'_, P> {
         self.is_flagged
     }
 
+    fn is_cleared(&self) -> bool {
+        false
+    }
+
     fn degree(&self) -> usize {
         self.neighbours().count()
     }
@@ -44,6 +48,10 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
 
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         self.neighbours.into_iter().filter(|(weights, _)| weights.total() > 0)
+    }
+
+    fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
+        self.neighbours().map(|(weights, value)| (weights, value, 0))
     }
 
     fn winner(&self) -> Option<Winner> {
@@ -98,7 +106,7 @@ fn follow<P: Program, T: PartialEq>(
         let after = (weights.unwrap_or(before.0), value.unwrap_or(before.1));
         star.neighbours[number] = after;
         if margin > 0 {
-            margin = update_margin(&mut result, margin, NeighbourChange { before, after });
+            margin = update_margin(&mut result, margin, NeighbourChange { before, after, common: [0; 2] });
         }
         let fresh = (compute(&star), star.margin.take());
         if margin == 0 {

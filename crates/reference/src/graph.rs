@@ -1,10 +1,10 @@
 //! The graph as of a cutoff: the log's records, applied one update at a time.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Position, Record, Time, VertexId};
+use tidewater_model::{Change, Edge, Mark, Position, Record, Time, VertexId};
 
 use crate::Snapshot;
 use crate::fraud::hash;
@@ -17,7 +17,7 @@ pub struct Graph {
     /// Weight and latest time, by caller, callee and end. Calls that have ended linger until a purge.
     calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
     calls_after_purge: usize,
-    flagged: BTreeSet<VertexId>,
+    marks: BTreeMap<VertexId, Mark>,
     ids: Ids,
     /// Of the last record applied.
     position: Position,
@@ -61,7 +61,7 @@ impl Graph {
             window: Window { seconds: window_seconds, stream_time: 0 },
             calls: Map::default(),
             calls_after_purge: 0,
-            flagged: BTreeSet::new(),
+            marks: BTreeMap::new(),
             ids: Ids::default(),
             position: 0,
         }
@@ -104,8 +104,9 @@ impl Graph {
             Change::Expire { src, dst } => {
                 self.window.ends(src).for_each(|end| _ = self.calls.remove(&(src, dst, end)))
             }
-            Change::Flag(id) => _ = self.flagged.insert(id),
-            Change::Unflag(id) => _ = self.flagged.remove(&id),
+            Change::Flag(id) => _ = self.marks.insert(id, Mark::Flagged),
+            Change::Clear(id) => _ = self.marks.insert(id, Mark::Cleared),
+            Change::Unflag(id) => _ = self.marks.remove(&id),
         }
     }
 
@@ -136,7 +137,7 @@ impl Graph {
             }
             is_same
         });
-        Snapshot::new(edges, &self.flagged)
+        Snapshot::new(edges, &self.marks)
     }
 
     fn insert(&mut self, Edge { src, dst, weight, time }: Edge) {
@@ -182,6 +183,17 @@ mod tests {
         send(&mut graph, 8, Change::Expire { src: 5, dst: 6 });
         send(&mut graph, 7, Change::Insert(edge(5, 6, 1, 0)));
         assert!(graph.snapshot().vertices().is_empty());
+    }
+
+    #[test]
+    fn a_clearance_replaces_a_flag_and_is_remembered_without_making_a_vertex() {
+        let mut graph = Graph::new(None);
+        [Change::Flag(1), Change::Clear(1), Change::Clear(2), Change::Unflag(2)]
+            .into_iter()
+            .for_each(|it| graph.change(it));
+        assert!(graph.snapshot().vertices().is_empty());
+        graph.change(Change::Insert(edge(1, 2, 1, 0)));
+        assert_eq!([graph.snapshot().flagged(), graph.snapshot().cleared()], [[false, false], [true, false]]);
     }
 
     #[test]

@@ -17,6 +17,7 @@
 //! ```
 
 mod cdlp;
+mod common;
 mod fraud;
 mod graph;
 mod ids;
@@ -25,6 +26,7 @@ mod program;
 mod snapshot;
 
 pub use cdlp::cdlp;
+pub use common::{CommonNeighbours, common_neighbours};
 pub use fraud::{Fraud, Ring, Subscriber, fraud};
 pub use graph::Graph;
 pub use pagerank::{RANK_ONE, pagerank};

@@ -1,9 +1,9 @@
 //! One state of the graph as sorted arrays, with vertices numbered in order of id.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use tidewater_model::{Edge, VertexId};
+use tidewater_model::{Edge, Mark, VertexId};
 
 /// Less work than this stays on the calling thread, which keeps tiny graphs cheap.
 const ITEMS_PER_TASK_MIN: usize = 4096;
@@ -14,6 +14,7 @@ pub struct Snapshot {
     vertices: Vec<VertexId>,
     edges: Vec<Edge>,
     flagged: Vec<bool>,
+    cleared: Vec<bool>,
     /// In order of vertex. Those of vertex `v` are at `starts[v]..starts[v + 1]`.
     contacts: Vec<Contact>,
     starts: Vec<usize>,
@@ -36,9 +37,10 @@ impl Contact {
 
 impl Snapshot {
     /// The edges must be in order.
-    pub(crate) fn new(edges: Vec<Edge>, flagged: &BTreeSet<VertexId>) -> Self {
+    pub(crate) fn new(edges: Vec<Edge>, marks: &BTreeMap<VertexId, Mark>) -> Self {
+        let flagged = marks.iter().filter(|(_, mark)| **mark == Mark::Flagged).map(|(&id, _)| id);
         let ends = edges.iter().flat_map(|edge| [edge.src, edge.dst]);
-        let mut vertices: Vec<_> = ends.chain(flagged.iter().copied()).collect();
+        let mut vertices: Vec<_> = ends.chain(flagged).collect();
         vertices.par_sort_unstable();
         vertices.dedup();
         vertices.shrink_to_fit();
@@ -65,8 +67,9 @@ impl Snapshot {
         });
 
         let starts = in_parallel(vertices.len() + 1, |v| contacts.partition_point(|at| (at.vertex as usize) < v));
-        let flagged = vertices.iter().map(|id| flagged.contains(id)).collect();
-        Self { vertices, edges, flagged, contacts, starts }
+        let [flagged, cleared] =
+            [Mark::Flagged, Mark::Cleared].map(|mark| vertices.iter().map(|id| marks.get(id) == Some(&mark)).collect());
+        Self { vertices, edges, flagged, cleared, contacts, starts }
     }
 
     /// The ends of the edges and the flagged ids, ascending.
@@ -82,6 +85,11 @@ impl Snapshot {
     /// Whether each vertex is flagged.
     pub fn flagged(&self) -> &[bool] {
         &self.flagged
+    }
+
+    /// Whether each vertex is cleared.
+    pub fn cleared(&self) -> &[bool] {
+        &self.cleared
     }
 
     pub(crate) fn contacts(&self, vertex: usize) -> &[Contact] {

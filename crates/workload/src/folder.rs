@@ -55,6 +55,7 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
             Change::Insert(Edge { src, dst, weight, .. }) => writeln!(stream, "insert,{src},{dst},{weight},{time}"),
             Change::Expire { src, dst } => writeln!(stream, "expire,{src},{dst},,{time}"),
             Change::Flag(src) => writeln!(stream, "flag,{src},,,{time}"),
+            Change::Clear(src) => writeln!(stream, "clear,{src},,,{time}"),
             Change::Unflag(src) => writeln!(stream, "unflag,{src},,,{time}"),
         }?;
         if let (Change::Insert(Edge { src, .. }) | Change::Expire { src, .. }, false) = (change, is_retry) {

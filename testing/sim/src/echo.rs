@@ -16,8 +16,8 @@ impl Echo {
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
         let pairs = edge_pairs(graph);
         let number = |id| graph.vertices().partition_point(|&other| other < id);
-        let starts = graph.vertices().iter().zip(graph.flagged());
-        let mut values: Vec<u64> = starts.map(|(&id, &is_flagged)| mix_all([id, is_flagged.into()])).collect();
+        let start = |v: usize| mix_all([graph.vertices()[v], graph.flagged()[v].into(), graph.cleared()[v].into()]);
+        let mut values: Vec<u64> = (0..graph.vertices().len()).map(start).collect();
         for _ in 0..ROUNDS {
             let before = values.clone();
             for (&(id, other), &calls) in &pairs {
@@ -52,7 +52,7 @@ impl Program for Echo {
     }
 
     fn start(&self, vertex: &impl Vertex) -> u64 {
-        mix_all([vertex.id(), vertex.is_flagged().into()])
+        mix_all([vertex.id(), vertex.is_flagged().into(), vertex.is_cleared().into()])
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {

@@ -120,6 +120,7 @@ impl Stream {
         let someone = Self::subscriber(self.shape, &mut self.rng);
         match self.rng.u8(..20) {
             0 | 1 => Change::Flag(someone),
+            2 if self.called.len().is_multiple_of(2) => Change::Clear(someone),
             2 => Change::Unflag(someone),
             3 => Change::Expire { src: someone, dst: someone ^ self.rng.u64(..4) },
             4..9 if !self.called.is_empty() => {

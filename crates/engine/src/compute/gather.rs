@@ -137,6 +137,11 @@ impl<P: Program> Vertex for Context<'_, P> {
     }
 
     #[inline]
+    fn is_cleared(&self) -> bool {
+        self.inputs.partition.is_cleared(self.slot)
+    }
+
+    #[inline]
     fn degree(&self) -> usize {
         self.inputs.partition.degree(self.slot)
     }
@@ -157,6 +162,11 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         assert!(!self.is_unscanned_hub, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
         self.neighbours.iter().map(|(other, weights)| (weights, self.inputs.values.get(other)))
+    }
+
+    #[inline]
+    fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
+        self.neighbours().map(|_| panic!("this engine does not count common neighbours"))
     }
 
     #[inline]

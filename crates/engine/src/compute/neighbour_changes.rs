@@ -26,7 +26,7 @@ impl<Value: Copy> NeighbourChanges<Value> {
     /// A neighbour of `slot`, with which it has these weights, has a new value. It must be [noted](Self::note_changed).
     #[inline]
     pub(super) fn push(&mut self, slot: Slot, weights: Weights, old: Value, new: Value) {
-        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new) }));
+        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new), common: [0; 2] }));
     }
 
     /// These vertices' values have changed in this round.
@@ -84,7 +84,8 @@ impl<Value: Copy> NeighbourChanges<Value> {
                 active.insert(slot);
             } else {
                 let value = values.get(other);
-                self.queue.push((slot, NeighbourChange { before: (before, value), after: (after, value) }));
+                self.queue
+                    .push((slot, NeighbourChange { before: (before, value), after: (after, value), common: [0; 2] }));
             }
         }
     }

@@ -133,10 +133,10 @@ impl Programs {
     }
 }
 
-/// Tells the homes of the vertices that have ceased to exist.
+/// Tells the homes of the vertices of which nothing is left.
 fn vanished(partition: &Partition, homes: Homes) -> SendBuffers {
     let mut buffers = SendBuffers::default();
-    for &slot in partition.changes().touched.as_slice().iter().filter(|&&slot| !partition.exists(slot)) {
+    for &slot in partition.changes().touched.as_slice().iter().filter(|&&slot| !partition.is_remembered(slot)) {
         buffers.write(homes.of(partition.id(slot)), &partition.id(slot));
     }
     buffers

@@ -139,10 +139,10 @@ impl LogApplier {
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
-        let is_flag = |update: &Update| matches!(update.change, Change::Flag(_) | Change::Unflag(_));
+        let is_mark = |update: &Update| update.change.is_mark();
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
             Record::Bulk(_) => chunks < homes.count(),
-            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_flag),
+            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) => true,
         };
         while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {

@@ -50,7 +50,7 @@ pub enum Channel {
     Grants,
     /// The new places of migrating vertices.
     Moves,
-    /// Their flags and edges.
+    /// Their marks and edges.
     MigratedEdges,
     /// The values that they need.
     MigratedValues(u8),

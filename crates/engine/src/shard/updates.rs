@@ -7,7 +7,7 @@
 use tidewater_graph::{EdgeExpiry, Partition, Place, VertexRef};
 use tidewater_host::{Host, StoreError};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Change, Edge, Omission, VertexId};
+use tidewater_model::{Change, Edge, Mark, Omission, VertexId};
 
 use super::Directory;
 use crate::leader::{AdmittedChunk, address};
@@ -68,7 +68,7 @@ pub(super) fn place_callers(directory: &mut Directory, inbox: Inbox) -> Result<S
 #[inline]
 fn place(directory: &mut Directory, id: VertexId, change: Change, other_end: Option<Place>) -> Option<Place> {
     match change {
-        Change::Insert(_) | Change::Flag(_) => Some(directory.find_or_place(id, other_end)),
+        Change::Insert(_) | Change::Flag(_) | Change::Clear(_) => Some(directory.find_or_place(id, other_end)),
         Change::Expire { .. } | Change::Unflag(_) => directory.find(id),
     }
 }
@@ -94,8 +94,9 @@ pub(super) fn apply_changes(partition: &mut Partition, inbox: Inbox) -> Result<(
             match change {
                 Change::Insert(calls) => partition.add_calls(calls, caller, callee),
                 Change::Expire { .. } => partition.remove_edge(src, dst),
-                Change::Flag(_) => partition.set_flag(src, true),
-                Change::Unflag(_) => partition.set_flag(src, false),
+                Change::Flag(_) => partition.set_mark(src, Some(Mark::Flagged)),
+                Change::Clear(_) => partition.set_mark(src, Some(Mark::Cleared)),
+                Change::Unflag(_) => partition.set_mark(src, None),
             }
         }
     }

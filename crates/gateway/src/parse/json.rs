@@ -31,11 +31,12 @@ struct Update<'a> {
     /// Its number there. Numbers may arrive in any order, with gaps.
     #[schema(value_type = u64)]
     seq: &'a RawValue,
-    /// `insert` adds to the edge from `src` to `dst`, and `expire` removes it. `flag` marks `src` as known fraud.
+    /// `insert` adds to the edge from `src` to `dst`, and `expire` removes it. `flag` marks `src` as known fraud, `clear` as
+    /// known to be honest, and `unflag` takes either mark away.
     #[serde(borrow)]
-    #[schema(value_type = String, pattern = "^(insert|expire|flag|unflag)$")]
+    #[schema(value_type = String, pattern = "^(insert|expire|flag|clear|unflag)$")]
     op: Cow<'a, str>,
-    /// The caller, or the subscriber to flag.
+    /// The caller, or the subscriber to mark.
     #[schema(value_type = u64)]
     src: &'a RawValue,
     /// The one called.

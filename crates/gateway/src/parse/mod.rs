@@ -51,7 +51,7 @@ pub enum Fault {
     Missing(&'static str),
     #[error("`{field}` is {found}, but must be a whole number from {least} to {most}")]
     Number { field: &'static str, found: String, least: u64, most: u64 },
-    #[error("`op` is {0}, but must be insert, expire, flag or unflag")]
+    #[error("`op` is {0}, but must be insert, expire, flag, clear or unflag")]
     Op(String),
     #[error("`{0}` does not apply to this op, so leave it out")]
     Unwanted(&'static str),
@@ -85,6 +85,7 @@ impl Fields<'_> {
             b"insert" => Ok(Change::Insert(Edge { src, dst: id("dst", self.dst)?, weight: self.weight()?, time })),
             b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
             b"flag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Flag(src))),
+            b"clear" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Clear(src))),
             b"unflag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Unflag(src))),
             b"" => Err(Fault::Missing("op")),
             other => Err(Fault::Op(quoted(other))),

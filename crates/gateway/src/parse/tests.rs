@@ -22,6 +22,7 @@ fn change() -> impl Strategy<Value = Change> {
         edge.prop_map(|(src, dst, weight, time)| Change::Insert(Edge { src, dst, weight, time })),
         (id(), id()).prop_map(|(src, dst)| Change::Expire { src, dst }),
         id().prop_map(Change::Flag),
+        id().prop_map(Change::Clear),
         id().prop_map(Change::Unflag),
     ]
 }
@@ -43,6 +44,7 @@ fn bodies(rows: &[Row]) -> [(Parser, Vec<u8>); 3] {
         let (op, src, dst, weight, time) = match change {
             Change::Insert(edge) => ("insert", edge.src, Some(edge.dst), Some(edge.weight), Some(edge.time)),
             Change::Expire { src, dst } => ("expire", src, Some(dst), None, None),
+            Change::Clear(src) => ("clear", src, None, None, None),
             Change::Flag(src) => ("flag", src, None, None, Some(5)),
             Change::Unflag(src) => ("unflag", src, None, None, None),
         };
@@ -112,7 +114,7 @@ proptest! {
 #[test]
 fn a_refusal_names_the_row_and_the_remedy() {
     for (row, remedy) in [
-        ("a,2,merge,1,2,1,0", "insert, expire, flag or unflag"),
+        ("a,2,merge,1,2,1,0", "insert, expire, flag, clear or unflag"),
         ("a,2,insert,1,,1,0", "`dst` is missing"),
         ("a,2,insert,-1,2,1,0", "from 0 to 18446744073709551615"),
         ("a,2,insert,18446744073709551616,2,1,0", "from 0 to"),

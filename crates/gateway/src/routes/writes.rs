@@ -61,8 +61,8 @@ pub async fn updates(
 }
 
 fn role_for(batch: &Batch) -> Role {
-    let only_flags = batch.updates.iter().all(|update| matches!(update.change, Change::Flag(_) | Change::Unflag(_)));
-    if only_flags { Role::Analyst } else { Role::Writer }
+    let only_marks = batch.updates.iter().all(|update| update.change.is_mark());
+    if only_marks { Role::Analyst } else { Role::Writer }
 }
 
 fn has_inserts(batch: &Batch) -> bool {
@@ -74,6 +74,7 @@ fn flags(batch: &Batch) -> Vec<Action<'_>> {
         let (source, seq) = (&batch.sources[usize::from(update.source)], update.seq);
         match update.change {
             Change::Flag(subscriber) => Some(Action::Flag { subscriber, source, seq }),
+            Change::Clear(subscriber) => Some(Action::Clear { subscriber, source, seq }),
             Change::Unflag(subscriber) => Some(Action::Unflag { subscriber, source, seq }),
             Change::Insert(_) | Change::Expire { .. } => None,
         }

@@ -42,6 +42,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[serde(tag = "action", rename_all = "snake_case")]
 pub enum Action<'a> {
     Flag { subscriber: VertexId, source: &'a Source, seq: u64 },
+    Clear { subscriber: VertexId, source: &'a Source, seq: u64 },
     Unflag { subscriber: VertexId, source: &'a Source, seq: u64 },
     Expire { edges: u64 },
     Request { route: &'a str, requests: u64, answer_bytes: u64 },

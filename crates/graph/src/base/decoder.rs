@@ -9,17 +9,14 @@ use super::columns::{Column, Reader};
 use super::reverse_edges::ReverseEdges;
 use crate::adjacency::Adjacency;
 use crate::clock::TimedWeight;
+use crate::marks::Marks;
 use crate::{EdgePair, Graph, IdIndex, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
 
 pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
     let mut reader = Reader::new(parts);
     let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
     let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
-    let flagged =
-        (0..reader.take(Column::Other)?).map(|_| reader.take(Column::Other)).collect::<Result<Vec<_>, _>>()?;
-    if flagged.iter().any(|&slot| slot >= slot_count) {
-        return Err(MALFORMED);
-    }
+    let marks = read_marks(&mut reader, slot_count)?;
     let mut owned = FixedBitSet::with_capacity(vertices.len());
     owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
 
@@ -32,7 +29,7 @@ pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
     outcome.and(lists.finish())?;
 
     let owned = owned.ones().map(|slot| slot as Slot);
-    let graph = Graph::assemble(rank, vertices.iter().copied(), owned, flagged.into_iter(), adjacency);
+    let graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
     if are_distinct(&vertices, graph.index()) { Ok(graph) } else { Err(MALFORMED) }
 }
 
@@ -85,6 +82,17 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
     let (low, high) = (reader.take(Column::IdsLow)?, reader.take(Column::IdsHigh)?);
     let place = Place::from_bits(reader.take(Column::Places)?.try_into().map_err(|_| MALFORMED)?);
     Ok(VertexRef { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
+}
+
+fn read_marks(reader: &mut Reader<'_>, slot_count: Slot) -> Result<Marks, FormatError> {
+    let mut marks = Marks::default();
+    for mark in Marks::KINDS {
+        for _ in 0..reader.take(Column::Other)? {
+            let slot = Some(reader.take(Column::Other)?).filter(|&slot| slot < slot_count).ok_or(MALFORMED)?;
+            marks.set(slot, Some(mark));
+        }
+    }
+    Ok(marks)
 }
 
 fn read_neighbours(

@@ -8,6 +8,7 @@ use tidewater_model::Rank;
 use super::columns::{Column, Writer};
 use crate::adjacency::Adjacency;
 use crate::clock::TimedWeight;
+use crate::marks::Marks;
 use crate::{IdIndex, Neighbour, Place, Slot, VertexRef};
 
 const FREE: Slot = Slot::MAX;
@@ -30,7 +31,7 @@ impl Encoder {
         rank: Rank,
         index: &IdIndex,
         places: &[Place],
-        flagged: &FixedBitSet,
+        marks: &Marks,
         owned: FixedBitSet,
         adjacency: Adjacency,
         part_bytes: usize,
@@ -42,8 +43,10 @@ impl Encoder {
             dense[slot as usize] = number;
             write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize] });
         }
-        writer.put(Column::Other, flagged.count_ones(..) as u32);
-        flagged.ones().for_each(|slot| writer.put(Column::Other, dense[slot]));
+        for mark in Marks::KINDS {
+            writer.put(Column::Other, marks.slots(mark).count() as u32);
+            marks.slots(mark).for_each(|slot| writer.put(Column::Other, dense[slot as usize]));
+        }
         Self { writer, adjacency, owned, unwritten: 0..dense.len() as Slot, dense, list: Vec::new() }
     }
 

@@ -17,11 +17,11 @@ pub struct WeightChange {
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Those that were created, or whose edges or flag changed. Some may no longer [exist](Graph::exists).
+    /// Those that were created, or whose edges or mark changed. Some may no longer [exist](Graph::exists).
     pub touched: SlotSet,
     /// Those that were created.
     pub created: SlotSet,
-    /// Those whose flag changed.
+    /// Those whose mark changed.
     pub reflagged: Vec<Slot>,
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,

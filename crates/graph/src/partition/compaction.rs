@@ -6,6 +6,8 @@
 
 use std::collections::VecDeque;
 
+use tidewater_model::Mark;
+
 use super::{Partition, VertexRef};
 
 use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, Slot};
@@ -17,7 +19,7 @@ type Original = (VertexRef, Slot);
 #[derive(Debug)]
 pub(super) enum MissedChange {
     EdgePair(Original, Original, EdgePair),
-    Flag(Original, bool),
+    Mark(Original, Option<Mark>),
     Place(VertexRef),
     Commit,
 }
@@ -88,9 +90,9 @@ impl Compacted {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
                 self.copy.edit_edge_pair(slot, other, |_| edges);
             }
-            MissedChange::Flag(vertex, is_flagged) => {
+            MissedChange::Mark(vertex, mark) => {
                 self.admit(vertex);
-                self.copy.set_flag(vertex.0, is_flagged);
+                self.copy.set_mark(vertex.0, mark);
             }
             MissedChange::Place(VertexRef { id, place }) => {
                 self.copy.index().slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
@@ -129,7 +131,7 @@ mod tests {
                 let calls = Edge { src: src.id, dst: dst.id, weight: 1, time: partition.clock().now };
                 partition.add_calls(calls, src.place, dst.place);
             }
-            (1, _) => partition.set_flag(src, dst.id.is_multiple_of(4)),
+            (1, _) => partition.set_mark(src, crate::marks::Marks::KINDS.get(dst.id as usize % 4).copied()),
             (2, Some(slot)) => partition.set_place(slot, Place::new(src.place.owner(), !src.place.is_hub())),
             (3, _) => drop(partition.commit()),
             (4, _) => partition.advance(partition.clock().now..partition.clock().now + 1, |_, _| {}),
@@ -149,7 +151,7 @@ mod tests {
         (
             partition.vertex_ref(slot),
             partition.owns(slot),
-            partition.is_flagged(slot),
+            partition.mark(slot),
             is_scheduled,
             neighbours,
             owned_neighbours,

@@ -1,4 +1,4 @@
-//! `tidewater flag` and `tidewater unflag`: marking known fraud, and taking the mark away.
+//! `tidewater flag`, `clear` and `unflag`: marking subscribers as fraud or as honest, and taking the mark away.
 
 use anyhow::{Result, ensure};
 use tidewater_client::{Acknowledgement, ReservedIds, Wanted};

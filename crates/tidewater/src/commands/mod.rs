@@ -49,7 +49,9 @@ pub enum Command {
     Rings(rings::Arguments),
     /// Mark subscribers as known fraud
     Flag(flag::Arguments),
-    /// Take that mark away
+    /// Mark subscribers as known to be honest
+    Clear(flag::Arguments),
+    /// Take either mark away
     Unflag(flag::Arguments),
     /// Write a whole table of one superstep, as CSV or Parquet
     Export(export::Arguments),
@@ -104,6 +106,7 @@ impl Command {
             Self::Get(arguments) => block_on(get::run(arguments)),
             Self::Rings(arguments) => block_on(rings::run(arguments)),
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
+            Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),

@@ -208,6 +208,7 @@ pub fn csv(batch: &Batch) -> String {
             Change::Insert(Edge { src, dst, weight, time }) => writeln!(text, "insert,{src},{dst},{weight},{time}"),
             Change::Expire { src, dst } => writeln!(text, "expire,{src},{dst},,"),
             Change::Flag(id) => writeln!(text, "flag,{id},,,"),
+            Change::Clear(id) => writeln!(text, "clear,{id},,,"),
             Change::Unflag(id) => writeln!(text, "unflag,{id},,,"),
         };
     }

@@ -1,0 +1,58 @@
+//! How many neighbours the two ends of each edge pair have in common.
+
+use tidewater_model::VertexId;
+
+use crate::Snapshot;
+
+/// A vertex with more neighbours than this is in no triangle.
+const DEGREE_MAX: usize = 1024;
+
+/// A count for each edge pair of one [`Snapshot`], as programs see it: 255 stands for that many or more.
+#[derive(Clone, Debug)]
+pub struct CommonNeighbours<'a> {
+    graph: &'a Snapshot,
+    by_vertex: Vec<Vec<u8>>,
+}
+
+/// Counts the triangles that each edge pair is in, ignoring directions and vertices of more than 1,024 neighbours.
+///
+/// ```
+/// use tidewater_model::{Change, Edge};
+/// use tidewater_reference::{Graph, common_neighbours};
+///
+/// let mut graph = Graph::new(None);
+/// for (src, dst) in [(1, 2), (2, 3), (3, 1), (3, 4)] {
+///     graph.change(Change::Insert(Edge { src, dst, weight: 1, time: 0 }));
+/// }
+/// let graph = graph.snapshot();
+/// let common = common_neighbours(&graph);
+/// assert_eq!([common.between(2, 1), common.between(3, 4), common.between(1, 4)], [Some(1), Some(0), None]);
+/// ```
+pub fn common_neighbours(graph: &Snapshot) -> CommonNeighbours<'_> {
+    let neighbours = |v: usize| graph.contacts(v).iter().map(|contact| contact.other());
+    let is_small = |v: usize| graph.contacts(v).len() <= DEGREE_MAX;
+    let count = |u: usize, v: usize| {
+        let (few, many) = if graph.contacts(u).len() < graph.contacts(v).len() { (u, v) } else { (v, u) };
+        let is_triangle = |&w: &usize| [u, v, w].into_iter().all(is_small) && position(graph, many, w).is_some();
+        neighbours(few).filter(is_triangle).count().min(255) as u8
+    };
+    CommonNeighbours { graph, by_vertex: graph.for_each_vertex(|u| neighbours(u).map(|v| count(u, v)).collect()) }
+}
+
+impl CommonNeighbours<'_> {
+    /// The counts at the vertex that has this position in [`Snapshot::vertices`], by its neighbours' ascending ids.
+    pub fn of(&self, vertex: usize) -> &[u8] {
+        &self.by_vertex[vertex]
+    }
+
+    /// The count for two vertices, if they are neighbours.
+    pub fn between(&self, id: VertexId, other: VertexId) -> Option<u8> {
+        let number = |id| self.graph.vertices().binary_search(&id).ok();
+        let (vertex, other) = number(id).zip(number(other))?;
+        position(self.graph, vertex, other).map(|position| self.of(vertex)[position])
+    }
+}
+
+fn position(graph: &Snapshot, vertex: usize, other: usize) -> Option<usize> {
+    graph.contacts(vertex).binary_search_by_key(&other, |contact| contact.other()).ok()
+}
