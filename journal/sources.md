@@ -60,6 +60,10 @@ At first it resumed from its group's offsets, and closed everything below them. 
 backup lacked. Now it resumes from each partition's lowest open id, and closes only as far as it has read. The highest id seen would
 save reading a few records again, but hides a hole below it, such as a feed leaves if it runs on into a restored cluster. So that little is read again,
 it closes every ten seconds as well as after 1,000 gaps, and goes back instead if the cluster lacks ids that it had acknowledged.
+That still lost calls. With a gap open, the lowest open id is the same in a cluster and in a backup taken since, so a feed that ran
+across the restore noticed nothing, and closed everything that it had read. A condition on the closing, such as a count of ids or of gaps,
+can be met by accident, when a missing call lies next to a gap or a twin has closed some. So the feed now names the runs that hold no call,
+which is right in any cluster. What the backup lacks stays open, and the next check finds it.
 Closing gives up a convenience: what a wrong mapping turned away must be fed from the dead letters.
 
 It claims every partition's source when it starts. Owning a whole prefix would cover future partitions too, but is a second kind of

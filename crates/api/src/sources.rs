@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
 use utoipa::{IntoParams, ToSchema};
 
-/// Says that a source will send no more ids below a number.
+/// Says which ids a source will never send. It has either `below` or `runs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Closing {
@@ -12,7 +12,11 @@ pub struct Closing {
     #[schema(value_type = String)]
     pub source: Source,
     /// Every `seq` below this counts as seen from now on, so an update that comes with one is skipped.
-    pub below: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub below: Option<u64>,
+    /// Likewise for these runs alone, each given as its first and last `seq`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<[u64; 2]>,
 }
 
 /// Asks for ids that nothing else has had.

@@ -3,6 +3,7 @@
 //! Sending a write twice does what sending it once does. The `limit` of an analyst's read is from 1 to 1,024, and an
 //! unknown subscriber or label gives `None`.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -114,8 +115,17 @@ impl Client {
 
     /// Makes every `seq` below `below` count as seen, for good. Wait for the acknowledgements of those that were sent.
     pub async fn close(&self, source: Source, below: u64) -> Result<Position, Error> {
-        let answer: Acknowledgement =
-            self.session.post_json("/v1/sources/close", &Closing { source, below }, ANSWER_LIMIT).await?;
+        self.post_closing(Closing { source, below: Some(below), runs: Vec::new() }).await
+    }
+
+    /// Makes the ids in these runs count as seen, for good, and no others. One request holds from 1 to 10,000.
+    pub async fn close_runs(&self, source: Source, runs: &[RangeInclusive<u64>]) -> Result<Position, Error> {
+        let runs = runs.iter().map(|run| [*run.start(), *run.end()]).collect();
+        self.post_closing(Closing { source, below: None, runs }).await
+    }
+
+    async fn post_closing(&self, closing: Closing) -> Result<Position, Error> {
+        let answer: Acknowledgement = self.session.post_json("/v1/sources/close", &closing, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }
 

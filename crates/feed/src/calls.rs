@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,7 +56,9 @@ impl CallFeed {
     pub async fn run(&self, client: &Client) -> Result<Infallible, Error> {
         let count = self.check()?;
         // This closes nothing, but claims the sources, so that no other token can use up a quiet partition's ids.
-        self.close(client, (0..).take(count).map(|partition| (partition, 0)).collect()).await?;
+        let claim = |source: Source| async move { Ok(persist(|| client.close(source.clone(), 0)).await.map(drop)?) };
+        let sources = stream::iter(0..count).map(|partition| self.source_of(partition));
+        sources.try_for_each_concurrent(CLOSINGS_AT_ONCE, claim).await?;
         let mut dead_letters = DeadLetters::open(&self.kafka, &self.dead_letters).await?;
         let (notifier, mut rebalances) = watch::channel(());
         let consumer = self.kafka.consumer(&self.group, Rebalances(notifier))?;
@@ -133,9 +136,9 @@ impl CallFeed {
                 tracing::warn!("the cluster has gone back to offset {lowest_open} of partition {partition}");
                 return Ok(None);
             }
-            closings.extend(progress.close(lowest_open).map(|below| (partition, below)));
+            closings.push((self.source_of(partition)?, progress.take_gaps()));
         }
-        self.close(client, closings).await?;
+        close(client, closings).await?;
         Ok(Some(partitions))
     }
 
@@ -193,16 +196,6 @@ impl CallFeed {
         Source::new(format!("kafka:{}:{partition}", self.source)).map_err(unfit)
     }
 
-    /// Closes each of these partitions below an id.
-    async fn close(&self, client: &Client, closings: Vec<(i32, u64)>) -> Result<(), Error> {
-        let close = |(partition, below)| async move {
-            let source = self.source_of(partition)?;
-            persist(|| client.close(source.clone(), below)).await?;
-            Ok(())
-        };
-        stream::iter(closings).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, close).await
-    }
-
     /// Returns the records that the cluster will not take. All that it can object to in one call is a time too far
     /// ahead, and then it would object to every later time too.
     async fn write<'a>(
@@ -245,6 +238,17 @@ impl CallFeed {
         }
         consumer.commit(&next_offsets, CommitMode::Async)
     }
+}
+
+/// Closes these runs of each source's ids.
+async fn close(client: &Client, closings: Vec<(Source, Vec<RangeInclusive<u64>>)>) -> Result<(), Error> {
+    let close = |(source, runs): (Source, Vec<_>)| async move {
+        for runs in runs.chunks(BATCH_UPDATES_MAX) {
+            persist(|| client.close_runs(source.clone(), runs)).await?;
+        }
+        Ok(())
+    };
+    stream::iter(closings).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, close).await
 }
 
 /// The library gets over passing errors by itself.

@@ -115,7 +115,7 @@ pub const BATCH_BODY: BodyLimits =
 /// Chunks of bulk imports. An insert takes at most 30 bytes.
 pub const CHUNK_BODY: BodyLimits =
     BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, resource: Resource::ChunkBytes, arrival: Duration::from_secs(60) };
-/// The ids of a lookup.
+/// The ids of a lookup, or the runs of a closing.
 pub const LOOKUP_BODY: BodyLimits =
     BodyLimits { bytes_max: 512 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };
 /// Everything else, which is a line of JSON.

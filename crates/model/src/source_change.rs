@@ -1,6 +1,6 @@
 //! What can happen to a source besides its updates. None of it touches the graph.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub enum SourceChange {
     Claim { token: Option<String>, sources: Vec<Source>, sources_max: u64 },
     /// Gives a source to the token of this name, whoever had it.
     HandOver { source: Source, token: String },
+    /// The ids in these runs count as seen from here on, and no others. An empty run means nothing.
+    CloseRuns { source: Source, runs: Vec<RangeInclusive<u64>> },
 }
 
 /// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a

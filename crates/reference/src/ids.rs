@@ -16,7 +16,7 @@ struct Numbers {
     /// Bit `seq % 64` of the word at `seq / 64`.
     words: Map<u64, u64>,
     closed_below: u64,
-    /// What reservations passed over: the end of each range, by its start.
+    /// What reservations passed over, and closed runs: the last id of each range, by its first. No two overlap.
     passed_over: BTreeMap<u64, u64>,
     above_highest: u64,
 }
@@ -35,10 +35,14 @@ impl Ids {
                 let numbers = self.sources.entry(source.clone()).or_default();
                 numbers.closed_below = numbers.closed_below.max(*below);
             }
+            SourceChange::CloseRuns { source, runs } => {
+                let numbers = self.sources.entry(source.clone()).or_default();
+                runs.iter().filter(|run| !run.is_empty()).for_each(|run| numbers.pass_over(*run.start(), *run.end()));
+            }
             SourceChange::Reserve { source, count } => {
                 let (numbers, ids) = (self.sources.entry(source.clone()).or_default(), reserved_ids(position, *count));
                 if numbers.above_highest < ids.start {
-                    numbers.passed_over.insert(numbers.above_highest, ids.start);
+                    numbers.pass_over(numbers.above_highest, ids.start - 1);
                 }
                 numbers.insert(ids.end);
             }
@@ -48,8 +52,17 @@ impl Ids {
 }
 
 impl Numbers {
+    fn pass_over(&mut self, mut first: u64, mut last: u64) {
+        while let Some((&start, &end)) = self.passed_over.range(..=last).next_back().filter(|(_, end)| **end >= first) {
+            self.passed_over.remove(&start);
+            (first, last) = (first.min(start), last.max(end));
+        }
+        self.passed_over.insert(first, last);
+        self.above_highest = self.above_highest.max(last.saturating_add(1));
+    }
+
     fn insert(&mut self, seq: u64) -> bool {
-        let is_passed_over = self.passed_over.range(..=seq).next_back().is_some_and(|(_, &end)| seq < end);
+        let is_passed_over = self.passed_over.range(..=seq).next_back().is_some_and(|(_, &last)| seq <= last);
         let (word, bit) = (self.words.entry(seq / 64).or_default(), 1 << (seq % 64));
         let is_new = *word & bit == 0 && seq >= self.closed_below && !is_passed_over;
         *word |= bit;

@@ -192,7 +192,11 @@ impl Stream {
             1 => SourceChange::HandOver { source, token },
             // The others must keep taking new ids, and a reservation passes over all the low ones.
             2 | 3 => SourceChange::Reserve { source: self::source(RESERVING), count: self.rng.u32(..3) },
-            _ => SourceChange::Close { source, below: self.rng.u64(..=self.next_seq) },
+            4 => SourceChange::Close { source, below: self.rng.u64(..=self.next_seq) },
+            _ => {
+                let last = self.rng.u64(..=self.next_seq);
+                SourceChange::CloseRuns { source, runs: vec![last / 2..=last, last / 4..=last / 3] }
+            }
         }
     }
 

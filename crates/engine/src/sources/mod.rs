@@ -120,6 +120,9 @@ impl Sources {
             SourceChange::Close { source, below } => {
                 self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
             }
+            SourceChange::CloseRuns { source, runs } => self.edit(&source, |Entry { seen, .. }| {
+                runs.into_iter().filter(|run| !run.is_empty()).for_each(|run| _ = seen.insert(run));
+            }),
             SourceChange::Reserve { source, count } => self.edit(&source, |Entry { seen, .. }| {
                 let ids = reserved_ids(position, count);
                 let above_highest = seen.highest().map_or(0, |highest| highest.saturating_add(1));

@@ -53,6 +53,16 @@ fn a_source_over_its_budget_may_only_repeat_fill_or_close() {
 }
 
 #[test]
+fn closing_runs_leaves_the_ids_between_them_open() {
+    let (mut sources, name) = (Sources::default(), source("a"));
+    sources.admit(&name, 1..=1);
+    let runs = vec![4..=6, 0..=0, RangeInclusive::new(9, 8)];
+    sources.apply(1, SourceChange::CloseRuns { source: name.clone(), runs });
+    assert_eq!(sources.figures(BUDGETS).gaps, 1);
+    assert_eq!(sources.admit(&name, 0..=9), [0..=1, 4..=6]);
+}
+
+#[test]
 fn reservations_leave_no_gap_once_used_in_whatever_order() {
     let (mut sources, name) = (Sources::default(), source("a"));
     (1..=100).for_each(|number| sources.apply(3 * number, SourceChange::Reserve { source: name.clone(), count: 5 }));

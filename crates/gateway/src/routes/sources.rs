@@ -9,10 +9,11 @@ use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
 use tidewater_engine::{Intent, SourcePage, SourceReport};
-use tidewater_model::{RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
+use crate::limits::LOOKUP_BODY;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::tokens::Role;
@@ -52,7 +53,7 @@ pub async fn list(
 
 /// Close a source's gaps
 ///
-/// This cannot be undone. Close only below the lowest id that has yet to be acknowledged.
+/// This cannot be undone. Close only ids that have been acknowledged, or that will never be sent.
 #[utoipa::path(post, path = "/v1/sources/close", tag = "Writes", request_body = Closing,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
@@ -62,9 +63,23 @@ pub async fn close(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let Closing { source, below } = body.json(&headers).await?;
-    let intent = Intent::without_ids(caller.name.as_deref(), source.clone());
-    change_source(&writes, intent, SourceChange::Close { source, below }).await
+    let Closing { source, below, runs } = body.receive(LOOKUP_BODY).await?.json(&headers)?;
+    let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
+    let (intent, change) = match below {
+        Some(below) if runs.is_empty() => {
+            (Intent::without_ids(token, source.clone()), SourceChange::Close { source, below })
+        }
+        // Runs can open gaps as well as fill them, so they are held to the budget as updates are.
+        None if (1..=BATCH_UPDATES_MAX).contains(&runs.len()) && !runs.iter().any(|run| run.is_empty()) => (
+            Intent::new(token, runs.iter().map(|run| (&source, run.clone()))),
+            SourceChange::CloseRuns { source, runs },
+        ),
+        _ => {
+            let detail = format!("give either `below`, or up to {BATCH_UPDATES_MAX} `runs` that are not empty");
+            return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+        }
+    };
+    change_source(&writes, intent, change).await
 }
 
 /// Get ids that nothing else has had

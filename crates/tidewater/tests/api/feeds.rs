@@ -13,6 +13,7 @@ use rdkafka::message::{Headers, OwnedMessage};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::util::Timeout;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 use tidewater_harness::{Ports, Process, wait_for};
@@ -282,6 +283,35 @@ async fn what_a_backup_lacks_is_read_again(kafka: &Kafka) {
     let _second = feed(&new);
     assert_eq!(await_calls(&new, 601).await, 601);
     assert_eq!(claimed, PARTITIONS as usize, "even partitions without records are claimed");
+}
+
+/// The backup has a gap that is still open in each partition. This runs apart from the rest, whose blocking would give
+/// the feed the time to close it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_runs_across_a_restore_closes_nothing_that_the_backup_lacks() {
+    let kafka = Kafka::start();
+    kafka.create("outlived", PARTITIONS).await;
+    let mut cluster = start(&["--workers", "1"]).await;
+    let (feed, each) = (kafka.feed(&cluster, "calls --topic outlived --src from.number --dst to"), PARTITIONS as u64);
+    // A feed closes gaps as soon as it has begun, and then not for a while.
+    for total in [each, 2 * each] {
+        kafka.send("outlived", "none", calls(total - each..total)).await;
+        await_calls(&cluster, total).await;
+    }
+    kafka.send("outlived", "none", (0..each).map(|_| "not a call".into()).chain(calls(0..each))).await;
+    await_calls(&cluster, 3 * each).await;
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    kafka.send("outlived", "none", calls(0..each)).await;
+    await_calls(&cluster, 4 * each).await;
+
+    // A restore needs the log to itself.
+    kill_process(feed.pid(), Signal::STOP).unwrap();
+    assert!(cluster.supervisor().stop().success());
+    fs::remove_dir_all(cluster.dir().join("data")).unwrap();
+    cluster.resume(&["--workers", "1"]);
+    run(&cluster, &["restore", "backup", "--config", "tidewater.toml"]).unwrap();
+    kill_process(feed.pid(), Signal::CONT).unwrap();
+    assert_eq!(await_calls(&cluster, 4 * each).await, 4 * each);
 }
 
 async fn no_alert_is_missed(kafka: &Kafka) {
