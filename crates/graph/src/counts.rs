@@ -10,6 +10,8 @@ use crate::Graph;
 pub struct Counts {
     /// The owned vertices.
     pub vertices: u64,
+    /// The owned slots: those of the vertices, and those that only remember a mark.
+    pub owned_slots: u64,
     /// The edges that start at them.
     pub edges_out: u64,
     /// The edges that end at them.
@@ -59,6 +61,7 @@ impl Counts {
     }
 
     pub(crate) fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
+        sign.apply(&mut self.owned_slots, 1);
         sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
     }
 

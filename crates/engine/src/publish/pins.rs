@@ -221,7 +221,7 @@ impl Pinned {
             }
             PinnedQuery::Edges(cursor) => found(self.page(self.edges_from(cursor))),
             PinnedQuery::Owners(Cursor(first, _)) => {
-                let owned = graph.index().slots_from(first).filter(|&slot| graph.owns(slot));
+                let owned = graph.index().slots_from(first).filter(|&slot| graph.exists(slot));
                 found(
                     self.page::<(VertexId, Rank)>(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank())))),
                 )
@@ -292,7 +292,7 @@ impl Pinned {
     }
 
     fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
-        let slot = self.graph.index().slot(id).filter(|&slot| self.graph.owns(slot))?;
+        let slot = self.graph.index().slot(id).filter(|&slot| self.graph.exists(slot))?;
         let contact = |(id, other)| {
             let edges = self.graph.edge_pair(slot, other);
             Contact {

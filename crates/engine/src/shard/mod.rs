@@ -198,7 +198,7 @@ impl Shard {
             load: counts.load(),
             edges: counts.edges_out,
             cut_edges: counts.edges_cut,
-            mirrors: self.partition.index().used_count() as u64 - counts.vertices,
+            mirrors: self.partition.index().used_count() as u64 - counts.owned_slots,
             signal,
         }
     }
