@@ -22,6 +22,9 @@ pub struct Options {
     /// About 3 contacts a subscriber instead of 11
     #[arg(long)]
     sparse: bool,
+    /// Let the seed draw people's habits, several styles of fraud, and honest groups that look like it
+    #[arg(long)]
+    varied: bool,
     /// The share of updates that are calls on live edges; 0.9 is the repeat-heavy mix
     #[arg(long, value_name = "SHARE", default_value_t = MODEL.repeats)]
     repeats: f64,
@@ -57,8 +60,18 @@ pub struct Options {
 impl Options {
     /// With a window, edges leave by that and not by expiries.
     pub fn world(&self, window: Option<u32>) -> Result<World> {
-        let Self { subscribers, seed, sparse, repeats, movers, joiners, ring_life, .. } = *self;
-        Ok(World::new(Model { subscribers, seed, sparse, repeats, movers, joiners, ring_weeks: ring_life, window })?)
+        let Self { subscribers, seed, sparse, varied, repeats, movers, joiners, ring_life, .. } = *self;
+        Ok(World::new(Model {
+            subscribers,
+            seed,
+            sparse,
+            varied,
+            repeats,
+            movers,
+            joiners,
+            ring_weeks: ring_life,
+            window,
+        })?)
     }
 
     pub fn traffic(&self) -> Result<Traffic> {

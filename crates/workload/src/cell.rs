@@ -3,13 +3,10 @@
 use tidewater_model::{Edge, Time, VertexId};
 
 use crate::START_TIME;
-use crate::contacts::{Contact, Contacts, Kind, Party};
+use crate::contacts::{Contact, Contacts, Party};
 use crate::people::{Day, FIRST_DAY, Person, Special};
 use crate::rng::Rng;
 
-pub(crate) const RECIPROCAL_SHARE: f64 = 0.4;
-pub(crate) const CIRCLE_CALLS_MEAN: f64 = 4.0;
-pub(crate) const OTHER_CALLS_MEAN: f64 = 1.5;
 const DAY_SECONDS: Time = 86_400;
 
 /// Some or all of what one cell holds.
@@ -26,18 +23,17 @@ impl Contents {
     }
 
     pub fn add_contact(&mut self, contacts: &Contacts, person: Person, contact: &Contact) {
-        let people = &contacts.people;
+        let Contacts { people, habits, .. } = contacts;
         let (own, mut rng) = (people.number(person, contact.drawn), contact.rng);
         let (src, dst) = match contact.with {
             Party::Person(other) => (own, people.number(other, contact.drawn)),
             Party::Hub(hub) => (own, people.special_number(Special::Hub, hub.into())),
             Party::Robocaller(caller) => (people.special_number(Special::Robocaller, caller.into()), own),
         };
-        let calls_mean =
-            if matches!(contact.kind, Some(Kind::Home | Kind::Work)) { CIRCLE_CALLS_MEAN } else { OTHER_CALLS_MEAN };
+        let calls_mean = habits.calls_mean(contact.kind);
         self.edges.push(edge(src, dst, calls_mean, contact.drawn, &mut rng));
         // The more calls people place, the more they return.
-        if matches!(contact.with, Party::Person(other) if rng.chance(2.0 * RECIPROCAL_SHARE * contacts.activity(other)))
+        if matches!(contact.with, Party::Person(other) if rng.chance(2.0 * habits.reciprocal_share * contacts.activity(other)))
         {
             self.edges.push(edge(dst, src, calls_mean, contact.drawn, &mut rng));
         }

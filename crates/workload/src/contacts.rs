@@ -7,13 +7,14 @@
 //! For each pair of people a coin says which of the two may draw the other. That is what keeps an edge from appearing
 //! twice, although nobody looks at anyone else's contacts.
 
+use tidewater_model::VertexId;
+
 use crate::Model;
 use crate::geography::{Address, Geography};
-use crate::people::{Day, Moment, People, Person, WEEK};
+use crate::habits::Habits;
+use crate::people::{Day, Moment, People, Person, Special, WEEK};
 use crate::rng::{Purpose, Rng};
 
-/// With the calls that others return, this spread of slots gives out-degrees a sigma of 0.9.
-const SLOTS_SIGMA: f64 = 0.95;
 const SLOTS_QUANTILES: usize = 1 << 14;
 /// After so many draws that fail, a circle counts as full, and the contact goes to the next wider kind.
 const DRAWS_MAX: usize = 4;
@@ -69,6 +70,7 @@ pub(crate) struct Contact {
 pub(crate) struct Contacts {
     pub geography: Geography,
     pub people: People,
+    pub habits: Habits,
     density: Density,
     /// Numbers of slots, in order.
     slots: Vec<f32>,
@@ -105,14 +107,17 @@ impl Caller {
 
 impl Contacts {
     pub fn new(model: &Model) -> Self {
-        let density = if model.sparse { SPARSE } else { USUAL };
+        let (usual, habits) = (if model.sparse { SPARSE } else { USUAL }, Habits::new(model));
+        let density =
+            Density { slots_mean: usual.slots_mean * habits.contacts, attempts: habits.shift(usual.attempts) };
         let largest_hub_share = LARGEST_HUB_REACH / (HUB_SHARE * USUAL.slots_mean);
         let robocallers = model.subscribers.div_ceil(SUBSCRIBERS_PER_ROBOCALLER);
         let robocall_chance = ROBOCALLS_EACH * f64::from(robocallers) / f64::from(model.subscribers);
         Self {
-            geography: Geography::new(model.subscribers, model.seed),
+            geography: Geography::new(model.subscribers, habits.circle_sizes, model.seed),
             people: People::new(model),
-            slots: lognormal_quantiles(density.slots_mean),
+            habits,
+            slots: lognormal_quantiles(density.slots_mean, habits.slots_sigma),
             activity: Rng::new(model.seed, Purpose::Activity),
             density,
             hubs: zipf_totals(model.subscribers.div_ceil(SUBSCRIBERS_PER_HUB), largest_hub_share),
@@ -121,6 +126,23 @@ impl Contacts {
             rng: Rng::new(model.seed, Purpose::Contacts),
             ownership: Rng::new(model.seed, Purpose::Ownership),
         }
+    }
+
+    pub fn slots_mean(&self) -> f64 {
+        self.density.slots_mean
+    }
+
+    /// A kind of contact, about as often as people have it once full circles have spilled outwards.
+    pub fn usual_kind(&self, rng: &mut Rng) -> Kind {
+        let choice = rng.unit();
+        match self.density.attempts.iter().position(|&total| choice < total).map(|first| KINDS[first]) {
+            Some(Kind::Home) if rng.chance(0.35) => Kind::Work,
+            kind => kind.unwrap_or(Kind::Anyone),
+        }
+    }
+
+    pub fn any_hub(&self, rng: &mut Rng) -> VertexId {
+        self.people.special_number(Special::Hub, rng.below(self.hubs.len() as u32).into())
     }
 
     /// A person's rank by number of slots, from 0 up to 1.
@@ -211,9 +233,9 @@ fn is_new(party: Party, contacts: &[Contact]) -> bool {
     contacts.iter().all(|contact| contact.with != party)
 }
 
-fn lognormal_quantiles(mean: f64) -> Vec<f32> {
+fn lognormal_quantiles(mean: f64, sigma: f64) -> Vec<f32> {
     let mut rng = Rng::new(0, Purpose::Activity);
-    let mut values: Vec<_> = (0..SLOTS_QUANTILES).map(|_| rng.lognormal(mean, SLOTS_SIGMA) as f32).collect();
+    let mut values: Vec<_> = (0..SLOTS_QUANTILES).map(|_| rng.lognormal(mean, sigma) as f32).collect();
     values.sort_unstable_by(f32::total_cmp);
     values
 }

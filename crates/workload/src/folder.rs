@@ -1,4 +1,5 @@
-//! A workload as files: `base.csv`, `flags.csv`, `stream.csv` and the planted truth, `rings.csv`.
+//! A workload as files: `base.csv`, `flags.csv`, `stream.csv` and the planted truth, `rings.csv` and
+//! `outcomes.csv`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -33,10 +34,16 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
     let mut base = create("base.csv", "src,dst,weight,time")?;
     for Edge { src, dst, weight, time } in world.base(Share::WHOLE) {
         writeln!(base, "{src},{dst},{weight},{time}")?;
-        members.note(src, 0, false);
+        members.note([src, dst], 0, false);
         written.edges += 1;
     }
     base.flush()?;
+
+    let mut outcomes = create("outcomes.csv", "subscriber")?;
+    for (_, subscriber) in members.spans.keys() {
+        writeln!(outcomes, "{subscriber}")?;
+    }
+    outcomes.flush()?;
 
     let mut flags = create("flags.csv", "subscriber")?;
     for subscriber in world.flags(Share::WHOLE) {
@@ -58,8 +65,8 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
             Change::Clear(src) => writeln!(stream, "clear,{src},,,{time}"),
             Change::Unflag(src) => writeln!(stream, "unflag,{src},,,{time}"),
         }?;
-        if let (Change::Insert(Edge { src, .. }) | Change::Expire { src, .. }, false) = (change, is_retry) {
-            members.note(src, at_ms, matches!(change, Change::Expire { .. }));
+        if let (Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst }, false) = (change, is_retry) {
+            members.note([src, dst], at_ms, matches!(change, Change::Expire { .. }));
         }
         written.updates += 1;
     }
@@ -86,7 +93,7 @@ fn merge(substreams: Vec<Stream>) -> impl Iterator<Item = (usize, Sent)> {
     })
 }
 
-/// When each fraudster was active: from the first call placed until the first of those calls expired.
+/// When each fraudster was active: from their first call until the first of those calls expired.
 struct Members<'a> {
     world: &'a World,
     spans: BTreeMap<(u64, VertexId), Span>,
@@ -98,9 +105,9 @@ struct Span {
 }
 
 impl Members<'_> {
-    fn note(&mut self, caller: VertexId, at_ms: u64, is_expiry: bool) {
-        if let Some(ring) = self.world.ring_of(caller) {
-            let span = self.spans.entry((ring, caller)).or_insert(Span { from_ms: at_ms, until_ms: None });
+    fn note(&mut self, ends: [VertexId; 2], at_ms: u64, is_expiry: bool) {
+        for member in ends.into_iter().filter_map(|end| Some((self.world.ring_of(end)?, end))) {
+            let span = self.spans.entry(member).or_insert(Span { from_ms: at_ms, until_ms: None });
             span.until_ms = span.until_ms.or(is_expiry.then_some(at_ms));
         }
     }

@@ -11,8 +11,6 @@ use crate::shuffle::Shuffle;
 pub(crate) type Location = u32;
 
 const TOWN_LOCATIONS_MIN: u32 = 500;
-const HOME_LOCATIONS: RangeInclusive<u32> = 3..=40;
-const WORK_LOCATIONS: RangeInclusive<u32> = 5..=200;
 /// Calls out of a small town reach as far as they would from a town of this size.
 const REACH_LOCATIONS_MIN: u32 = 2_000;
 
@@ -25,7 +23,7 @@ pub(crate) struct Geography {
 }
 
 impl Geography {
-    pub fn new(locations: u32, seed: u64) -> Self {
+    pub fn new(locations: u32, [home, work]: [(u32, u32); 2], seed: u64) -> Self {
         let mut rng = Rng::new(seed, Purpose::Towns);
         let (mut borders, mut next) = (vec![0], 0);
         while next < locations {
@@ -38,8 +36,8 @@ impl Geography {
         let circles = Rng::new(seed, Purpose::Circles);
         Self {
             borders,
-            homes: Circles::new(HOME_LOCATIONS, circles.of(0)),
-            works: Circles::new(WORK_LOCATIONS, circles.of(1)),
+            homes: Circles::new(home.0..=home.1, circles.of(0)),
+            works: Circles::new(work.0..=work.1, circles.of(1)),
             rng,
         }
     }
@@ -148,7 +146,7 @@ mod tests {
     #[test]
     fn towns_and_circles_have_the_stated_sizes() {
         let locations = 200_000;
-        let geography = Geography::new(locations, 3);
+        let geography = Geography::new(locations, crate::habits::Habits::USUAL.circle_sizes, 3);
         let (mut homes, mut works) = (0.0, 0.0);
         for location in 0..locations {
             let address = geography.address(location);

@@ -25,6 +25,8 @@ mod changes;
 mod contacts;
 mod folder;
 mod geography;
+mod groups;
+mod habits;
 mod model;
 mod people;
 mod rings;

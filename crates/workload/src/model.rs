@@ -18,6 +18,9 @@ pub struct Model {
     pub seed: u64,
     /// About 3 contacts a subscriber instead of 11, as in a short window of real calls.
     pub sparse: bool,
+    /// Whether the seed also draws people's habits, several styles of fraud, and honest groups that look like it.
+    /// Otherwise all seeds share their habits, and every ring is dense, has a flag and has little camouflage.
+    pub varied: bool,
     /// The share of changes that are calls on live edges. The rest are half inserts and half expiries.
     pub repeats: f64,
     /// The share of people who move to another town in a week.
@@ -38,6 +41,7 @@ impl Model {
             subscribers,
             seed,
             sparse: false,
+            varied: false,
             repeats: 0.0,
             movers: 0.035,
             joiners: 0.035,

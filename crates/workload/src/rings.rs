@@ -1,16 +1,22 @@
 //! Fraud rings: fresh numbers in different towns that call each other densely, and a few honest people as cover.
 //!
 //! There is a fixed number of *series* of rings. When a ring dissolves, the next of its series forms, with new numbers.
+//! A varied network has more series, which hold the rings and honest look-alikes of [`crate::groups`].
 
 use tidewater_model::VertexId;
 
 use crate::Model;
-use crate::cell::{CIRCLE_CALLS_MEAN, Contents, OTHER_CALLS_MEAN, RECIPROCAL_SHARE, edge};
+use crate::cell::{Contents, edge};
 use crate::contacts::{Contacts, Kind};
+use crate::groups::{self, Group, Style};
+use crate::habits::Habits;
 use crate::people::{Day, FIRST_DAY, Moment, Person, Recurring, Special, WEEK};
 use crate::rng::{Purpose, Rng};
 
 const SUBSCRIBERS_PER_RING: u32 = 5_000;
+const SUBSCRIBERS_PER_GROUP: u32 = 2_000;
+const LOOK_ALIKE_SHARE: f64 = 0.4;
+const STYLES: usize = 3;
 const MEMBERS_MIN: u32 = 5;
 const MEMBERS_MAX: u32 = 40;
 const COVER_CONTACTS_MAX: u32 = 6;
@@ -21,14 +27,41 @@ pub(crate) struct Rings {
     lifetime_days: f64,
     turnover: Recurring,
     rng: Rng,
+    variety: Option<Variety>,
+}
+
+/// What the seed has drawn for a varied network.
+struct Variety {
+    fraud: [Style; STYLES],
+    look_alikes: [Style; STYLES],
+    /// How many honest people are flagged by mistake for each series.
+    mistakes: f64,
+    rng: Rng,
+}
+
+impl Variety {
+    fn new(habits: &Habits, mut rng: Rng) -> Self {
+        Self {
+            fraud: std::array::from_fn(|_| Style::of_fraud(habits, rng.of(0).of(rng.word()))),
+            look_alikes: std::array::from_fn(|_| Style::of_look_alike(habits, rng.of(1).of(rng.word()))),
+            mistakes: rng.log_between(0.3, 5.0),
+            rng,
+        }
+    }
+
+    fn is_honest(&self, group: u64) -> bool {
+        self.rng.unit_of(group) < LOOK_ALIKE_SHARE
+    }
 }
 
 impl Rings {
     pub fn new(model: &Model) -> Self {
         let rng = Rng::new(model.seed, Purpose::Rings);
+        let spacing = if model.varied { SUBSCRIBERS_PER_GROUP } else { SUBSCRIBERS_PER_RING };
         Self {
+            variety: model.varied.then(|| Variety::new(&Habits::new(model), rng.of(u64::MAX - 1).of(0))),
             subscribers: model.subscribers,
-            series_count: (model.subscribers / SUBSCRIBERS_PER_RING).max(1),
+            series_count: (model.subscribers / spacing).max(1),
             lifetime_days: model.ring_weeks * f64::from(WEEK),
             turnover: Recurring::new(1.0 / model.ring_weeks, rng.of(u64::MAX)),
             rng,
@@ -46,38 +79,72 @@ impl Rings {
             .then(|| u64::from(self.turnover.count(series, day)) * u64::from(self.series_count) + u64::from(series))
     }
 
-    pub fn of_member(contacts: &Contacts, number: VertexId) -> Option<u64> {
-        Some(contacts.people.special_index(Special::Fraudster, number)? / u64::from(MEMBERS_MAX))
+    pub fn of_member(&self, contacts: &Contacts, number: VertexId) -> Option<u64> {
+        let ring = contacts.people.special_index(Special::Fraudster, number)? / self.numbers_each();
+        (!self.variety.as_ref().is_some_and(|variety| variety.is_honest(ring))).then_some(ring)
+    }
+
+    fn numbers_each(&self) -> u64 {
+        if self.variety.is_some() { groups::MEMBERS_MAX } else { MEMBERS_MAX }.into()
+    }
+
+    fn members(&self, ring: u64, count: u32, contacts: &Contacts) -> Vec<VertexId> {
+        let first = ring * self.numbers_each();
+        (first..first + u64::from(count)).map(|it| contacts.people.special_number(Special::Fraudster, it)).collect()
     }
 
     /// Adds a ring's edges and flags, which never change while it lasts.
     pub fn fill(&self, ring: u64, contacts: &Contacts, contents: &mut Contents) {
         let mut rng = self.rng.of(ring);
         let formed = ((ring / u64::from(self.series_count)) as f64 * self.lifetime_days) as Day;
-        let members: Vec<VertexId> = (0..rng.zipf_size(MEMBERS_MIN, MEMBERS_MAX))
-            .map(|member| {
-                contacts.people.special_number(Special::Fraudster, ring * u64::from(MEMBERS_MAX) + u64::from(member))
-            })
-            .collect();
+        let formed = Moment { day: formed, ..Moment::BASE };
+        let mistakes = match &self.variety {
+            None => self.fill_dense(ring, contacts, formed, &mut rng, contents),
+            Some(variety) => {
+                let styles = if variety.is_honest(ring) { &variety.look_alikes } else { &variety.fraud };
+                let style = styles[rng.below(STYLES as u32) as usize];
+                let mut members = self.members(ring, style.draw_size(&mut rng), contacts);
+                Group::new(style, contacts, formed, rng.of(0), contents).fill(&members, self.subscribers);
+                if rng.chance(style.flag_chance) {
+                    for _ in 0..rng.round(style.flagged_share * members.len() as f64).max(1) {
+                        contents.flags.push(members.swap_remove(rng.below(members.len() as u32) as usize));
+                    }
+                }
+                rng.round(variety.mistakes)
+            }
+        };
+        // Each series wrongs different people, so that one ring's end never clears another's flag.
+        let (series, candidates) = ((ring % u64::from(self.series_count)) as u32, self.subscribers / self.series_count);
+        let first = rng.below(candidates);
+        let wronged = (first..first + mistakes).map(|candidate| candidate % candidates * self.series_count + series);
+        contents.flags.extend(wronged.map(|person| contacts.people.number(person, formed.day)));
+    }
+
+    /// Adds a ring of the usual kind, and says how many of its members are flagged.
+    fn fill_dense(
+        &self,
+        ring: u64,
+        contacts: &Contacts,
+        formed: Moment,
+        rng: &mut Rng,
+        contents: &mut Contents,
+    ) -> u32 {
+        let members = self.members(ring, rng.zipf_size(MEMBERS_MIN, MEMBERS_MAX), contacts);
         let density = rng.between(0.3, 0.8);
         for &src in &members {
             for &dst in &members {
                 if src != dst && rng.chance(density) {
                     let day = FIRST_DAY - rng.below(WEEK);
-                    contents.edges.push(edge(src, dst, CIRCLE_CALLS_MEAN, day, &mut rng));
+                    contents.edges.push(edge(src, dst, contacts.habits.circle_calls_mean, day, rng));
                 }
             }
-            self.cover(src, contacts, Moment { day: formed, relocated: 0.0 }, &mut rng, contents);
+            self.cover(src, contacts, formed, rng, contents);
         }
 
         let flagged = rng.between(0.10, 0.25) * members.len() as f64;
         let flagged = rng.round(flagged).max(1);
         contents.flags.extend(&members[..flagged as usize]);
-        // Each series wrongs different people, so that one ring's end never clears another's flag.
-        let (series, candidates) = ((ring % u64::from(self.series_count)) as u32, self.subscribers / self.series_count);
-        let first = rng.below(candidates);
-        let wronged = (first..first + flagged).map(|candidate| candidate % candidates * self.series_count + series);
-        contents.flags.extend(wronged.map(|person| contacts.people.number(person, formed)));
+        flagged
     }
 
     fn cover(&self, member: VertexId, contacts: &Contacts, then: Moment, rng: &mut Rng, contents: &mut Contents) {
@@ -89,9 +156,9 @@ impl Rings {
             if !cover.contains(&contact) {
                 cover.push(contact);
                 let day = FIRST_DAY - rng.below(WEEK);
-                contents.edges.push(edge(member, contact, OTHER_CALLS_MEAN, day, rng));
-                if rng.chance(RECIPROCAL_SHARE) {
-                    contents.edges.push(edge(contact, member, OTHER_CALLS_MEAN, day, rng));
+                contents.edges.push(edge(member, contact, contacts.habits.other_calls_mean, day, rng));
+                if rng.chance(contacts.habits.reciprocal_share) {
+                    contents.edges.push(edge(contact, member, contacts.habits.other_calls_mean, day, rng));
                 }
             }
         }

@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     Bursts,
     Reads,
     Calls,
+    Habits,
 }
 
 /// A SplitMix64 sequence.
@@ -73,6 +74,11 @@ impl Rng {
 
     pub fn between(&mut self, low: f64, high: f64) -> f64 {
         low + (high - low) * self.unit()
+    }
+
+    /// Each doubling is as likely as any other.
+    pub fn log_between(&mut self, low: f64, high: f64) -> f64 {
+        low * libm::pow(high / low, self.unit())
     }
 
     /// Rounds up or down so that the mean is kept.

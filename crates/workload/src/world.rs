@@ -41,7 +41,8 @@ impl World {
 
     /// About how many edges the graph has at any time.
     pub fn edges_estimate(&self) -> u64 {
-        (f64::from(self.model.subscribers) * if self.model.sparse { 1.94 } else { 7.5 }) as u64
+        (f64::from(self.model.subscribers) * if self.model.sparse { 1.94 } else { 7.5 } * self.contacts.habits.contacts)
+            as u64
     }
 
     /// One slice of the graph before the stream. No edge appears twice, in this slice or in another.
@@ -136,6 +137,6 @@ impl World {
 
     /// The planted truth: the fraud ring that a number belongs to whenever it is in the graph.
     pub fn ring_of(&self, number: VertexId) -> Option<u64> {
-        Rings::of_member(&self.contacts, number)
+        self.rings.of_member(&self.contacts, number)
     }
 }

@@ -276,3 +276,30 @@ fn nonsense_is_refused() {
     assert!(world(Model::new(1_000, 1)).stream(Traffic::new(0.0), Share::WHOLE).is_err());
     assert!("4/4".parse::<Share>().is_err() && "5@1".parse::<Episode>().is_err());
 }
+
+#[test]
+fn every_change_to_a_varied_network_changes_something() {
+    for seed in 0..4 {
+        let world = world(Model { varied: true, ..Model::new(10_000, seed) });
+        let mut graph = Graph::base(&world);
+        world.changes(Share::WHOLE).take(3 * graph.edges.len()).for_each(|change| graph.apply(change));
+        assert_eq!(graph.repeats, 0);
+    }
+}
+
+#[test]
+fn varied_networks_differ_in_habits_and_have_unflagged_rings_and_mistaken_flags() {
+    let (mut sizes, mut rings, mut flagged_rings, mut mistakes) = (Vec::new(), 0, 0, 0);
+    for seed in 0..6 {
+        let world = world(Model { varied: true, ..Model::new(30_000, seed) });
+        let graph = Graph::base(&world);
+        sizes.push(graph.edges.len());
+        rings += graph.edges.keys().filter_map(|&(src, _)| world.ring_of(src)).collect::<HashSet<_>>().len();
+        flagged_rings += graph.flags.iter().filter_map(|&id| world.ring_of(id)).collect::<HashSet<_>>().len();
+        mistakes += graph.flags.iter().filter(|&&id| world.ring_of(id).is_none()).count();
+    }
+    sizes.sort_unstable();
+    assert!(sizes[5] > sizes[0] * 3 / 2, "{sizes:?}");
+    assert!((rings / 3..rings * 9 / 10).contains(&flagged_rings), "{flagged_rings} of {rings}");
+    assert!(mistakes > rings / 2);
+}

@@ -13,7 +13,7 @@ const SWITCHES: u32 = 4;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The folder for base.csv, flags.csv, stream.csv and rings.csv
+    /// The folder for base.csv, flags.csv, stream.csv, rings.csv and outcomes.csv
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// How long the stream lasts
