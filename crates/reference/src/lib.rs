@@ -24,6 +24,7 @@ mod ids;
 mod pagerank;
 mod program;
 mod snapshot;
+mod suspicion;
 
 pub use cdlp::cdlp;
 pub use common::{CommonNeighbours, common_neighbours};
@@ -32,3 +33,4 @@ pub use graph::Graph;
 pub use pagerank::{RANK_ONE, pagerank};
 pub use program::{Program, Results, UnknownProgram};
 pub use snapshot::Snapshot;
+pub use suspicion::{Suspect, Trees, suspicion};

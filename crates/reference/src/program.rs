@@ -4,17 +4,23 @@ use std::str::FromStr;
 
 use tidewater_model::VertexId;
 
-use crate::{Ring, Snapshot, cdlp, fraud, pagerank};
+use crate::{Ring, Snapshot, Trees, cdlp, fraud, pagerank, suspicion};
 
 const ROUNDS_DEFAULT: usize = 10;
 
-/// A program that has a reference, written `fraud`, `cdlp[:rounds]` or `pagerank[:rounds]`.
+/// A program that has a reference, written `fraud`, `suspicion`, `cdlp[:rounds]` or `pagerank[:rounds]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Program {
     Fraud,
-    Cdlp { rounds: usize },
-    PageRank { rounds: usize },
+    /// With the built-in model.
+    Suspicion,
+    Cdlp {
+        rounds: usize,
+    },
+    PageRank {
+        rounds: usize,
+    },
 }
 
 /// A name that is not a [`Program`].
@@ -29,6 +35,7 @@ impl FromStr for Program {
         let (name, rounds) = text.split_once(':').map_or((text, Ok(ROUNDS_DEFAULT)), |(name, n)| (name, n.parse()));
         match (name, rounds) {
             _ if text == "fraud" => Ok(Self::Fraud),
+            _ if text == "suspicion" => Ok(Self::Suspicion),
             ("cdlp", Ok(rounds)) => Ok(Self::Cdlp { rounds }),
             ("pagerank", Ok(rounds)) => Ok(Self::PageRank { rounds }),
             _ => Err(UnknownProgram(text.into())),
@@ -41,6 +48,7 @@ impl Program {
     pub fn columns(self) -> &'static [&'static str] {
         match self {
             Self::Fraud => &["community", "risk", "score", "flagged"],
+            Self::Suspicion => &["community", "score", "flagged"],
             Self::Cdlp { .. } => &["label"],
             Self::PageRank { .. } => &["rank"],
         }
@@ -54,6 +62,7 @@ impl Program {
                 let rows = found.subscribers.iter().map(|it| [it.community, it.risk, it.score, it.flagged.into()]);
                 (rows.flatten().collect(), found.rings)
             }
+            Self::Suspicion => return Results::of_suspicion(graph, &Trees::built_in()),
             Self::Cdlp { rounds } => (cdlp(graph, rounds), Vec::new()),
             Self::PageRank { rounds } => (pagerank(graph, rounds), Vec::new()),
         };
@@ -71,6 +80,18 @@ pub struct Results {
 }
 
 impl Results {
+    /// Those of [`Program::Suspicion`], with any model.
+    pub fn of_suspicion(graph: &Snapshot, trees: &Trees) -> Self {
+        let suspects = suspicion(graph, trees).into_iter().zip(graph.flagged());
+        let values = suspects.flat_map(|(it, &flagged)| [it.community, it.score, flagged.into()]).collect();
+        Self {
+            vertices: graph.vertices().to_vec(),
+            width: Program::Suspicion.columns().len(),
+            values,
+            rings: Vec::new(),
+        }
+    }
+
     /// The row of `id`, if it is a vertex.
     pub fn get(&self, id: VertexId) -> Option<&[u64]> {
         self.vertices.binary_search(&id).ok().map(|index| &self.values[index * self.width..][..self.width])

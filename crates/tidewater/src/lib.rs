@@ -15,6 +15,7 @@ mod allocator;
 mod commands;
 mod connection;
 mod fatal;
+mod files;
 mod logging;
 mod node;
 mod output;

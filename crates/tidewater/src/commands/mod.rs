@@ -17,11 +17,13 @@ mod migration;
 mod restore;
 mod retire;
 mod rings;
+mod run;
 mod simulate;
 mod skip;
 mod sources;
 mod status;
 mod token;
+mod train;
 mod up;
 mod verify;
 mod worker;
@@ -30,6 +32,8 @@ use anyhow::{Context, Result};
 use tidewater_engine::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
+
+pub(crate) use self::import::read_calls;
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]
@@ -77,6 +81,10 @@ pub enum Command {
     Bench(Box<bench::Arguments>),
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
+    /// Compute a program on a file of calls, on this machine and with no cluster
+    Run(run::Arguments),
+    /// Make a model for the learned score from calls, flags and known outcomes
+    Train(train::Arguments),
     /// Run a whole cluster on this machine
     Up(Box<up::Arguments>),
     /// Run a worker, which holds a part of the graph and computes on it
@@ -119,6 +127,8 @@ impl Command {
             Self::Demo(arguments) => block_on(demo::run(*arguments)),
             Self::Bench(arguments) => block_on(bench::run(*arguments)),
             Self::Simulate(arguments) => simulate::run(*arguments),
+            Self::Run(arguments) => run::run(arguments),
+            Self::Train(arguments) => train::run(arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),

@@ -167,3 +167,33 @@ async fn verify_fails_when_the_results_are_not_those_of_the_log() {
         assert!(report.contains(expected), "{expected} is not in {report}");
     }
 }
+
+#[test]
+fn a_model_is_trained_and_used_without_a_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    let tidewater = |arguments: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        let output = command.args(arguments.split(' ')).current_dir(&folder).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    };
+    let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
+    tidewater("simulate --subscribers 10000 --seed 3 --varied --duration 0 --out .").unwrap();
+    let graph = "--edges base.csv --flags flags.csv";
+    let report = tidewater(&format!("train {graph} --outcomes outcomes.csv --out model")).unwrap();
+    assert!(report.contains("Recall at precision 0.9"), "{report}");
+
+    tidewater(&format!("run {graph} --out built-in.csv")).unwrap();
+    tidewater(&format!("run {graph} --model model --out trained.csv")).unwrap();
+    let (scores, outcomes) = (read("trained.csv"), read("outcomes.csv"));
+    assert!(scores.starts_with("id,community,score,flagged\n") && scores != read("built-in.csv"));
+    let rows = scores.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
+    let alerts: Vec<_> = rows.filter(|row| row[2].parse::<u16>().unwrap() >= 500).map(|row| row[0]).collect();
+    let hits = alerts.iter().filter(|id| outcomes.contains(**id)).count();
+    assert!(hits * 10 > 8 * alerts.len().max(outcomes.lines().count() - 1), "{hits} of {}", alerts.len());
+
+    tidewater(&format!("run {graph} --programs fraud --out fraud.csv")).unwrap();
+    assert!(read("fraud.csv").starts_with("id,community,risk,score\n"));
+    let refusal = tidewater(&format!("run {graph} --model flags.csv --out none.csv")).unwrap_err();
+    assert!(refusal.contains("flags.csv") && refusal.contains("it is not a model"), "{refusal}");
+}

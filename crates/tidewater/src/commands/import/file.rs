@@ -90,6 +90,16 @@ pub fn family_of(path: &Path, rules: Rules) -> Result<Option<Family>> {
     if family.is_some() { Ok(family) } else { read.map(|()| None).with_context(|| path.display().to_string()) }
 }
 
+/// All the rows of a file, for the commands that need no cluster.
+pub fn read_calls(path: &Path, ignore_weights: bool) -> Result<Vec<Edge>> {
+    let (rules, mut edges) = (Rules { ignore_weights, time_max: None, bulk: false, may_differ: false }, Vec::new());
+    let read = read_edges(path, rules, &ProgressBar::hidden(), &mut |edge| {
+        edges.push(edge);
+        Ok(())
+    });
+    read.map(|()| edges).with_context(|| path.display().to_string())
+}
+
 fn bytes_of(Edge { src, dst, weight, time }: Edge) -> [[u8; 8]; 3] {
     [src, dst, u64::from(weight) << 32 | u64::from(time)].map(u64::to_le_bytes)
 }

@@ -27,6 +27,7 @@ use tidewater_model::{Batch, BulkChunk, Change, Position};
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
+pub(crate) use self::file::read_calls;
 use self::file::{Block, CheckedFile, Rules, family_of};
 use self::versions::{Family, Version};
 use crate::connection::Connection;
@@ -110,7 +111,7 @@ async fn check(client: &Client, files: Vec<PathBuf>, rules: Rules) -> Result<Vec
     Ok(block_in_place(|| checks.collect::<Result<BTreeMap<_, _>>>())?.into_values().collect())
 }
 
-fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {
+pub(super) fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {
     let style = ProgressStyle::with_template(template)?;
     Ok(ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear))
 }

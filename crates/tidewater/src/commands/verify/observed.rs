@@ -64,7 +64,7 @@ impl Published {
         let rows = table(pin, Export::Subscribers, Some(name), columns + 2, result).await?;
         let ranking = match reference {
             Program::Fraud => table(pin, Export::Rings, Some(name), 6, |row| Some(padded(row))).await?,
-            Program::Cdlp { .. } | Program::PageRank { .. } => Vec::new(),
+            Program::Suspicion | Program::Cdlp { .. } | Program::PageRank { .. } => Vec::new(),
         };
         Ok(Self { name: name.into(), reference, rows, ranking })
     }

@@ -1,0 +1,53 @@
+//! One round's trees.
+//!
+//! They are *oblivious*: a tree asks everyone the same questions, and the answers are the bits of a leaf's index.
+//! So scoring takes no branch, and no load waits for another.
+
+use crate::features::{FEATURES, Features};
+use crate::standing::{ALERT_SCORE, SCORE_MAX};
+
+pub(crate) const DEPTH: usize = 5;
+pub(crate) const LEAVES: usize = 1 << DEPTH;
+
+/// Above this, four points add one to the score, so that the surest scores do not all tie at the highest.
+const SLOW_SCORE: i32 = 800;
+
+/// Whether a feature is above a threshold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Split {
+    pub feature: u8,
+    pub threshold: u8,
+}
+
+impl Split {
+    #[inline]
+    pub fn is_above(self, features: &Features) -> bool {
+        features[usize::from(self.feature) % FEATURES] > self.threshold
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Tree {
+    /// The first gives the highest bit.
+    pub splits: [Split; DEPTH],
+    pub leaves: [i16; LEAVES],
+}
+
+impl Tree {
+    #[inline]
+    pub fn points(&self, features: &Features) -> i32 {
+        self.leaves[self.splits.iter().fold(0, |leaf, split| 2 * leaf + usize::from(split.is_above(features)))].into()
+    }
+}
+
+/// The trees' points, added up.
+#[inline]
+pub(crate) fn points(trees: &[Tree], features: &Features) -> i32 {
+    trees.iter().map(|tree| tree.points(features)).sum()
+}
+
+#[inline]
+pub(crate) fn score(trees: &[Tree], features: &Features) -> u16 {
+    let sum = i32::from(ALERT_SCORE) + points(trees, features);
+    sum.min(SLOW_SCORE + (sum - SLOW_SCORE) / 4).clamp(0, SCORE_MAX.into()) as u16
+}

@@ -1,0 +1,159 @@
+//! A model, and its file.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::features;
+use crate::forest::{DEPTH, LEAVES, Split, Tree};
+
+/// The size of the largest file that can be a model.
+pub const MODEL_BYTES_MAX: usize = 1 << 20;
+/// It covers the meaning of the features as well as the form of the file.
+const VERSION: u32 = 1;
+const ROUNDS_MAX: usize = 8;
+const TREES_MAX: usize = 256;
+
+/// The trees of every round. Its size is bounded, and so therefore is the work of scoring a subscriber.
+///
+/// ```
+/// use tidewater_suspicion::Model;
+///
+/// let model = Model::built_in();
+/// assert_eq!(Model::decode(model.encode().as_bytes())?.digest(), model.digest());
+///
+/// let refusal = Model::decode(br#"{"version": 1, "rounds": []}"#).unwrap_err();
+/// assert_eq!(refusal.to_string(), "it has 0 rounds, and a model has from 1 to 8");
+/// # Ok::<(), tidewater_suspicion::ModelError>(())
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Model {
+    rounds: Vec<Vec<Tree>>,
+}
+
+/// Why a file is not a model.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ModelError {
+    #[error("it is larger than a model may be, which is {MODEL_BYTES_MAX} bytes")]
+    Bytes,
+    #[error("it is not a model: {0}")]
+    Malformed(serde_json::Error),
+    #[error("it is a model of version {0}, and this binary reads version {VERSION}")]
+    Version(u32),
+    #[error("it has {0} rounds, and a model has from 1 to {ROUNDS_MAX}")]
+    Rounds(usize),
+    #[error("a round has {0} trees, and may have at most {TREES_MAX}")]
+    Trees(usize),
+    #[error("there is no feature {0:?}")]
+    Feature(String),
+}
+
+#[derive(Deserialize)]
+struct Header {
+    version: u32,
+}
+
+#[derive(Deserialize)]
+struct Body {
+    rounds: Vec<Vec<WrittenTree>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenTree {
+    splits: [(String, u8); DEPTH],
+    leaves: [i16; LEAVES],
+}
+
+impl Model {
+    /// The model that ships. `examples/default_model.rs` makes it.
+    pub fn built_in() -> Self {
+        Self::decode(include_bytes!("../default-model.json")).expect("the built-in model is well formed")
+    }
+
+    pub(crate) fn new(rounds: Vec<Vec<Tree>>) -> Result<Self, ModelError> {
+        if !(1..=ROUNDS_MAX).contains(&rounds.len()) {
+            return Err(ModelError::Rounds(rounds.len()));
+        }
+        match rounds.iter().map(Vec::len).find(|&trees| trees > TREES_MAX) {
+            Some(trees) => Err(ModelError::Trees(trees)),
+            None => Ok(Self { rounds }),
+        }
+    }
+
+    /// Reads a file's bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self, ModelError> {
+        if bytes.len() > MODEL_BYTES_MAX {
+            return Err(ModelError::Bytes);
+        }
+        let Header { version } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
+        if version != VERSION {
+            return Err(ModelError::Version(version));
+        }
+        let Body { rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
+        let names = features::names();
+        let tree = |written: WrittenTree| {
+            let mut splits = [Split::default(); DEPTH];
+            for (split, (name, threshold)) in splits.iter_mut().zip(written.splits) {
+                let feature = names.iter().position(|known| *known == name).ok_or(ModelError::Feature(name))?;
+                *split = Split { feature: feature as u8, threshold };
+            }
+            Ok(Tree { splits, leaves: written.leaves })
+        };
+        Self::new(rounds.into_iter().map(|trees| trees.into_iter().map(tree).collect()).collect::<Result<_, _>>()?)
+    }
+
+    /// The file: JSON, with a line for each tree.
+    pub fn encode(&self) -> String {
+        let names = features::names();
+        let line = |tree: &Tree| {
+            let splits = tree.splits.map(|split| (names[usize::from(split.feature)].clone(), split.threshold));
+            serde_json::to_string(&WrittenTree { splits, leaves: tree.leaves }).expect("a tree is plain data")
+        };
+        let round = |trees: &Vec<Tree>| format!("[\n{}\n]", trees.iter().map(line).collect::<Vec<_>>().join(",\n"));
+        let rounds: Vec<_> = self.rounds.iter().map(round).collect();
+        format!("{{\"version\":{VERSION},\"rounds\":[{}]}}\n", rounds.join(","))
+    }
+
+    /// The SHA-256 of [`Model::encode`], in hexadecimal. It does not depend on how a file was laid out.
+    pub fn digest(&self) -> String {
+        hex::encode(Sha256::digest(self.encode()))
+    }
+
+    /// How many rounds it has.
+    pub fn rounds(&self) -> usize {
+        self.rounds.len()
+    }
+
+    /// How many trees each round has.
+    pub fn trees_by_round(&self) -> impl Iterator<Item = usize> {
+        self.rounds.iter().map(Vec::len)
+    }
+
+    /// Rounds count from 1.
+    #[inline]
+    pub(crate) fn trees(&self, round: usize) -> &[Tree] {
+        &self.rounds[round - 1]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_no_model_is_refused_with_the_reason() {
+        let refusal = |text: String| Model::decode(text.as_bytes()).unwrap_err();
+        let tree = Tree { splits: Default::default(), leaves: [7; LEAVES] };
+        let file = |rounds, trees| Model { rounds: vec![vec![tree.clone(); trees]; rounds] }.encode();
+        assert!(Model::decode(file(ROUNDS_MAX, TREES_MAX).as_bytes()).is_ok());
+
+        assert!(matches!(refusal(file(ROUNDS_MAX + 1, 1)), ModelError::Rounds(9)));
+        assert!(matches!(refusal(file(1, TREES_MAX + 1)), ModelError::Trees(257)));
+        assert!(matches!(refusal(file(1, 1) + &" ".repeat(MODEL_BYTES_MAX)), ModelError::Bytes));
+        assert!(matches!(refusal(r#"{"version": 2, "rounds": 3}"#.into()), ModelError::Version(2)));
+        assert!(matches!(refusal(file(1, 1).replace("all.contacts", "age")), ModelError::Feature(_)));
+        assert!(matches!(refusal(file(1, 1).replacen("7,", "", 1)), ModelError::Malformed(_)));
+        assert!(matches!(refusal(file(1, 1).replacen("7,", "40000,", 1)), ModelError::Malformed(_)));
+    }
+}
