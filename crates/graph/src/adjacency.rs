@@ -3,6 +3,7 @@
 //!
 //! All of them are kept packed. What does not fit is kept apart, so all are exact.
 
+mod common;
 mod overflow;
 mod packed;
 
@@ -10,6 +11,8 @@ use std::borrow::Cow;
 
 use tidewater_model::Weights;
 
+use self::common::CommonCounts;
+pub use self::common::clip as clip_common;
 use self::overflow::Overflow;
 use self::packed::Packed;
 use crate::clock::TimedWeight;
@@ -22,6 +25,7 @@ pub(crate) struct Adjacency {
     /// Apart from each other, since heavy edges are far commoner than calls too many to pack by tick, and need less.
     large_weights: Overflow<Weights>,
     large_times: Overflow<TimedWeight>,
+    common: CommonCounts,
 }
 
 /// One vertex's neighbours, side by side in memory. The default has none.
@@ -100,7 +104,7 @@ impl Adjacency {
     /// Adds or replaces a neighbour, or removes it if its edge pair is empty.
     pub(crate) fn set(&mut self, slot: Slot, neighbour: Neighbour) {
         let new = (!neighbour.edges.is_empty()).then(|| Packed::new(neighbour));
-        let old = self.packed.set(slot, neighbour.other, new);
+        let old = self.set_packed(slot, neighbour.other, new);
         let [had_large_weights, has_large_weights] =
             [old, new].map(|neighbour| neighbour.is_some_and(Packed::has_clipped_weights));
         self.large_weights.set(
@@ -114,17 +118,61 @@ impl Adjacency {
         self.large_times.set(slot, neighbour.other, had_large_times, has_large_times.then_some(neighbour.edges.made));
     }
 
-    /// Replaces all of a slot's neighbours.
+    /// Replaces all of a slot's neighbours, and forgets their counts of common neighbours.
     pub(crate) fn replace(&mut self, slot: Slot, neighbours: &[Neighbour]) {
         let (old, new) =
             (self.packed.slice(slot).into_owned(), Vec::from_iter(neighbours.iter().copied().map(Packed::new)));
         self.replace_overflow(slot, &old, neighbours, &new);
         self.packed.replace(slot, &new);
+        self.common.clear(slot);
+    }
+
+    #[inline]
+    pub(crate) fn common(&self, slot: Slot, other: Slot) -> u16 {
+        self.common.get(&self.packed, slot, other)
+    }
+
+    #[inline]
+    pub(crate) fn common_bytes(&self, slot: Slot) -> Cow<'_, [u8]> {
+        self.common.bytes(&self.packed, slot)
+    }
+
+    /// Each neighbour with its count, in their order, or none if the vertex has no counts.
+    pub(crate) fn all_common(&self, slot: Slot) -> impl Iterator<Item = (Slot, u16)> {
+        let neighbours = self.common.has_any(slot).then(|| self.packed.iter(slot)).into_iter().flatten();
+        neighbours.map(move |neighbour| (neighbour.key(), self.common(slot, neighbour.key())))
+    }
+
+    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
+        self.common.set(&self.packed, slot, other, count);
+    }
+
+    pub(crate) fn forget_common(&mut self) {
+        self.common = CommonCounts::default();
     }
 
     /// Lets go of a slot's neighbours, once all before it have gone.
     pub(crate) fn release(&mut self, slot: Slot) {
         self.packed.release(slot);
+    }
+
+    /// Changes one item, and keeps the counts of common neighbours in step with the list.
+    #[inline]
+    fn set_packed(&mut self, slot: Slot, other: Slot, new: Option<Packed>) -> Option<Packed> {
+        if !self.common.has_any(slot) {
+            return self.packed.set(slot, other, new);
+        }
+        if self.packed.may_change_form(slot) {
+            let counts = Vec::from_iter(self.all_common(slot).filter(|&(key, _)| key != other || new.is_some()));
+            let old = self.packed.set(slot, other, new);
+            self.common.clear(slot);
+            counts.into_iter().for_each(|(key, count)| self.set_common(slot, key, count));
+            return old;
+        }
+        if new.is_none() {
+            self.common.remove(&self.packed, slot, other);
+        }
+        self.packed.set(slot, other, new)
     }
 
     #[inline]
@@ -207,6 +255,29 @@ mod tests {
             packed().filter(|neighbour| neighbour.has_clipped_times()).count(),
             "one is left behind"
         );
+    }
+
+    #[test]
+    fn counts_of_common_neighbours_follow_a_list_that_grows_long_and_shrinks_back() {
+        let (mut adjacency, mut model) = (Adjacency::default(), BTreeMap::new());
+        adjacency.grow(SLOTS);
+        for step in 0..6000 {
+            let random = tidewater_model::hash::mix(step);
+            let (other, count) = (random as Slot % 200, [0, 1, 254, 255, 1000][(random >> 32) as usize % 5]);
+            let is_added = (random >> 48) % 10 < if step / 1000 % 2 == 0 { 9 } else { 1 };
+            adjacency
+                .set(33, Neighbour { other, edges: EdgePair { received: is_added.into(), ..EdgePair::default() } });
+            if is_added {
+                assert_eq!(adjacency.common(33, other), model.insert(other, count).unwrap_or(0));
+                adjacency.set_common(33, other, count);
+            } else {
+                model.remove(&other);
+            }
+            let bytes = adjacency.common_bytes(33);
+            for (position, (other, _)) in adjacency.weights(33).enumerate() {
+                assert_eq!(bytes.get(position).copied().unwrap_or(0), clip_common(model[&other]));
+            }
+        }
     }
 
     proptest! {

@@ -1,5 +1,7 @@
 //! The data of one partition, and nothing that can be worked out from it.
 
+use std::borrow::Cow;
+
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
@@ -52,6 +54,8 @@ pub struct MigratedVertex {
     pub mark: Option<Mark>,
     /// Its neighbours, where they will be once everything has moved.
     pub neighbours: Vec<(VertexRef, EdgePair)>,
+    /// Its counts of common neighbours, in the same order, if it has any.
+    pub common: Vec<u16>,
 }
 
 impl Graph {
@@ -189,6 +193,20 @@ impl Graph {
         self.adjacency.weights_with(slot, other).unwrap_or_default()
     }
 
+    /// How many neighbours an owned vertex has in common with one of its own, if anyone
+    /// [counts them](crate::Partition::add_common). The counts are not saved.
+    #[inline]
+    pub fn common(&self, slot: Slot, other: Slot) -> u16 {
+        self.adjacency.common(slot, other)
+    }
+
+    /// All of an owned vertex's counts, [clipped](crate::clip_common), in the order of its neighbours. Zeros at the end
+    /// may be left out.
+    #[inline]
+    pub fn common_bytes(&self, slot: Slot) -> Cow<'_, [u8]> {
+        self.adjacency.common_bytes(slot)
+    }
+
     /// The number of an owned vertex's neighbours.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
@@ -223,7 +241,8 @@ impl Graph {
     pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
         let neighbours =
             self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
-        MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours }
+        let common = self.adjacency.all_common(slot).map(|(_, count)| count).collect();
+        MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common }
     }
 
     /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
@@ -311,6 +330,14 @@ impl Graph {
         self.adjacency.set(slot, Neighbour { other, edges });
     }
 
+    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
+        self.adjacency.set_common(slot, other, count);
+    }
+
+    pub(crate) fn forget_common(&mut self) {
+        self.adjacency.forget_common();
+    }
+
     pub(crate) fn set_neighbours(&mut self, slot: Slot, neighbours: &[Neighbour]) {
         self.adjacency.replace(slot, neighbours);
     }
@@ -359,7 +386,7 @@ impl Graph {
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
         let mut sources = self.prefetching(&order, |_| {});
-        let adjacency = Adjacency::build(owned_count as Slot, |_, neighbours| {
+        let mut adjacency = Adjacency::build(owned_count as Slot, |_, neighbours| {
             sources.next().into_iter().flat_map(|source| self.edge_pairs(source)).for_each(|neighbour| {
                 let other = &mut new_slots[neighbour.other as usize];
                 if *other == UNSEEN {
@@ -370,6 +397,11 @@ impl Graph {
             });
         });
         drop(sources);
+        for (&old, slot) in order.iter().zip(0..) {
+            for (other, count) in self.adjacency.all_common(old) {
+                adjacency.set_common(slot, new_slots[other as usize], count);
+            }
+        }
         drop(self.adjacency);
         let vertices =
             old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });

@@ -4,6 +4,7 @@
 //! a few kilobytes; in return there is never garbage to collect, and memory stays flat under churn. A list too long for
 //! that is kept apart, in buckets. Pages and buckets are copied on write.
 
+mod bytes;
 mod long;
 mod page;
 
@@ -12,12 +13,14 @@ use std::sync::Arc;
 
 use tidewater_model::hash::Map;
 
+pub(crate) use self::bytes::ByteLists;
 use self::long::LongList;
 use self::page::{PAGE_SLOTS, Page};
 use crate::Slot;
 use crate::prefetch::prefetch_all;
 
 const SHORT_ITEMS_MAX: usize = 128;
+const LONG_ITEMS_MIN: usize = SHORT_ITEMS_MAX / 2;
 const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 
 /// Something kept in a list. No list has two items with the same key.
@@ -102,6 +105,29 @@ impl<T: Item> Lists<T> {
         self.pages[number].list(offset)
     }
 
+    /// Where an item is in a short list. Its position changes only when one before it is removed.
+    #[inline]
+    pub(crate) fn position(&self, slot: Slot, key: Slot) -> Option<usize> {
+        self.short(slot).iter().position(|item| item.key() == key)
+    }
+
+    #[inline]
+    pub(crate) fn is_long(&self, slot: Slot) -> bool {
+        let (number, offset) = locate(slot);
+        self.pages[number].is_long(offset)
+    }
+
+    /// Whether one more change could make a short list long, or a long one short.
+    pub(crate) fn may_change_form(&self, slot: Slot) -> bool {
+        self.length(slot) == if self.is_long(slot) { LONG_ITEMS_MIN } else { SHORT_ITEMS_MAX }
+    }
+
+    /// Whether room has been made for a slot's list.
+    #[inline]
+    pub(crate) fn reaches(&self, slot: Slot) -> bool {
+        locate(slot).0 < self.pages.len()
+    }
+
     /// The first step of fetching a list: where it is.
     #[inline]
     pub(crate) fn prefetch_page(&self, slot: Slot) {
@@ -144,7 +170,7 @@ impl<T: Item> Lists<T> {
         let (number, offset) = locate(slot);
         let (old, is_misfit) = if self.pages[number].is_long(offset) {
             let long = Arc::make_mut(self.long.get_mut(&slot).expect("a page knows its long lists"));
-            (long.set(key, item), long.length() < SHORT_ITEMS_MAX / 2)
+            (long.set(key, item), long.length() < LONG_ITEMS_MIN)
         } else {
             let page = &mut self.pages[number];
             let list = page.list(offset);

@@ -7,9 +7,9 @@ mod expiry;
 use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Window};
+use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
 
-pub use self::changes::{Changes, WeightChange};
+pub use self::changes::{Changes, CommonChange, WeightChange};
 pub use self::compaction::Compacted;
 use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::EdgeExpiry;
@@ -153,11 +153,13 @@ impl Partition {
     }
 
     /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
+    /// Common neighbours are then to be counted anew, so no compaction may be under way.
     pub fn regard_all_as_created(&mut self) {
         let Self { graph, changes, counts, .. } = self;
         counts.vertices +=
             graph.owned().filter(|&slot| !graph.exists(slot) && !changes.touched.contains(slot)).count() as u64;
         changes.regard_as_created(graph);
+        graph.forget_common();
     }
 
     /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
@@ -212,6 +214,28 @@ impl Partition {
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Mark(vertex, mark));
             self.note_for_copy(|_| MissedChange::Mark((vertex, slot), mark));
+        }
+    }
+
+    /// Changes the count of neighbours that an owned vertex has in common with another. Returns whether there is such
+    /// an edge pair, and such a count.
+    #[must_use]
+    pub fn add_common(&mut self, slot: Slot, other: Slot, difference: i32) -> bool {
+        let before = self.common(slot, other);
+        let after = i32::from(before).checked_add(difference).and_then(|count| u16::try_from(count).ok());
+        let Some(after) = after.filter(|_| self.are_neighbours(slot, other)) else { return false };
+        self.changes.note_common(CommonChange { slot, other, before });
+        self.set_common(slot, other, after);
+        true
+    }
+
+    /// Gives the edge pairs that this superstep has removed and made again the counts that they had. This comes before
+    /// any [`Partition::add_common`].
+    pub fn restore_common(&mut self) {
+        for CommonChange { slot, other, before } in self.changes.common.clone() {
+            if self.are_neighbours(slot, other) {
+                self.set_common(slot, other, before);
+            }
         }
     }
 
@@ -289,6 +313,9 @@ impl Partition {
         self.count_moving_vertex(Sign::ADD, slot, &neighbours);
         self.mirrors.make_owned(slot);
         self.graph.set_neighbours(slot, &neighbours);
+        for (neighbour, &count) in neighbours.iter().zip(&migrated.common) {
+            self.graph.set_common(slot, neighbour.other, count);
+        }
         self.graph.set_owned(slot, true);
         self.arrived_load += self.load(slot);
         Some(slot)
@@ -380,6 +407,16 @@ impl Partition {
         if let Some(pending) = &mut self.pending {
             pending.push(change(&self.graph));
         }
+    }
+
+    fn are_neighbours(&self, slot: Slot, other: Slot) -> bool {
+        self.weights(slot, other) != Weights::default()
+    }
+
+    fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
+        self.graph.set_common(slot, other, count);
+        let original = |graph: &Graph, slot| (graph.vertex_ref(slot), slot);
+        self.note_for_copy(|graph| MissedChange::Common(original(graph, slot), original(graph, other), count));
     }
 
     /// The slot of one end of an update. An end that its home has placed here is created if need be.
@@ -475,6 +512,11 @@ impl Partition {
         }
         let (vertex, neighbour, is_cut) = (self.vertex_ref(slot), self.vertex_ref(other), !self.owns(other));
         let change = WeightChange { slot, other, before: before.weights(), after: after.weights() };
+        if after.is_empty()
+            && let before @ 1.. = self.common(slot, other)
+        {
+            self.changes.note_common(CommonChange { slot, other, before });
+        }
         self.graph.set_edge_pair(slot, other, after);
         self.counts.count_weights(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
         self.counts.count_weights(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);

@@ -1,9 +1,10 @@
 //! A program that scans its hubs, as none that ships does, and in which any stale or missing input changes the result.
+//! That includes marks, and counts of common neighbours.
 
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Column, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, row};
-use tidewater_reference::Snapshot;
+use tidewater_reference::{Snapshot, common_neighbours};
 
 const ROUNDS: usize = 2;
 
@@ -14,14 +15,15 @@ impl Echo {
 
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
-        let pairs = edge_pairs(graph);
+        let (pairs, common) = (edge_pairs(graph), common_neighbours(graph));
         let number = |id| graph.vertices().partition_point(|&other| other < id);
         let start = |v: usize| mix_all([graph.vertices()[v], graph.flagged()[v].into(), graph.cleared()[v].into()]);
         let mut values: Vec<u64> = (0..graph.vertices().len()).map(start).collect();
         for _ in 0..ROUNDS {
             let before = values.clone();
             for (&(id, other), &calls) in &pairs {
-                values[number(id)] = values[number(id)].wrapping_add(heard(calls, before[number(other)]));
+                let common = common.between(id, other).expect("they are neighbours");
+                values[number(id)] = values[number(id)].wrapping_add(echo(calls, before[number(other)], common));
             }
         }
         values
@@ -42,9 +44,16 @@ pub(crate) fn heard(calls: Weights, value: u64) -> u64 {
     mix_all([calls.made.into(), calls.received.into(), value])
 }
 
+/// A neighbour that has come or gone counts for nothing while it is away, and must then have no count either.
+fn echo(calls: Weights, value: u64, common: u8) -> u64 {
+    if calls.total() > 0 { heard(calls, mix_all([value, common.into()])) } else { common.into() }
+}
+
 impl Program for Echo {
     type Value = u64;
     type Outcome = u64;
+
+    const READS_COMMON_NEIGHBOURS: bool = true;
 
     fn schema(&self) -> Schema {
         let columns = vec![Column::new("echo", Meaning::Number, 8)];
@@ -56,7 +65,8 @@ impl Program for Echo {
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
-        vertex.neighbours().map(|(calls, value)| heard(calls, value)).fold(vertex.value(), u64::wrapping_add)
+        let echoes = vertex.neighbours_with_common().map(|(calls, value, common)| echo(calls, value, common));
+        echoes.fold(vertex.value(), u64::wrapping_add)
     }
 
     fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
@@ -65,9 +75,9 @@ impl Program for Echo {
     }
 
     /// A nudge that is lost, doubled or wrong shows in the result.
-    fn update_outcome(&self, echo: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
-        let [before, after] = change.map(|calls, value| if calls.total() > 0 { heard(calls, value) } else { 0 });
-        *echo = echo.wrapping_sub(before).wrapping_add(after);
+    fn update_outcome(&self, sum: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
+        let [before, after] = change.map_with_common(echo);
+        *sum = sum.wrapping_sub(before).wrapping_add(after);
         margin
     }
 

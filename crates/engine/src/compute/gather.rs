@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
+use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot, clip_common};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
     HUB_DEGREE, Hubs, Margin, Program, Totals, Vertex, VertexContext, Vote, Winner, Word, plurality,
@@ -30,6 +30,12 @@ impl<T: Word> Changed<T> {
             Self { slot, old, new }
         })
     }
+}
+
+/// What a program sees of the neighbours that an owned vertex has in common with another.
+#[inline]
+pub(super) fn visible_common<P: Program>(partition: &Partition, slot: Slot, other: Slot) -> u8 {
+    if P::READS_COMMON_NEIGHBOURS { clip_common(partition.common(slot, other)) } else { 0 }
 }
 
 /// Everything that vertices can read of one round.
@@ -166,7 +172,10 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
 
     #[inline]
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
-        self.neighbours().map(|_| panic!("this engine does not count common neighbours"))
+        assert!(P::READS_COMMON_NEIGHBOURS, "a program that reads common neighbours must declare that it does");
+        let counts = self.inputs.partition.common_bytes(self.slot);
+        let neighbours = self.neighbours().enumerate();
+        neighbours.map(move |(position, (weights, value))| (weights, value, counts.get(position).copied().unwrap_or(0)))
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use tidewater_programs::{Hubs, Program, Schema, Totals};
 
 use super::Computation;
 use super::active::ActiveSet;
-use super::gather::{Changed, Gather};
+use super::gather::{Changed, Gather, visible_common};
 use super::groups::Groups;
 use super::hubs::reads_neighbours;
 use super::margins::Margins;
@@ -85,6 +85,9 @@ impl<P: Program> Incremental<P> {
         let new_mirrors;
         (self.visible, new_mirrors) =
             VisibleChanges::of(partition, P::HUBS, |before, after| self.program.distinguishes(before, after));
+        if P::READS_COMMON_NEIGHBOURS {
+            self.visible.include_common(&self.program, partition);
+        }
         outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
 
         self.active.begin_superstep(partition);
@@ -99,7 +102,7 @@ impl<P: Program> Incremental<P> {
             self.values.repeat_previous(round, partition.index().slot_count());
         }
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
-        let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
+        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
         self.margins.update(round, changes, current, &mut self.active, |_, value, margin, change| {
             program.update_margin(round, value, margin, change)
         });
@@ -115,7 +118,7 @@ impl<P: Program> Incremental<P> {
     fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
         let (round, mut amended) = (self.rounds, Map::default());
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
-        let changes = self.neighbour_changes.drain(&self.visible.weights, previous, &mut self.active);
+        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
         self.margins.update(round, changes, current, &mut self.active, |slot, stored, margin, change| {
             let before = amended.get(&slot).copied().unwrap_or(stored);
             let mut outcome = before;
@@ -184,7 +187,8 @@ impl<P: Program> Incremental<P> {
                 }
             })?;
         }
-        self.neighbour_changes.add_mirrors(&mirrors, &olds, self.values.round(round), partition);
+        let common = |slot, mirror| visible_common::<P>(partition, slot, mirror);
+        self.neighbour_changes.add_mirrors(&mirrors, &olds, self.values.round(round), partition, common);
 
         let votes = inbox.items(Channel::Votes(self.number)).map(|item| item.map(|(_, change)| change));
         self.active.extend(self.tallies.absorb(round, votes, partition)?);
@@ -206,6 +210,10 @@ impl<P: Program> Incremental<P> {
 impl<P: Program> Computation for Incremental<P> {
     fn schema(&self) -> &Schema {
         self.writer.schema()
+    }
+
+    fn reads_common_neighbours(&self) -> bool {
+        P::READS_COMMON_NEIGHBOURS
     }
 
     fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {

@@ -11,6 +11,8 @@
 //! 3. *Scatter*: the values that changed are passed on to neighbours, mirrors and hubs' tallies.
 //! 4. After the exchange, mirrors and tallies take in what other workers scattered.
 //!
+//! If any program reads counts of common neighbours, `common/` brings those up to date before the first round.
+//!
 //! A worker that starts to need a mirror is first sent a *backfill*: the vertex's values in all rounds.
 //!
 //! These invariants hold between supersteps:
@@ -21,6 +23,7 @@
 
 mod active;
 mod catalog;
+mod common;
 #[cfg(test)]
 mod fixture;
 mod gather;
@@ -52,6 +55,8 @@ use crate::peers::{Inbox, Outbox};
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
 trait Computation: Send {
     fn schema(&self) -> &Schema;
+
+    fn reads_common_neighbours(&self) -> bool;
 
     /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
     fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox);

@@ -2,7 +2,7 @@
 //!
 //! The changes must lead, one neighbour at a time, from what the vertex saw then to what it sees now. Changes of value
 //! come first, with the present weights, and changes of weights follow. Where both have changed there is no such path,
-//! and the vertex is simply computed again.
+//! and the vertex is simply computed again. A count of common neighbours is treated as one of the weights.
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, SlotSet, WeightChange};
 use tidewater_model::Weights;
@@ -10,6 +10,7 @@ use tidewater_programs::NeighbourChange;
 
 use super::active::ActiveSet;
 use super::slot_vec::SlotView;
+use super::visible::VisibleChanges;
 
 /// The changes that the next round's margins have to absorb.
 pub(super) struct NeighbourChanges<Value> {
@@ -23,10 +24,11 @@ impl<Value: Copy> NeighbourChanges<Value> {
         Self { queue: Vec::new(), changed: SlotSet::default() }
     }
 
-    /// A neighbour of `slot`, with which it has these weights, has a new value. It must be [noted](Self::note_changed).
+    /// A neighbour of `slot`, with these weights and common neighbours, has a new value.
+    /// It must be [noted](Self::note_changed).
     #[inline]
-    pub(super) fn push(&mut self, slot: Slot, weights: Weights, old: Value, new: Value) {
-        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new), common: [0; 2] }));
+    pub(super) fn push(&mut self, slot: Slot, (weights, common): (Weights, u8), old: Value, new: Value) {
+        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new), common: [common; 2] }));
     }
 
     /// These vertices' values have changed in this round.
@@ -41,6 +43,7 @@ impl<Value: Copy> NeighbourChanges<Value> {
         olds: &[Value],
         news: SlotView<Value>,
         partition: &Partition,
+        common: impl Fn(Slot, Slot) -> u8,
     ) {
         let (mut neighbours, mut causes) = (Vec::new(), Vec::new());
         partition.for_each_mirror_neighbour(mirrors, |index, neighbour| {
@@ -49,7 +52,8 @@ impl<Value: Copy> NeighbourChanges<Value> {
         });
         for (neighbour, cause) in partition.prefetching(&neighbours, |_| {}).zip(causes) {
             let mirror = mirrors[cause];
-            self.push(neighbour, partition.weights(neighbour, mirror), olds[cause], news.get(mirror));
+            let pair = (partition.weights(neighbour, mirror), common(neighbour, mirror));
+            self.push(neighbour, pair, olds[cause], news.get(mirror));
         }
         self.note_changed(mirrors);
     }
@@ -57,14 +61,14 @@ impl<Value: Copy> NeighbourChanges<Value> {
     /// Adds the changes of weights, given the last round's values, and hands over all changes. Dense mode needs none.
     pub(super) fn drain(
         &mut self,
-        weights: &[WeightChange],
+        visible: &VisibleChanges,
         values: SlotView<Value>,
         active: &mut ActiveSet,
     ) -> std::vec::Drain<'_, (Slot, NeighbourChange<Value>)> {
         if active.is_dense() {
             self.queue.clear();
         } else {
-            weights.chunks(PREFETCH_BATCH).for_each(|batch| self.add_weights(batch, values, active));
+            self.add_weights(visible, values, active);
         }
         self.changed.clear();
         self.queue.drain(..)
@@ -76,16 +80,19 @@ impl<Value: Copy> NeighbourChanges<Value> {
     }
 
     #[inline]
-    fn add_weights(&mut self, batch: &[WeightChange], values: SlotView<Value>, active: &mut ActiveSet) {
-        batch.iter().for_each(|change| values.prefetch(change.other));
-        for &WeightChange { slot, other, before, after } in batch {
-            if self.changed.contains(other) {
-                // The value that went with the old weights is gone.
-                active.insert(slot);
-            } else {
-                let value = values.get(other);
-                self.queue
-                    .push((slot, NeighbourChange { before: (before, value), after: (after, value), common: [0; 2] }));
+    fn add_weights(&mut self, visible: &VisibleChanges, values: SlotView<Value>, active: &mut ActiveSet) {
+        let mut counts = visible.common.iter().copied();
+        for batch in visible.weights.chunks(PREFETCH_BATCH) {
+            batch.iter().for_each(|change| values.prefetch(change.other));
+            for &WeightChange { slot, other, before, after } in batch {
+                let common = counts.next().unwrap_or_default();
+                if self.changed.contains(other) {
+                    // The value that went with the old weights is gone.
+                    active.insert(slot);
+                } else {
+                    let value = values.get(other);
+                    self.queue.push((slot, NeighbourChange { before: (before, value), after: (after, value), common }));
+                }
             }
         }
     }
@@ -103,7 +110,8 @@ mod tests {
         active: &mut ActiveSet,
     ) -> Vec<(u64, [(u64, u64); 2])> {
         let values = graph.ids_as_values(1);
-        let drained = changes.drain(&graph.changes().weights, values.round(0), active);
+        let visible = VisibleChanges { weights: graph.changes().weights.clone(), ..VisibleChanges::default() };
+        let drained = changes.drain(&visible, values.round(0), active);
         drained.map(|(slot, change)| (graph.id(slot), change.map(|weights, value| (weights.total(), value)))).collect()
     }
 
@@ -111,7 +119,7 @@ mod tests {
     fn every_neighbour_of_a_mirror_sees_its_change_with_their_own_weights() {
         let graph = Fixture::settled([(1, 100), (2, 100), (2, 100), (3, 101)]);
         let mut changes = NeighbourChanges::new();
-        changes.add_mirrors(&[graph.slot(100)], &[7], graph.ids_as_values(1).round(0), &graph);
+        changes.add_mirrors(&[graph.slot(100)], &[7], graph.ids_as_values(1).round(0), &graph, |_, _| 0);
         let mut seen = drain(&mut changes, &graph, &mut ActiveSet::default());
         seen.sort_unstable();
         assert_eq!(seen, [(1, [(1, 7), (1, 100)]), (2, [(2, 7), (2, 100)])]);

@@ -2,6 +2,7 @@
 
 use tidewater_graph::{Partition, Slot};
 
+use super::common::CommonNeighbours;
 use super::hubs::{self, Demotions};
 use super::{Catalog, CatalogError, Computation, Publication};
 use crate::epoch::Homes;
@@ -44,16 +45,23 @@ use crate::shard::Shard;
 #[derive(Default)]
 pub struct Programs {
     computations: Vec<Box<dyn Computation>>,
+    /// Only if some program reads them.
+    common: Option<CommonNeighbours>,
 }
 
 impl Programs {
     /// The named programs with no values yet, so in their first superstep every vertex must count as created.
     pub fn new(catalog: &Catalog, names: &[String], homes: Homes) -> Result<Self, CatalogError> {
-        Ok(Self { computations: catalog.instantiate(names, homes)? })
+        let computations = catalog.instantiate(names, homes)?;
+        let is_counting = computations.iter().any(|computation| computation.reads_common_neighbours());
+        Ok(Self { computations, common: is_counting.then(CommonNeighbours::default) })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
+        if let Some(common) = &mut self.common {
+            common.update(peers, shard).await?;
+        }
         let demotions = hubs::demotions(shard.partition(), peers.size());
         let (inbox, demoted) = self.round(0, demotions, peers, shard).await?;
         if inbox.sum::<Demotions>().count > 0 {

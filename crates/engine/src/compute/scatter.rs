@@ -6,7 +6,7 @@ use tidewater_model::Weights;
 use tidewater_programs::{Hubs, Program, Totals};
 
 use super::active::ActiveSet;
-use super::gather::Changed;
+use super::gather::{Changed, visible_common};
 use super::neighbour_changes::NeighbourChanges;
 use super::routing::{Recipient, Router, RoutingTable};
 use super::tally::VoteChanges;
@@ -90,7 +90,10 @@ impl<'a, P: Program> Scatter<'a, P> {
         for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
             let is_news = self.store(change);
             let local = |neighbour, weights| match change.old {
-                Some(old) => neighbour_changes.push(neighbour, weights, old, change.new),
+                Some(old) => {
+                    let common = visible_common::<P>(partition, slot, neighbour);
+                    neighbour_changes.push(neighbour, (weights, common), old, change.new);
+                }
                 None => active.insert(neighbour),
             };
             router.route(slot, P::HUBS, partition, local, |recipient| self.send(recipient, change, is_news));

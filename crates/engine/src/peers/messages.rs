@@ -56,6 +56,12 @@ pub enum Channel {
     MigratedValues(u8),
     /// Their outcomes and tallies.
     MigratedState(u8),
+    /// Vertices that have come to have too many neighbours to be in triangles, or ceased to.
+    Crossings,
+    /// The neighbours of one end of each edge pair that came or went, for the other end.
+    Neighbours,
+    /// Changes to counts of common neighbours.
+    Common,
 }
 
 /// What bytes between workers were spent on.
@@ -64,7 +70,7 @@ pub enum Channel {
 pub enum Traffic {
     /// Routing updates to their owners.
     Updates,
-    /// The rounds of the programs.
+    /// The rounds of the programs, and counting common neighbours for them.
     Values,
     /// Gathering groups, and publishing.
     Results,
@@ -89,6 +95,7 @@ impl Channel {
         match self {
             Self::Updates | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
+            Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
             Self::Offers
             | Self::Grants

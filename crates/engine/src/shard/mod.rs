@@ -133,6 +133,17 @@ impl Shard {
         self.partition.regard_all_as_created();
     }
 
+    /// See [`Partition::restore_common`].
+    pub fn restore_common(&mut self) {
+        self.partition.restore_common();
+    }
+
+    /// Changes the count of neighbours that an owned vertex has in common with another.
+    pub fn add_common(&mut self, slot: Slot, other: Slot, difference: i32) -> Result<(), EpochError> {
+        let is_sound = self.partition.add_common(slot, other, difference);
+        is_sound.then_some(()).ok_or(EpochError::Inconsistent("a count of common neighbours cannot be right"))
+    }
+
     /// Forgets the superstep's changes, and frees what they left unused. Returns the owned vertices that changed.
     pub fn commit(&mut self) -> Vec<Slot> {
         self.partition.commit()

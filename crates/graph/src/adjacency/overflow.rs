@@ -25,6 +25,15 @@ impl<T: Copy> Overflow<T> {
         self.0.get(slot, other).expect("what is clipped is kept whole too").value
     }
 
+    pub(super) fn find(&self, slot: Slot, other: Slot) -> Option<T> {
+        self.0.reaches(slot).then(|| self.0.get(slot, other))?.map(|entry| entry.value)
+    }
+
+    #[inline]
+    pub(super) fn has_any(&self, slot: Slot) -> bool {
+        self.0.reaches(slot) && self.0.length(slot) > 0
+    }
+
     /// Keeps or forgets one neighbour's value. `had` says whether there was one.
     #[inline]
     pub(super) fn set(&mut self, slot: Slot, other: Slot, had: bool, value: Option<T>) {

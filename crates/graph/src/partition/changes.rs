@@ -14,6 +14,15 @@ pub struct WeightChange {
     pub after: Weights,
 }
 
+/// One change to the count of neighbours that an owned vertex has in common with another.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct CommonChange {
+    pub slot: Slot,
+    pub other: Slot,
+    pub before: u16,
+}
+
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
@@ -25,6 +34,8 @@ pub struct Changes {
     pub reflagged: Vec<Slot>,
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
+    /// The same for counts of common neighbours, including those that went with their edge pairs.
+    pub common: Vec<CommonChange>,
     is_everything: bool,
 }
 
@@ -37,7 +48,7 @@ impl Changes {
     pub(super) fn regard_as_created(&mut self, graph: &Graph) {
         self.touched.extend(graph.owned());
         self.created.extend(graph.owned());
-        (self.weights, self.is_everything) = (Vec::new(), true);
+        (self.weights, self.common, self.is_everything) = (Vec::new(), Vec::new(), true);
     }
 
     #[inline]
@@ -48,10 +59,17 @@ impl Changes {
         }
     }
 
+    #[inline]
+    pub(super) fn note_common(&mut self, change: CommonChange) {
+        if !self.is_everything {
+            self.common.push(change);
+        }
+    }
+
     /// Forgets everything. Returns the vertices that were touched, in order.
     pub(super) fn clear(&mut self) -> Vec<Slot> {
         self.created.take_sorted();
-        (self.reflagged, self.weights, self.is_everything) = Default::default();
+        (self.reflagged, self.weights, self.common, self.is_everything) = Default::default();
         self.touched.take_sorted()
     }
 }

@@ -20,6 +20,7 @@ type Original = (VertexRef, Slot);
 pub(super) enum MissedChange {
     EdgePair(Original, Original, EdgePair),
     Mark(Original, Option<Mark>),
+    Common(Original, Original, u16),
     Place(VertexRef),
     Commit,
 }
@@ -27,7 +28,9 @@ pub(super) enum MissedChange {
 impl MissedChange {
     fn ends(&self) -> impl Iterator<Item = VertexRef> + Clone {
         match *self {
-            Self::EdgePair((vertex, _), (neighbour, _), _) => Some([vertex, neighbour]),
+            Self::EdgePair((vertex, _), (neighbour, _), _) | Self::Common((vertex, _), (neighbour, _), _) => {
+                Some([vertex, neighbour])
+            }
             _ => None,
         }
         .into_iter()
@@ -93,6 +96,10 @@ impl Compacted {
             MissedChange::Mark(vertex, mark) => {
                 self.admit(vertex);
                 self.copy.set_mark(vertex.0, mark);
+            }
+            MissedChange::Common(vertex, neighbour, count) => {
+                let (slot, other) = (self.admit(vertex), self.admit(neighbour));
+                self.copy.set_common(slot, other, count);
             }
             MissedChange::Place(VertexRef { id, place }) => {
                 self.copy.index().slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
