@@ -1,4 +1,4 @@
-"""The command line: record, harm, strike and check."""
+"""The command line: record, local, harm, strike and check."""
 
 import argparse
 import gc
@@ -9,6 +9,7 @@ import sys
 from . import check
 from .harm import FAULTS, ROLES, Harm
 from .history import History
+from .local import Local
 from .record.run import Run
 
 
@@ -16,6 +17,11 @@ def record(options):
     run = Run(options.folder, options.url, options.tidewater, options.seed, options.subscribers, options.window)
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
     run.record(options.rate, options.duration)
+
+
+def local(options):
+    cluster = Local(options.folder, options.tidewater, options.port, options.window, options.memory_limit)
+    cluster.record(options.seed, options.subscribers, options.rate, options.duration, options.faults)
 
 
 def harm(options):
@@ -40,12 +46,20 @@ def main():
 
     recorder = commands.add_parser("record", help="load an empty cluster, and write down what happens")
     recorder.set_defaults(run=record)
-    recorder.add_argument("folder", help="a new folder for the record")
-    recorder.add_argument("--tidewater", default="tidewater", help="the binary, for imports")
-    recorder.add_argument("--window", type=int, required=True, help="the cluster's window, in seconds")
-    recorder.add_argument("--subscribers", type=int, default=100_000)
-    recorder.add_argument("--rate", type=int, default=2000, help="updates a second, besides imports and the window")
-    recorder.add_argument("--duration", type=int, default=600, help="seconds; SIGTERM ends it sooner, in good order")
+    runner = commands.add_parser("local", help="start a cluster on this machine, and record it amid faults")
+    runner.set_defaults(run=local)
+    runner.add_argument("--seed", type=int, required=True)
+    runner.add_argument("--port", type=int, default=7400, help="the first of a thousand")
+    runner.add_argument("--memory-limit", help="each worker's, as in 64MiB")
+    runner.add_argument("--faults", nargs="*", choices=Local.FAULTS, default=Local.FAULTS)
+
+    for command in recorder, runner:
+        command.add_argument("folder", help="a new folder for the record")
+        command.add_argument("--tidewater", default="tidewater", help="the binary, for imports")
+        command.add_argument("--window", type=int, required=True, help="the cluster's window, in seconds")
+        command.add_argument("--subscribers", type=int, default=100_000)
+        command.add_argument("--rate", type=int, default=2000, help="updates a second, besides imports and the window")
+        command.add_argument("--duration", type=int, default=600, help="seconds; SIGTERM ends it sooner, in good order")
 
     harmer = commands.add_parser("harm", help="kill, freeze and wipe this machine's share of a cluster")
     harmer.set_defaults(run=harm)

@@ -9,6 +9,13 @@ alert      one event of that feed
 download   one request for a stretch of the log, and its answer
 checkpoint what a gateway's metrics say of checkpoints, each time that changes
 epoch      what a gateway's timeline says of an epoch, likewise
+reserve    one request for ids, and its answer
+close      one attempt to close a source's ids below a number, and its answer
+source     what the list of sources says of one, while none of its writes is unanswered
+revoked    a request with a token whose line was deleted at the moment `revoked`
+trespass   a request that the token's role, or the source's owner, forbids
+greed      what a token that asks for far more than its share was given
+bystander  a read by a token that asks for little
 end        the load has stopped, and the last reads are done
 
 Two things that clients cannot see may be put in the folder afterwards:

@@ -56,7 +56,7 @@ class Honest:
         workers = [{"vertices": 4, "edges": 6, "load": 16, "cut_edges": 1}]
         workers += [{"vertices": 5, "edges": 5, "load": 15, "cut_edges": 0}]
         figures = {"workers": workers, "cut": 1 / 11, "imbalance": 32 / 31, "checksum": 7, "epoch": 1, "moves": 0}
-        self.read("status", "status")["body"] |= figures
+        self.read("status", "status")["body"] |= figures | {"present": self.events["explanation"]["end"]}
         self.superstep += 1
         self.stamped("pin", "pin", {}, body={"pin": "p"} | self.tags())
         for table, header in HEADERS.items():
@@ -80,7 +80,19 @@ class Honest:
         ]
         self.audit_log += [{"action": "export", "table": table} for table in HEADERS]
         self.audit_log += [{"action": "export_log", "cutoff": cutoff} for cutoff in (3, 5, 5, 5)]
+        self.ids_and_tokens()
         self.events["end"] = {"kind": "end"}
+
+    def ids_and_tokens(self):
+        for label, first in ("reserved", 10), ("reserved again", 15):
+            self.exchange(label, "reserve", count=5, body={"source": "r", "first_seq": first})
+        self.exchange("closed", "close", source="t", below=5, body={"position": 6})
+        self.exchange("listed", "source", name="t", body={"sources": [{"source": "t", "lowest_open": 6, "highest": 5}]})
+        self.exchange("revoked", "revoked", what="new", revoked=0, status=401)
+        self.exchange("revoked feed", "revoked", what="feed", revoked=0, outlasted=False)
+        self.exchange("trespass", "trespass", who="rival", path="/v1/updates", status=403)
+        self.exchange("greed", "greed", pins=2, refusals=[{"retry_after": "1"}])
+        self.exchange("bystander", "bystander")
 
     def save(self, folder):
         recording = Recording(folder)

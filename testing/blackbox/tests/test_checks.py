@@ -251,6 +251,40 @@ class Checks(unittest.TestCase):
         del self.record.audit_log[4]
         self.found("audit_log")
 
+    def test_lies_about_ids_clocks_and_tokens(self):
+        lies = [
+            ("ids", "reserved", {"count": 6}),
+            ("ids", "reserved", {"status": 500}),
+            ("ids", "closed", {"body": {"position": 5}}),
+            ("ids", "closed", {"below": 7}),
+            ("tokens", "revoked", {"status": 200}),
+            ("tokens", "revoked feed", {"outlasted": True}),
+            ("tokens", "trespass", {"status": 200}),
+            ("budgets", "greed", {"pins": 3}),
+            ("budgets", "greed", {"refusals": [{"retry_after": None}]}),
+            ("budgets", "bystander", {"status": 429}),
+        ]
+        for check, label, lie in lies:
+            with self.subTest(label=label, lie=lie):
+                self.setUp()
+                self.events[label] |= lie
+                self.found(check)
+
+    def test_a_present_that_follows_a_wrong_clock(self):
+        self.events["status"]["body"]["present"] += 60
+        self.found("clocks")
+
+    def test_a_closed_id_must_not_apply_and_the_next_must(self):
+        for seq, right in (99, False), (100, True):
+            with self.subTest(seq):
+                self.setUp()
+                self.record.exchange("closed u", "close", source="u", below=100, body={"position": 6})
+                self.record.cutoff += 1
+                self.record.log("late", [["u", seq, "flag", 77, None, None, None]])
+                self.record.write("late", 7)
+                self.record.read("flagged late", "subscriber", id=77)
+                self.assertEqual(self.contents_are_right(), right)
+
     def test_a_fault_counts_for_a_moment_only_if_the_record_agrees(self):
         self.events["epoch"] = {
             "kind": "epoch",

@@ -9,6 +9,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
+from .ids import closed_before
 from .protocol import log_reached
 
 
@@ -40,7 +41,8 @@ def entries(history):
             earliest = min(latest, unclaimed[bisect_right(unclaimed, reached.before(writes[0]["start"]))])
         rows = batch["rows"]
         if batch["whole"]:
-            rows = list(_first_of_each_id(rows, seen))
+            closed = closed_before(history, batch["line"])
+            rows = [row for row in _first_of_each_id(rows, seen) if row[1] >= closed.get(row[0], 0)]
         found.append(Entry(rows, earliest, latest, batch["whole"], writes[0]["start"]))
     return sorted(found, key=lambda entry: entry.latest)
 

@@ -127,6 +127,14 @@ def checksums(history, verdict):
             verdict.expect("status", checksum == before, read, f"cutoff {read['cutoff']} had the checksum {before}")
 
 
+def clocks(history, verdict):
+    """No one node's clock moves the present. A clock counts as wrong from three seconds off."""
+    for read in history.answered:
+        if read["what"] == "status" and (present := read["body"].get("present")) is not None:
+            start, end = history.unix(read["start"]), history.unix(read["end"])
+            verdict.expect("clocks", start - 3 <= present <= end + 3, read, f"the present was {present} at {end}")
+
+
 def progress(history, verdict):
     """Once the faults are over, every good batch is taken, and gateways, checkpoints and alerts reach all of them."""
     verdict.expect("progress", history.events["end"], history.settings, "the record is unfinished")
@@ -145,4 +153,4 @@ def progress(history, verdict):
     verdict.expect("progress", told, history.settings, f"the alert feed never reached superstep {final}")
 
 
-CHECKS = positions, refusals, tags, floors, forwards, pins, shares, checksums, progress
+CHECKS = positions, refusals, tags, floors, forwards, pins, shares, checksums, clocks, progress

@@ -24,6 +24,10 @@ def describe(history, verdict):
     for status in statuses:
         moves[status.get("epoch")] = max(moves[status.get("epoch")], status.get("moves", 0))
     notes["Statuses that said that checkpoints were failing"] = sum(s.get("checkpoints_failing", 0) for s in statuses)
+    notes["Statuses that said that memory was full"] = sum(s.get("memory_full", 0) for s in statuses)
+    notes["Statuses with stream time advanced"] = sum(s.get("stream_time_advanced", 0) for s in statuses)
+    notes["Statuses that named a wrong clock"] = sum(bool(s.get("wrong_clocks")) for s in statuses)
+    notes["Statuses that named a worker that was left out"] = sum(bool(s.get("left_out")) for s in statuses)
     notes["Most edges"] = max((status["edges"] for status in statuses), default=0)
     notes["Epochs seen"] = len(moves)
     notes["Vertices moved"] = sum(moves.values())

@@ -20,8 +20,13 @@ CHECKS = [
     "breaks",
     "replicas",
     "audit_log",
+    "ids",
+    "clocks",
+    "tokens",
+    "budgets",
 ]
-OPTIONAL = "breaks", "replicas", "audit_log"  # they need faults, or files that are added to the record
+# These need faults, tokens, or files that are added to the record.
+OPTIONAL = "breaks", "replicas", "audit_log", "tokens", "budgets"
 
 
 class Verdict:

@@ -7,7 +7,7 @@ from collections import deque
 from contextlib import suppress
 from urllib.parse import urlencode
 
-from .gateway import FAILURES, connect, exchange
+from .gateway import FAILURES, bearer, connect, exchange
 
 PATHS = {
     "subscriber": "subscribers/{id}",
@@ -110,7 +110,7 @@ class Readers:
     def _feed(self, url, after):
         query = {"threshold": self.run.threshold} | ({} if after is None else {"after": after})
         with connect(url, timeout=8) as connection:
-            connection.request("GET", "/v1/alerts?" + urlencode(query))
+            connection.request("GET", "/v1/alerts?" + urlencode(query), headers=bearer())
             response = connection.getresponse()
             self.run.recording.add("follow", gateway=url, after=after, status=response.status)
             for line in response:

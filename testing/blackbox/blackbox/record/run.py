@@ -6,8 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..history import Recording
+from .ids import Ids
 from .operators import Operators
 from .readers import INVESTIGATIONS, SCORES, Readers
+from .tokens import Tokens
 from .workload import Population, Substream
 from .writers import Writers
 
@@ -18,13 +20,15 @@ SECONDS_TO_HEAL = 120
 
 
 class Run:
-    def __init__(self, folder, urls, binary, seed, subscribers, window):
+    def __init__(self, folder, urls, binary, seed, subscribers, window, tokens=None, import_chance=0.07):
+        self.tokens, self.import_chance = tokens, import_chance
         self.urls, self.binary, self.seed, self.threshold = urls, binary, seed, THRESHOLD
         self.population = Population(subscribers, WRITERS + 1, window)
         self.recording = Recording(folder)
         boot = time.time() - time.monotonic()
         self.recording.add("settings", window=window, threshold=THRESHOLD, gateways=urls, seed=seed, boot=boot)
         self.stopping, self.abandoned = threading.Event(), threading.Event()
+        self.loaded = threading.Event()
 
     def record(self, rate, duration):
         """Loads the cluster for `duration` seconds, or until `stopping` is set."""
@@ -37,6 +41,7 @@ class Run:
         for substream in substreams:
             writers.send(rng, substream.flags(size // 400))
         print("The graph is in. Faults may begin.", flush=True)
+        self.loaded.set()
 
         jobs = [(writers.stream, substream, rate / WRITERS) for substream in substreams]
         jobs += [(writers.keep_time_and_import, size // 3), (readers.export, 15), (readers.follow_alerts,)]
@@ -46,6 +51,8 @@ class Run:
             jobs += [(operators.keep_rereading, f"log-{number}-{twin}") for twin in range(2)]
             jobs += [(readers.ask, f"scores-{number}-{twin}", [url], SCORES, 0.02) for twin in range(2)]
             jobs += [(readers.ask, f"analyst-{number}", self.urls, INVESTIGATIONS, 0.2)]
+        jobs += Ids(self, writers).jobs()
+        jobs += Tokens(self).jobs() if self.tokens else []
         give_up = threading.Timer(SECONDS_TO_HEAL, self.abandoned.set)
         with ThreadPoolExecutor(len(jobs)) as pool:
             clients = [pool.submit(*job) for job in jobs]

@@ -52,7 +52,7 @@ class Writers:
         began = time.monotonic()
         while not run.stopping.wait(2):
             self.tick(rng, population.began + int(time.monotonic() - began))
-            if rng.random() < 0.07:
+            if rng.random() < run.import_chance:
                 calls = [population.call(rng, population.substreams - 1) for _ in range(rows_each)]
                 self.import_file(rng, population.dated(rng, calls, population.window // 4))
 
