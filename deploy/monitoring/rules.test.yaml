@@ -19,6 +19,7 @@ tests:
       - { series: 'tidewater_memory_full', values: 0x60 }
       - { series: 'tidewater_wrong_clocks', values: 0x60 }
       - { series: 'tidewater_clocks_agree', values: 1x60 }
+      - { series: 'tidewater_replica_in_step{replica="0"}', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1x50 2x10 }
       - { series: 'tidewater_checkpoints_failing', values: 0x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 3x60 }
@@ -54,6 +55,8 @@ tests:
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
       - { series: 'tidewater_edges', values: 3e9x60 }
       - { series: 'tidewater_workers', values: 600x60 }
+      - { series: 'tidewater_replica_in_step{replica="0"}', values: 1x60 }
+      - { series: 'tidewater_replica_in_step{replica="1"}', values: 0x60 }
       - { series: 'tidewater_workers_sick', values: 1x60 }
       - { series: 'tidewater_imbalance_ratio', values: 3x60 }
       - { series: 'tidewater_cut_ratio', values: 0.99x60 }
@@ -72,6 +75,7 @@ tests:
           - { labels: '{alertname="TidewaterMemoryFull"}', value: 1 }
           - { labels: '{alertname="TidewaterClockWrong"}', value: 1 }
           - { labels: '{alertname="TidewaterRecoveringOften"}', value: 1 }
+          - { labels: '{alertname="TidewaterOneReplicaInStep"}', value: 1 }
           - { labels: '{alertname="TidewaterWorkerSick"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsOld"}', value: 1 }

@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: There have been over five recoveries in fifteen minutes.
 
+      - alert: TidewaterOneReplicaInStep
+        expr: sum(max by (replica) (tidewater_replica_in_step)) < 2 and count(max by (replica) (tidewater_replica_in_step)) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: At most one of several replicas is in step, so the next failure will pause results.
+
       - alert: TidewaterWorkerSick
         expr: max(tidewater_workers_sick) > 0
         for: 2m

@@ -21,7 +21,7 @@ pub use inquiries::{
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
-pub use status::{ProgramInfo, Status, WorkerStatus, WrongClock};
+pub use status::{ProgramInfo, ReplicaStatus, Status, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{Acknowledgement, StoredChunk};
 

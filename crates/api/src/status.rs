@@ -38,6 +38,10 @@ pub struct Status {
     pub gaps: u64,
     /// How many of them have passed their budget of gaps.
     pub sources_over_budget: usize,
+    /// The replica that these figures are of.
+    pub replica: usize,
+    /// Every replica, as of now.
+    pub replicas: Vec<ReplicaStatus>,
     /// Counts the recoveries and changes of workers, from 1.
     pub epoch: u64,
     /// How many workers share the graph.
@@ -82,6 +86,25 @@ pub struct Status {
     /// Each worker's figures, by its number, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<WorkerStatus>,
+}
+
+/// One whole set of workers, as the answering gateway sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaStatus {
+    /// Its number, from 0.
+    pub replica: usize,
+    /// Whether all its workers are at work and its supersteps are keeping up, so that it could carry the cluster alone.
+    pub in_step: bool,
+    /// What the cluster's health would be if it were the only one.
+    pub health: Health,
+    /// Its newest epoch, or 0.
+    pub epoch: u64,
+    /// How many workers that has.
+    pub worker_count: usize,
+    /// Its newest completed superstep, or 0 if this gateway has none to answer from.
+    pub superstep: u64,
+    /// That superstep's cutoff.
+    pub cutoff: u64,
 }
 
 /// A node whose clock is some seconds off, or more.

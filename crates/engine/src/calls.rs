@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tidewater_host::{Address, Host};
 use tidewater_model::format::Format;
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 3 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 4 };
 const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 4 };
 
 /// Makes a call. `None` stands for every way of getting no usable answer, since callers treat them all alike.

@@ -26,8 +26,12 @@ pub struct Member {
 /// The workers of an epoch, and what they run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
-    /// Counted from 1.
+    /// Counted from 1, over all replicas.
     pub number: u64,
+    /// The replica whose epoch it is, counted from 0.
+    pub replica: usize,
+    /// How many replicas the cluster has. Only a claim for replica 0 can change that.
+    pub replicas: usize,
     /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart from any other cluster's.
     pub nonce: u64,
     /// A secret that the first epoch draws and the others inherit. With it, nobody can choose numbers that all have one home.
@@ -123,7 +127,16 @@ impl Epoch {
     pub(crate) fn on_machines(machines: impl IntoIterator<Item = impl ToString>) -> Self {
         let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
         let members = machines.into_iter().map(|machine| member(machine.to_string())).collect();
-        Self { number: 1, nonce: 0, home_key: 0, members, settings: Settings::default(), reason: String::new() }
+        Self {
+            number: 1,
+            replica: 0,
+            replicas: 1,
+            nonce: 0,
+            home_key: 0,
+            members,
+            settings: Settings::default(),
+            reason: String::new(),
+        }
     }
 }
 

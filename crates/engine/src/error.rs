@@ -56,7 +56,11 @@ impl EpochError {
             Self::Unreadable(position, omission) => Some((*position, omission.clone())),
             _ => None,
         };
-        self.is_fatal().then(|| Halt { reason: self.to_string(), unreadable })
+        self.is_fatal().then(|| Halt {
+            reason: self.to_string(),
+            unreadable,
+            is_shared: matches!(self, Self::LogChanged(_)),
+        })
     }
 }
 

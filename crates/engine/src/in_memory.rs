@@ -14,6 +14,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
     let config = CoordinatorConfig {
         address: "coordinator".into(),
         expected_workers: workers,
+        replicas: 1,
         failure_timeout: Duration::from_secs(2),
         settings: Settings { programs: vec!["cdlp".into()], ..Settings::default() },
         seed: 0,
@@ -26,6 +27,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
             member: Member { name: name.clone(), machine: name.clone(), address: (&*name).into(), incarnation: 0 },
             coordinators: vec!["coordinator".into()],
             is_spare: false,
+            replica: 0,
             memory_limit: None,
             catalog: Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(3) }),
             policy: None,

@@ -7,7 +7,10 @@
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back. A [`Monitor`] beside it says
 //!   whether those are keeping up.
 //!
-//! All three agree through the *control log*, whose rules are in `control/state.rs`.
+//! A cluster may have several *replicas*: whole sets of workers that follow the one update log, each with its own
+//! epochs and checkpoints. None waits for another, and a reader answers from whichever is ahead.
+//!
+//! All three roles agree through the *control log*, whose rules are in `control/state.rs`.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -38,8 +41,8 @@ mod worker;
 
 pub use compute::{Catalog, CatalogError};
 pub use control::{
-    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, ReplicaState, Retention,
-    SkipError, WorkerStatus, WorkerStatuses,
+    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, REPLICAS_MAX,
+    ReplicaState, Retention, SkipError, WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 pub use epoch::{Epoch, Homes, Member};

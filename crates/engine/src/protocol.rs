@@ -40,6 +40,8 @@ pub(crate) enum ToCoordinator {
 pub(crate) struct Heartbeat {
     pub member: Member,
     pub is_spare: bool,
+    /// The replica that it works for, or that it last worked for if it is a spare.
+    pub replica: usize,
     /// The newest epoch that it knows.
     pub epoch: u64,
     /// Why it has given up that epoch, if it has.
@@ -51,7 +53,8 @@ pub(crate) struct Heartbeat {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
-    pub assignment: Option<EpochAssignment>,
+    /// A replica, and a state in which that has a newer epoch than the worker knows.
+    pub assignment: Option<(usize, EpochAssignment)>,
     /// Whether members should try their processors. All do or none, or their results could not be compared.
     pub is_trial_wanted: bool,
 }
@@ -100,4 +103,6 @@ pub(crate) enum ToWorker {
     CallBack { asker: Address, incarnation: u64 },
     /// Its own incarnation, as a `u64`.
     Incarnation,
+    /// For the leader: `()`. It is to pass this number of another replica's, even if no update comes.
+    Pass { superstep: Superstep },
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_api::Wanted;
+use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_engine::{
     self as engine, Answer, ControlError, Epoch, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
 };
@@ -85,6 +85,27 @@ impl Cluster {
         self.monitor.get().map_or(Health::Starting, Monitor::health)
     }
 
+    /// Each replica's figures and health, as of now.
+    pub fn replicas(&self) -> Vec<ReplicaStatus> {
+        let (Some(reader), Some(monitor)) = (self.reader.get(), self.monitor.get()) else { return Vec::new() };
+        let describe = |(replica, health): (usize, &Health)| {
+            let stamp = reader.latest_of(replica).map(|latest| latest.stamp).unwrap_or_default();
+            let (epoch, worker_count) = reader
+                .control()
+                .read(|state| (state.replica(replica).epoch_number(), state.replica(replica).members().len()));
+            ReplicaStatus {
+                replica,
+                in_step: health.is_in_step(),
+                health: crate::health::describe(health),
+                epoch,
+                worker_count,
+                superstep: stamp.superstep,
+                cutoff: stamp.cutoff,
+            }
+        };
+        monitor.replicas().iter().enumerate().map(describe).collect()
+    }
+
     /// How long the oldest update that no superstep has is known to have waited.
     pub fn behind(&self) -> Duration {
         self.monitor.get().map_or(Duration::ZERO, Monitor::behind)
@@ -100,7 +121,7 @@ impl Cluster {
         if self.latest().is_none() {
             self.figures().await?;
         }
-        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.replica.epoch.clone());
+        let epoch = self.reader(START_WAIT).await?.control().read(|state| state.newest_epoch().cloned());
         epoch.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
     }
 

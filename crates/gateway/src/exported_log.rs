@@ -15,7 +15,7 @@ pub struct ExportedLog {
 
 impl ExportedLog {
     pub fn new(control: &ControlState) -> Self {
-        Self { skipped: control.skipped.clone(), declared: control.replica.declared.cutoff }
+        Self { skipped: control.skipped.clone(), declared: control.declared.cutoff }
     }
 
     /// The record to send for this entry, and the chunk to send after it. An outage is never taken for a loss.

@@ -45,9 +45,9 @@ impl Metrics {
     /// The control log has no clock, so a checkpoint's age is told by looking often.
     /// On an idle cluster it does not age.
     pub fn note_checkpoints(&self, state: &ControlState) {
-        let cutoff = state.replica.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let cutoff = state.checkpoints().map(|checkpoint| checkpoint.cutoff).max().unwrap_or(0);
         let mut noted = self.checkpoint.lock();
-        if cutoff > noted.0 || cutoff >= state.replica.declared.cutoff {
+        if cutoff > noted.0 || cutoff >= state.declared.cutoff {
             *noted = (cutoff, Instant::now());
         }
     }

@@ -74,13 +74,18 @@ impl Timeline {
     async fn follow_epochs(&self, reader: &Reader) -> Result<Infallible, ControlError> {
         let mut known = 0;
         loop {
-            let newer = |state: &ControlState| state.replica.epoch.clone().filter(|epoch| epoch.number > known);
+            let newer = |state: &ControlState| {
+                state.epochs().filter(|epoch| epoch.number > known).min_by_key(|epoch| epoch.number).cloned()
+            };
             let epoch = reader.control().until(newer).await?;
             known = epoch.number;
             let (reason, worker_count) = (epoch.reason.clone(), epoch.members.len());
             let claimed_ms = unix_ms();
             // Word of its first superstep can overtake the control log.
-            let ready_ms = reader.latest().filter(|latest| latest.layout.epoch.number == known).map(|_| claimed_ms);
+            let ready_ms = reader
+                .latest_of(epoch.replica)
+                .filter(|latest| latest.layout.epoch.number == known)
+                .map(|_| claimed_ms);
             let info = EpochInfo { epoch: known, reason, worker_count, claimed_ms, ready_ms };
             keep(&mut self.state.lock().epochs, info, EPOCHS_KEPT);
         }

@@ -24,6 +24,18 @@ class WrongClock(Struct, frozen=True):
     ahead_s: int
 
 
+class Replica(Struct, frozen=True):
+    """One whole set of workers. It is in step if it could carry the cluster alone."""
+
+    replica: int
+    in_step: bool
+    health: Health
+    epoch: int
+    worker_count: int
+    superstep: int
+    cutoff: int
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
@@ -38,6 +50,8 @@ class Status(Stamp, frozen=True):
     sources: int
     gaps: int
     bytes_sent: int
+    replica: int
+    replicas: list[Replica]
     epoch: int
     worker_count: int
     resident_bytes: int

@@ -37,6 +37,8 @@ pub(crate) enum Role {
 pub(crate) struct Node {
     pub role: Role,
     pub machine: usize,
+    /// The replica that a worker is started for.
+    pub replica: usize,
     pub disk: Arc<Bucket>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
@@ -56,8 +58,12 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub(crate) fn start(world: &Arc<World>, setup: Setup) -> Arc<Self> {
         tracing::info!("{setup:?}");
-        let roles =
-            [(Role::Coordinator, 2), (Role::Gateway, 2), (Role::Worker, setup.workers), (Role::Spare, setup.spares)];
+        let roles = [
+            (Role::Coordinator, 2),
+            (Role::Gateway, 2),
+            (Role::Worker, setup.workers * setup.replicas),
+            (Role::Spare, setup.spares),
+        ];
         let (world, history) = (Arc::clone(world), History::default());
         let cluster = Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default() });
         for role in roles.into_iter().flat_map(|(role, count)| vec![role; count]) {
@@ -69,8 +75,20 @@ impl Cluster {
     /// Returns the number of a new node, which is not running yet.
     pub(crate) fn add(&self, role: Role) -> usize {
         let mut nodes = self.nodes.lock();
-        let machine = nodes.len() % self.setup.lock().machines;
-        nodes.push(Node { role, machine, disk: Arc::default(), is_misaddressed: false, process: None, reader: None });
+        let Setup { machines, replicas, .. } = *self.setup.lock();
+        let size =
+            |replica: &usize| nodes.iter().filter(|it| it.role == Role::Worker && it.replica == *replica).count();
+        let replica = (0..replicas).min_by_key(size).filter(|_| role == Role::Worker).unwrap_or(0);
+        let machine = nodes.len() % machines + replica * machines;
+        nodes.push(Node {
+            role,
+            machine,
+            replica,
+            disk: Arc::default(),
+            is_misaddressed: false,
+            process: None,
+            reader: None,
+        });
         nodes.len() - 1
     }
 
@@ -85,6 +103,10 @@ impl Cluster {
     /// The workers that are not spares, running or not.
     pub(crate) fn workers(&self) -> Vec<usize> {
         self.nodes_where(|node| node.role == Role::Worker)
+    }
+
+    pub(crate) fn workers_of(&self, replica: usize) -> Vec<usize> {
+        self.nodes_where(|node| node.role == Role::Worker && node.replica == replica)
     }
 
     /// Makes sure that a node which is down never starts again.
@@ -152,9 +174,10 @@ impl Cluster {
     }
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
-        let Setup { workers: expected_workers, settings, .. } = self.setup.lock().clone();
+        let Setup { workers: expected_workers, replicas, settings, .. } = self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.rng().u64(..));
-        let config = CoordinatorConfig { address, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
+        let config =
+            CoordinatorConfig { address, replicas, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
         let coordinator = Coordinator::new(host, config.clone());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
@@ -183,6 +206,7 @@ impl Cluster {
             member: member.clone(),
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
+            replica: node.replica,
             memory_limit: Some(MEMORY_LIMIT),
             catalog: tidewater_builtin::catalog().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.observer)),

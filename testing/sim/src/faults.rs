@@ -12,7 +12,7 @@ use tidewater_engine::{Epoch, Route};
 
 use crate::client;
 use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
-use crate::setup::pick;
+use crate::setup::{Setup, pick};
 use crate::world::{Bucket, CHECKPOINTS, Condition, Effect, Parties, Process};
 
 pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
@@ -225,7 +225,7 @@ impl Fault {
 /// One node, favouring those with a special job; or a machine, or everything.
 fn victims(cluster: &Cluster, rng: &mut Rng) -> Vec<usize> {
     let (all, control) = (cluster.nodes_where(|_| true), cluster.control());
-    let leader = control.replica.epoch.as_ref().map(|epoch| &epoch.members[Epoch::LEADER].name);
+    let leader = control.newest_epoch().map(|epoch| &epoch.members[Epoch::LEADER].name);
     let machine = cluster.node(any(&all, rng)).machine;
     match rng.u8(..12) {
         0..3 => vec![any(&cluster.workers(), rng)],
@@ -313,11 +313,16 @@ async fn blink(cluster: &Cluster) -> Infallible {
 
 /// Stops everything, and starts again with another number of workers and other settings.
 fn resize(cluster: &Arc<Cluster>, count: usize) {
-    let (mut rng, mut workers) = (cluster.world.rng(), cluster.workers());
+    let (mut rng, Setup { replicas: before, is_replicated, .. }) = (cluster.world.rng(), cluster.setup.lock().clone());
+    let (replicas, count) = if is_replicated { (rng.usize(1..=3), count.div_ceil(2)) } else { (1, count) };
+    cluster.setup.lock().replicas = replicas;
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
-    rng.shuffle(&mut workers);
-    workers.iter().skip(count).for_each(|&node| cluster.remove(node));
-    (workers.len()..count).for_each(|_| _ = cluster.add(Role::Worker));
+    for replica in 0..before {
+        let mut workers = cluster.workers_of(replica);
+        rng.shuffle(&mut workers);
+        workers.iter().skip(if replica < replicas { count } else { 0 }).for_each(|&node| cluster.remove(node));
+    }
+    (cluster.workers().len()..count * replicas).for_each(|_| _ = cluster.add(Role::Worker));
     let mut setup = cluster.setup.lock();
     (setup.workers, setup.settings.route) = (count, pick(&mut rng, [Route::Direct, Route::Grid, Route::Relays]));
     rng.shuffle(&mut setup.settings.programs);

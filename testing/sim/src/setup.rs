@@ -12,7 +12,11 @@ use crate::stream::Shape;
 /// A cluster's size and settings, and the stream that it gets.
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
+    pub replicas: usize,
+    /// In each replica.
     pub workers: usize,
+    /// Whether a restart may change the number of replicas.
+    pub is_replicated: bool,
     pub spares: usize,
     /// Nodes are dealt out among them in turn.
     pub machines: usize,
@@ -44,7 +48,16 @@ impl Setup {
             limits: limits(rng, shape),
         };
         let spares = pick(rng, [0, 0, 1, 2]);
-        Self { workers, spares, machines: rng.usize(2..=workers + 2), settings, is_shuffled, shape }
+        Self {
+            replicas: 1,
+            is_replicated: false,
+            workers,
+            spares,
+            machines: rng.usize(2..=workers + 2),
+            settings,
+            is_shuffled,
+            shape,
+        }
     }
 }
 

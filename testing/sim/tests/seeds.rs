@@ -44,6 +44,17 @@ fn storms_break_no_promise_and_are_recovered_from() {
 }
 
 #[test]
+fn storms_on_several_replicas_break_no_promise_and_are_recovered_from() {
+    let reached = ["reads from a further replica", "records trimmed", "fault: restart on other workers"];
+    passes(Scenario::ReplicatedStorm, 300, &reached);
+}
+
+#[test]
+fn no_client_notices_faults_in_one_replica() {
+    passes(Scenario::LostReplica, 100, &["reads from a further replica"]);
+}
+
+#[test]
 fn reads_are_answered_through_the_loss_of_any_one_machine() {
     passes(Scenario::LostMachine, 100, &[]);
 }

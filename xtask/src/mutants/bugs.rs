@@ -60,8 +60,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A restarted gateway forgets its floor",
         file: "crates/engine/src/reader/mod.rs",
-        find: "first_floor = control.read(|state| state.replica.declared.superstep)",
-        replace: "first_floor = 0",
+        find: "first_floor = control.read(|state| state.declared)",
+        replace: "first_floor = Declaration::default()",
     },
     Bug {
         name: "A home answers from before the reader's superstep",
@@ -205,7 +205,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A newcomer is let in before its checks are done",
         file: "crates/engine/src/coordinator/membership.rs",
-        find: "fault.is_some() || state.replica.epoch.is_none()",
+        find: "fault.is_some() || replica.epoch.is_none()",
         replace: "true",
     },
     Bug {

@@ -22,7 +22,7 @@ pub(crate) use self::load::Loader;
 pub(crate) use self::plan::Planner;
 pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::restore::Restored;
-use crate::{Checkpoint, Epoch};
+use crate::{Checkpoint, ControlState, Epoch};
 
 const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 4 };
 /// The quickest. Higher ones save little more of a delta.
@@ -92,11 +92,12 @@ impl Origin {
         })
     }
 
-    /// Whether the object is no use to these checkpoints, nor to any that `current_epoch` or a later one may yet
-    /// commit. Once true it stays true, so it is safe to act on an old view of the control log.
-    pub(crate) fn is_garbage(&self, kept: &[Checkpoint], current_epoch: u64) -> bool {
-        let own = || kept.iter().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
-        let is_past = self.epoch < current_epoch || own().any(|checkpoint| self.barrier < checkpoint.base);
+    /// Whether the object is no use to the checkpoints that any replica keeps, nor to any that a present or later epoch
+    /// may yet commit. Once true it stays true, so it is safe to act on an old view of the control log.
+    pub(crate) fn is_garbage(&self, state: &ControlState) -> bool {
+        let own = || state.checkpoints().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
+        let has_ended = self.epoch < state.epoch_number() && state.epochs().all(|epoch| epoch.number != self.epoch);
+        let is_past = has_ended || own().any(|checkpoint| self.barrier < checkpoint.base);
         is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.barrier))
     }
 }

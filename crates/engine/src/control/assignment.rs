@@ -54,6 +54,8 @@ mod tests {
         let members = (0..1_000).map(member).collect();
         let epoch = Arc::new(Epoch {
             number: 1,
+            replica: 0,
+            replicas: 1,
             nonce: 0,
             home_key: 0,
             members,
@@ -62,7 +64,7 @@ mod tests {
         });
         let checkpoints = vec![Checkpoint { epoch: Arc::clone(&epoch), base: 1, head: 1, cutoff: 0 }; 3];
         let state = ControlState {
-            replica: ReplicaState { epoch: Some(epoch), checkpoints, ..ReplicaState::default() },
+            replicas: vec![ReplicaState { epoch: Some(epoch), checkpoints, ..ReplicaState::default() }],
             ..ControlState::default()
         };
         let assignment = EpochAssignment::new(&state);

@@ -1,6 +1,7 @@
 //! Following the control log, and writing to it.
 
 mod assignment;
+mod numbering;
 mod replica;
 mod retention;
 mod state;
@@ -13,9 +14,12 @@ use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub(crate) use self::assignment::EpochAssignment;
+pub(crate) use self::numbering::Numbering;
+pub use self::numbering::REPLICAS_MAX;
 pub use self::replica::{Checkpoint, Declaration, Halt, ReplicaState};
 pub use self::retention::Retention;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
+use crate::Epoch;
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
 
@@ -107,10 +111,20 @@ impl Control {
         self.epoch_number.until(|newest| (*newest > number).then_some(())).await;
     }
 
-    /// Whether an epoch after this one has been claimed, as of the log's true end.
-    pub(crate) async fn has_epoch_after(&self, number: u64) -> Result<bool, ControlError> {
+    /// Waits until `check` returns something. It is asked again only after each claim.
+    pub(crate) async fn until_claimed<R>(&self, check: impl Fn(&ControlState) -> Option<R>) -> R {
+        loop {
+            match self.read(|state| check(state).ok_or(state.epoch_number())) {
+                Ok(found) => return found,
+                Err(newest) => self.epoch_after(newest).await,
+            }
+        }
+    }
+
+    /// Whether a later claim has ended this epoch, as of the log's true end.
+    pub(crate) async fn has_superseded(&self, epoch: &Epoch) -> Result<bool, ControlError> {
         self.propose(&ControlRecord::Marker).await?;
-        Ok(self.read(ControlState::epoch_number) > number)
+        Ok(self.read(|state| state.has_superseded(epoch)))
     }
 
     /// Waits until the log can no longer be followed, which is normally never.

@@ -1,4 +1,4 @@
-//! What the control log says of one replica: a whole set of workers, through all its epochs. A cluster has one.
+//! What the control log says of one replica: a whole set of workers, through all its epochs.
 
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ pub struct Halt {
     pub reason: String,
     /// The position of the update log that could not be read, if that is why.
     pub unreadable: Option<(Position, Omission)>,
+    /// Whether the update log itself has changed, which no replica can go on from.
+    pub is_shared: bool,
 }
 
 /// A superstep and its cutoff.
@@ -48,15 +50,26 @@ pub struct Checkpoint {
 pub struct ReplicaState {
     /// The newest epoch.
     pub epoch: Option<Arc<Epoch>>,
-    /// The newest superstep. It may never complete.
+    /// Its newest superstep, or the cluster's highest as of its newest claim. It may never complete.
     pub declared: Declaration,
-    /// Newest first.
+    /// How many supersteps its epochs have declared.
+    pub declarations: u64,
+    /// Newest first. Some may have been borrowed from another replica.
     pub checkpoints: Vec<Checkpoint>,
     /// Why the newest epoch has stopped for good, if it has.
     pub halted: Option<Halt>,
 }
 
 impl ReplicaState {
+    /// That of a replica which has had no epoch.
+    pub(super) const UNSTARTED: &Self = &Self {
+        epoch: None,
+        declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0 },
+        declarations: 0,
+        checkpoints: Vec::new(),
+        halted: None,
+    };
+
     /// The number of the newest epoch, or 0.
     pub fn epoch_number(&self) -> u64 {
         self.epoch.as_ref().map_or(0, |epoch| epoch.number)
@@ -67,18 +80,25 @@ impl ReplicaState {
         self.epoch.as_ref().map_or(&[], |epoch| &epoch.members)
     }
 
-    pub(super) fn has_member(&self, name: &str) -> bool {
+    pub(crate) fn has_member(&self, name: &str) -> bool {
         self.members().iter().any(|member| member.name == name)
     }
 
-    pub(super) fn begin(&mut self, epoch: Arc<Epoch>) {
-        (self.epoch, self.halted) = (Some(epoch), None);
+    /// The cutoff of its newest checkpoint.
+    pub fn saved_cutoff(&self) -> Option<Position> {
+        self.checkpoints.first().map(|newest| newest.cutoff)
+    }
+
+    /// The epoch goes on from the cluster's `highest` declaration, so that its first superstep passes every floor.
+    pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration) {
+        (self.epoch, self.declared, self.halted) = (Some(epoch), highest, None);
     }
 
     pub(super) fn declare(&mut self, epoch: u64, declaration: Declaration) {
         let is_later = declaration.superstep > self.declared.superstep && declaration.cutoff >= self.declared.cutoff;
         if is_later && epoch == self.epoch_number() {
             self.declared = declaration;
+            self.declarations += 1;
         }
     }
 
@@ -107,7 +127,7 @@ mod tests {
 
     fn in_epoch(number: u64) -> ReplicaState {
         let mut replica = ReplicaState::default();
-        replica.begin(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        replica.begin(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }), Declaration::default());
         replica
     }
 
@@ -116,7 +136,7 @@ mod tests {
         let mut replica = in_epoch(2);
         replica.declare(1, Declaration { superstep: 1, cutoff: 1, log_checksum: 0 });
         replica.commit(1, 1, 1, 1);
-        replica.halt(1, Halt { reason: String::new(), unreadable: None });
+        replica.halt(1, Halt { reason: String::new(), unreadable: None, is_shared: false });
         assert_eq!(replica, in_epoch(2));
     }
 

@@ -36,7 +36,7 @@ impl<'a> GarbageCollector<'a> {
     /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
     pub(super) async fn run(&mut self, is_store_shared: bool) -> Result<(), CoordinatorError> {
         let state = self.control.read(ControlState::clone);
-        let Some(epoch) = &state.replica.epoch else { return Ok(()) };
+        let Some(epoch) = state.newest_epoch() else { return Ok(()) };
         if state.position >= state.snapshot_position + epoch.settings.limits.snapshot_records {
             let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
             self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
@@ -47,13 +47,13 @@ impl<'a> GarbageCollector<'a> {
             .read(|state| state.snapshot_position)
             .saturating_sub(epoch.settings.limits.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
-        if !is_store_shared || state.replica.checkpoints.is_empty() {
+        if !is_store_shared || state.checkpoints().next().is_none() {
             return Ok(());
         }
         if let Some(margin) = epoch.settings.trim_after {
             self.trim_updates(&state, margin).await?;
         }
-        let kept = state.replica.checkpoints.iter().flat_map(|checkpoint| [checkpoint.epoch.number, checkpoint.base]);
+        let kept = state.checkpoints().flat_map(|checkpoint| [checkpoint.epoch.number, checkpoint.base]);
         let (kept, now) = (kept.chain([epoch.number]).collect(), self.host.runtime.now());
         if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
             match self.collect(&state).await {
@@ -66,16 +66,16 @@ impl<'a> GarbageCollector<'a> {
 
     async fn collect(&self, state: &ControlState) -> Result<(), StoreError> {
         let mut keys = self.host.store.list(FOLDER).await?;
-        keys.retain(|key| {
-            Origin::of(key).is_some_and(|origin| origin.is_garbage(&state.replica.checkpoints, state.epoch_number()))
-        });
+        keys.retain(|key| Origin::of(key).is_some_and(|origin| origin.is_garbage(state)));
         let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
 
     /// Logs the time that has passed for the points that wait, and trims behind those that have waited enough.
     async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
-        let (point, now) = (trim_point(&state.replica.checkpoints).unwrap_or(0), self.host.runtime.now());
+        // Each replica must be able to recover by itself, so one that has no point holds all of the log.
+        let points = state.replicas.iter().map(|replica| trim_point(&replica.checkpoints).unwrap_or(0));
+        let (point, now) = (points.min().unwrap_or(0), self.host.runtime.now());
         // If another coordinator has written a revision, it has counted some of that time.
         let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention.revision());
         let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));

@@ -16,6 +16,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_all;
 use tidewater_host::{Address, Host, Service};
 use tidewater_model::Time;
 use tidewater_model::hash::mix_all;
@@ -28,7 +29,7 @@ use self::worker_pool::WorkerPool;
 use crate::calls::ask;
 use crate::protocol::ToCoordinator;
 use crate::tasks::race;
-use crate::{Control, ControlError, ControlRecord, Epoch, Member, Settings, SharedStore};
+use crate::{Control, ControlError, ControlRecord, Epoch, Member, REPLICAS_MAX, Settings, SharedStore};
 
 const TICK: Duration = Duration::from_millis(50);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +40,9 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 pub struct CoordinatorConfig {
     /// Where the other coordinators reach it.
     pub address: Address,
-    /// How many workers the cluster should have. More are welcome; spares make up for fewer.
+    /// How many replicas the cluster should have, from 1 to [`REPLICAS_MAX`].
+    pub replicas: usize,
+    /// How many workers each should have. More are welcome; spares make up for fewer.
     pub expected_workers: usize,
     /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks.
     pub failure_timeout: Duration,
@@ -77,6 +80,7 @@ fn describe(window: Option<Time>) -> String {
 /// let cluster = tidewater_host::MemoryCluster::default();
 /// let config = CoordinatorConfig {
 ///     address: "coordinator".into(),
+///     replicas: 1,
 ///     expected_workers: 3,
 ///     failure_timeout: std::time::Duration::from_secs(2),
 ///     settings: Settings::default(),
@@ -102,7 +106,8 @@ pub struct Coordinator {
 impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
-        let state = Arc::new(CoordinatorState::new(&host, config.failure_timeout));
+        assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
+        let state = Arc::new(CoordinatorState::new(&host, config.replicas, config.failure_timeout));
         Self { created: host.runtime.now(), host, config, state }
     }
 
@@ -117,7 +122,9 @@ impl Coordinator {
         self.check_window(control)?;
         check_control_log(&self.host, control, self.config.failure_timeout).await?;
         let store = self.state.connect(control);
-        let deciding = race(self.decide_epochs(control), self.notice_own_pauses());
+        let deciding =
+            select_all((0..self.config.replicas).map(|replica| Box::pin(self.decide_epochs(control, replica))));
+        let deciding = race(async { deciding.await.0 }, self.notice_own_pauses());
         let assisting =
             race(self.stand_by(control), race(self.collect_garbage(control, store), self.log_statuses(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
@@ -129,50 +136,63 @@ impl Coordinator {
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
         let configured = self.config.settings.window;
-        match control.read(|state| state.replica.epoch.as_ref().map(|epoch| epoch.settings.window)) {
+        match control.read(|state| state.newest_epoch().map(|epoch| epoch.settings.window)) {
             Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
             _ => Ok(()),
         }
     }
 
-    async fn decide_epochs(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+    async fn decide_epochs(&self, control: &Control, replica: usize) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
-        let mut membership = Membership::new(self.config.expected_workers, self.created);
+        let mut membership = Membership::new(replica, self.config.replicas, self.config.expected_workers, self.created);
         loop {
             runtime.sleep(TICK).await;
             if !self.is_active(control) || !backoff.allows(runtime.now()) {
                 continue;
             }
-            let (epoch, decision) = control.read(|state| {
-                (state.epoch_number(), self.state.with_pool(|pool, now| membership.decide(pool, state, now)))
+            let (newest, epoch, decision) = control.read(|state| {
+                let decision = self.state.with_pool(replica, |pool, now| membership.decide(pool, state, now));
+                (state.epoch_number(), state.replica(replica).epoch_number(), decision)
             });
             match decision {
                 Decision::Wait => {}
                 Decision::Claim { members, reason } => {
                     self.check_window(control)?;
-                    tracing::info!(epoch = epoch + 1, workers = members.len(), "claiming an epoch: {reason}");
-                    control.propose(&self.claim(control, epoch + 1, members, reason)).await?;
-                    backoff.note_attempt(runtime.now());
+                    tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
+                    control.propose(&self.claim(control, newest + 1, replica, members, reason)).await?;
+                    // A claim that lost its number to another replica's is made again at once.
+                    if control
+                        .read(|state| state.replica(replica).epoch_number() > epoch || state.epoch_number() == newest)
+                    {
+                        backoff.note_attempt(runtime.now());
+                    }
                 }
                 Decision::Halt(halt) => {
-                    tracing::error!("the cluster has stopped: {}", halt.reason);
+                    tracing::error!(replica, "the cluster has stopped: {}", halt.reason);
                     control.propose(&ControlRecord::Halt { epoch, halt }).await?;
                 }
             }
         }
     }
 
-    fn claim(&self, control: &Control, number: u64, members: Vec<Member>, reason: String) -> ControlRecord {
+    fn claim(
+        &self,
+        control: &Control,
+        number: u64,
+        replica: usize,
+        members: Vec<Member>,
+        reason: String,
+    ) -> ControlRecord {
         let (nonce, settings) = (mix_all([self.config.seed, number]), self.config.settings.clone());
         // It is kept, so that vertices which were placed at their homes are still there after a recovery.
-        let home_key =
-            control.read(|state| state.replica.epoch.as_ref().map_or(self.config.seed, |epoch| epoch.home_key));
-        ControlRecord::Claim(Arc::new(Epoch { number, nonce, home_key, members, settings, reason }))
+        let home_key = control.read(|state| state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key));
+        let replicas = self.config.replicas;
+        ControlRecord::Claim(Arc::new(Epoch { number, replica, replicas, nonce, home_key, members, settings, reason }))
     }
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            self.state.with_pool(WorkerPool::note_running);
+            (0..self.config.replicas).for_each(|replica| self.state.with_pool(replica, WorkerPool::note_running));
             self.host.runtime.sleep(TICK).await;
         }
     }
@@ -221,7 +241,7 @@ impl Coordinator {
         loop {
             self.host.runtime.sleep(STATUS_INTERVAL).await;
             let change = control.read(|state| {
-                let worker_statuses = self.state.with_pool(|pool, now| pool.statuses(state, now))?;
+                let worker_statuses = self.state.statuses(state)?;
                 (worker_statuses != state.worker_statuses)
                     .then_some(ControlRecord::WorkerStatuses { term: state.term, worker_statuses })
             });

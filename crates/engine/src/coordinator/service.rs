@@ -13,7 +13,7 @@ use crate::calls::{respond, serve};
 use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
 use crate::shared_store::Voters;
-use crate::{Control, ControlState, SharedStore};
+use crate::{Control, ControlState, SharedStore, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
@@ -22,7 +22,8 @@ const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 pub(super) struct CoordinatorState {
     host: Host,
     heartbeat_hold: Duration,
-    pool: Mutex<WorkerPool>,
+    /// By replica. Spares are in all of them.
+    pools: Vec<Mutex<WorkerPool>>,
     /// Set once it has caught up with the control log.
     connected: OnceLock<(Control, SharedStore)>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
@@ -30,11 +31,11 @@ pub(super) struct CoordinatorState {
 }
 
 impl CoordinatorState {
-    pub(super) fn new(host: &Host, failure_timeout: Duration) -> Self {
+    pub(super) fn new(host: &Host, replicas: usize, failure_timeout: Duration) -> Self {
         Self {
             host: host.clone(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
-            pool: Mutex::new(WorkerPool::new(failure_timeout, host.runtime.now())),
+            pools: (0..replicas).map(|_| Mutex::new(WorkerPool::new(failure_timeout, host.runtime.now()))).collect(),
             connected: OnceLock::new(),
             assignment: Mutex::default(),
         }
@@ -45,9 +46,21 @@ impl CoordinatorState {
         &self.connected.get_or_init(|| (control.clone(), SharedStore::following(&self.host, control))).1
     }
 
-    /// Lends the pool, with the time. That is read once the lock is held, or another thread might have noted a later one.
-    pub(super) fn with_pool<R>(&self, use_pool: impl FnOnce(&mut WorkerPool, Duration) -> R) -> R {
-        use_pool(&mut self.pool.lock(), self.host.runtime.now())
+    /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
+    /// later one.
+    pub(super) fn with_pool<R>(&self, replica: usize, use_pool: impl FnOnce(&mut WorkerPool, Duration) -> R) -> R {
+        use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
+    }
+
+    /// What to tell operators. Of a spare, the replica that has it at work knows best.
+    pub(super) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
+        let mut all = WorkerStatuses::new();
+        for replica in 0..self.pools.len() {
+            let statuses = self.with_pool(replica, |pool, now| pool.statuses(state, now))?;
+            let is_elsewhere = |name: &str| !state.replica(replica).has_member(name) && state.has_member(name);
+            all.extend(statuses.into_iter().filter(|(name, _)| !is_elsewhere(name)));
+        }
+        Some(all)
     }
 
     /// It can do nothing for the workers before it has caught up with the control log, and can collect no garbage with
@@ -55,7 +68,8 @@ impl CoordinatorState {
     pub(super) fn workers_heard(&self) -> usize {
         match self.connected.get() {
             Some((_, store)) if !store.is_foreign() => {
-                self.with_pool(|pool, now| pool.detector().responsive(now).count())
+                let heard = |replica| self.with_pool(replica, |pool, now| pool.detector().responsive(now).count());
+                (0..self.pools.len()).map(heard).sum()
             }
             _ => 0,
         }
@@ -66,18 +80,23 @@ impl CoordinatorState {
     }
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
-        let (runtime, known) = (&self.host.runtime, heartbeat.epoch);
-        self.with_pool(|pool, now| pool.hear(heartbeat, now));
+        let Heartbeat { member, is_spare, replica: last, epoch: known, .. } = &heartbeat;
+        for replica in (0..self.pools.len()).filter(|replica| *is_spare || replica == last) {
+            self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
+        }
+        let newer = |state: &ControlState| {
+            let joined = state.epochs().find(|epoch| *is_spare && epoch.members.contains(member));
+            let replica = joined.map_or(*last, |epoch| epoch.replica);
+            (state.replica(replica).epoch_number() > *known).then(|| (replica, self.assignment(state)))
+        };
         let newer = async {
             let Some(control) = self.control() else { return std::future::pending().await };
-            control.epoch_after(known).await;
-            control.read(|state| self.assignment(state))
+            control.until_claimed(newer).await
         };
-        let assignment = runtime.within(self.heartbeat_hold, newer).await;
-        HeartbeatReply {
-            assignment,
-            is_trial_wanted: self.with_pool(|pool, now| pool.detector().are_supersteps_slow(now)),
-        }
+        let assignment = self.host.runtime.within(self.heartbeat_hold, newer).await;
+        let is_trial_wanted =
+            *last < self.pools.len() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
+        HeartbeatReply { assignment, is_trial_wanted }
     }
 
     /// Made once for each epoch, since any state from its claim onwards will do.

@@ -1,4 +1,5 @@
-//! Everything that a coordinator knows of the workers, and the one place that says which of them are well.
+//! Everything that a coordinator knows of one replica's workers and of the spares, and the one place that says
+//! which of them are well.
 //!
 //! A worker can be unwell in three ways, each with its own evidence: it is *silent* (the failure detector), *sick* (its
 //! checks are worse than its peers'), or *quarantined* (epochs with it keep failing).
@@ -127,7 +128,7 @@ impl WorkerPool {
 
     /// What to tell operators. `None` until this coordinator has listened for long enough to know.
     pub(super) fn statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
-        let at_work = names(state.replica.members());
+        let at_work: BTreeSet<&str> = state.members().map(|member| &*member.name).collect();
         let describe = |Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let status = match self.sickness(member) {
@@ -168,7 +169,7 @@ mod tests {
             let checks =
                 CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, memory_percent: 0 };
             let (member, pace) = (member(name), Duration::ZERO);
-            pool.hear(Heartbeat { member, is_spare: false, epoch: 1, trouble: None, pace, checks }, SECOND);
+            pool.hear(Heartbeat { member, is_spare: false, replica: 0, epoch: 1, trouble: None, pace, checks }, SECOND);
         }
         pool.examine(&[member("well"), member("blamed")], false, SECOND, SECOND);
         pool.blame(1, "blamed", Failure::Unreachable, SECOND);

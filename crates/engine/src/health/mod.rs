@@ -3,7 +3,7 @@
 //! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
 //! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
 //! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision
-//! of the engine's.
+//! of the engine's. Each replica has a health of its own, and the cluster's is the best of them.
 
 mod probe_results;
 
@@ -11,7 +11,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join4};
+use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_host::{Host, Log};
 
@@ -19,7 +19,7 @@ use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
 use crate::calls::ask_all;
 use crate::protocol::ToWorker;
 use crate::tasks::Task;
-use crate::{Epoch, Reader};
+use crate::{ControlState, Epoch, REPLICAS_MAX, Reader};
 
 const PROBE_PAUSE: Duration = Duration::from_secs(1);
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
@@ -64,6 +64,26 @@ impl Health {
     /// balancer would drop them all at once, and turn every recovery into an outage.
     pub fn is_ready(&self) -> bool {
         !matches!(self, Self::Halted(_) | Self::CutOff(_) | Self::Starting)
+    }
+
+    /// Whether a replica in this state could carry the cluster alone.
+    pub fn is_in_step(&self) -> bool {
+        matches!(self, Self::Running | Self::Unstable { .. })
+    }
+
+    /// Its place in the list of states.
+    fn soundness(&self) -> u8 {
+        match self {
+            Self::Halted(_) => 0,
+            Self::CutOff(_) => 1,
+            Self::Starting => 2,
+            Self::Recovering { .. } => 3,
+            Self::LogDown(_) => 4,
+            Self::WorkerDown { .. } => 5,
+            Self::Stale(_) => 6,
+            Self::Unstable { .. } => 7,
+            Self::Running => 8,
+        }
     }
 }
 
@@ -117,7 +137,8 @@ pub struct Monitor {
 struct Prober {
     host: Host,
     reader: Reader,
-    results: Mutex<ProbeResults>,
+    /// By replica.
+    results: Mutex<[ProbeResults; REPLICAS_MAX]>,
 }
 
 impl Monitor {
@@ -128,35 +149,45 @@ impl Monitor {
         let probes = Task::spawn(&*host.runtime, async move {
             let updates = probing.probe_log(Dependency::UpdateLog, &*probing.host.updates);
             let control = probing.probe_log(Dependency::ControlLog, &*probing.host.control);
-            join4(updates, control, probing.probe_workers(), probing.count_epochs()).await;
+            let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
+            join3(updates, control, join_all((0..REPLICAS_MAX).map(of_replica))).await;
         });
         Self { prober, _probes: probes }
     }
 
     /// The state just now. It can lag the truth by a probe: about a second, or four if the probe goes unanswered.
     pub fn health(&self) -> Health {
+        self.replicas().into_iter().max_by_key(Health::soundness).unwrap_or(Health::Starting)
+    }
+
+    /// The state of each replica, as if it were the only one.
+    pub fn replicas(&self) -> Vec<Health> {
         self.prober.conclude(ProbeResults::judge)
     }
 
     /// How long the oldest update that no superstep has is known to have been in the log, whoever wrote it.
     pub fn behind(&self) -> Duration {
-        self.prober.conclude(ProbeResults::behind)
+        self.prober.conclude(ProbeResults::behind).into_iter().min().unwrap_or_default()
     }
 }
 
 impl Prober {
-    fn conclude<T>(&self, conclusion: fn(&ProbeResults, &Known, Duration) -> T) -> T {
-        let known = self.known();
-        conclusion(&self.results.lock(), &known, self.host.runtime.now())
+    fn conclude<T>(&self, conclusion: fn(&ProbeResults, &Known, Duration) -> T) -> Vec<T> {
+        let (known, now) = (self.known_of_all(), self.host.runtime.now());
+        self.results.lock().iter().zip(&known).map(|(results, known)| conclusion(results, known, now)).collect()
     }
 
-    fn known(&self) -> Known {
-        let latest = self.reader.latest().filter(|latest| latest.stamp.superstep >= self.reader.first_floor());
+    fn known_of_all(&self) -> Vec<Known> {
+        self.reader.control().read(ControlState::replica_numbers).map(|replica| self.known(replica)).collect()
+    }
+
+    fn known(&self, replica: usize) -> Known {
+        let latest = self.reader.latest_of(replica);
         self.reader.control().read(|state| Known {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
-            claimed: state.replica.epoch.clone(),
-            halted: state.halt_in_force().map(|halt| halt.reason.clone()),
+            claimed: state.replica(replica).epoch.clone(),
+            halted: state.halt_of(replica).map(|halt| halt.reason.clone()),
             control_position: state.position,
         })
     }
@@ -170,39 +201,48 @@ impl Prober {
                 _ if do_workers_reach_it => Reach::CutOff,
                 _ => Reach::Down,
             };
-            let known = self.known();
-            self.results.lock().note_log(which, reach, &known, runtime.now());
+            let known = self.known_of_all();
+            for (results, known) in self.results.lock().iter_mut().zip(&known) {
+                results.note_log(which, reach, known, runtime.now());
+            }
             let second_opinion = async {
-                let Some(epoch) = known.claimed.filter(|_| !matches!(reach, Reach::EndsAt(_))) else { return false };
-                self.does_any_worker_reach_logs(&epoch).await
+                let epochs = Vec::from_iter(known.iter().filter_map(|known| known.claimed.as_deref()));
+                !matches!(reach, Reach::EndsAt(_)) && self.does_any_worker_reach_logs(epochs).await
             };
             (do_workers_reach_it, ()) = join(second_opinion, runtime.sleep(PROBE_PAUSE)).await;
         }
     }
 
-    async fn does_any_worker_reach_logs(&self, epoch: &Epoch) -> bool {
-        let sample = epoch.addresses(epoch.sample(&[]));
+    async fn does_any_worker_reach_logs(&self, epochs: Vec<&Epoch>) -> bool {
+        let sample = Vec::from_iter(epochs.into_iter().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))));
         ask_all(&self.host, &sample, &ToWorker::ReachesLogs, PROBE_LIMIT).await.contains(&Some(true))
     }
 
-    async fn probe_workers(&self) {
+    async fn probe_workers(&self, replica: usize) {
         loop {
-            let Known { claimed, completed_epoch, .. } = self.known();
+            self.reader.control().until_claimed(|state| state.replica_numbers().contains(&replica).then_some(())).await;
+            let Known { claimed, completed_epoch, .. } = self.known(replica);
             if let Some(epoch) = claimed {
                 let everyone = epoch.addresses(0..epoch.members.len());
                 let answers = ask_all(&self.host, &everyone, &ToWorker::IsAtWork, PROBE_LIMIT).await;
-                self.results.lock().note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
+                self.results.lock()[replica].note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;
         }
     }
 
-    async fn count_epochs(&self) {
+    async fn count_epochs(&self, replica: usize) {
         let control = self.reader.control();
+        let newer_than = |known| {
+            control.until_claimed(move |state| {
+                Some(state.replica(replica).epoch_number()).filter(|&number| number > known)
+            })
+        };
         // The first epoch is no recovery, and of those before this gateway started, the times are not known.
-        for number in control.read(|state| state.epoch_number()).max(1).. {
-            control.epoch_after(number).await;
-            self.results.lock().note_epoch(self.host.runtime.now());
+        let mut known = newer_than(0).await;
+        loop {
+            known = newer_than(known).await;
+            self.results.lock()[replica].note_epoch(self.host.runtime.now());
         }
     }
 }

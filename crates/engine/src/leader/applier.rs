@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_host::Host;
+use tidewater_host::{Host, LogError};
 use tidewater_model::{Change, Position, Record, Update};
 
 use super::full_run::{FullRun, is_large_backlog};
@@ -13,6 +13,7 @@ use super::{Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
+use crate::tasks::RETRY_PAUSE;
 use crate::{ControlState, Declaration, Epoch, SourceFigures, StreamTime};
 
 /// A log's end may briefly seem to go back.
@@ -28,6 +29,8 @@ pub(super) struct LogApplier {
     epoch: Arc<Epoch>,
     /// The last superstep that an earlier epoch declared. The first of this epoch must reach as far.
     inherited: Declaration,
+    /// A position that is known to be in the log, and that the next superstep must reach.
+    cutoff_min: Position,
     read_ahead: ReadAhead,
     sequencer: Sequencer,
     phase: Phase,
@@ -70,7 +73,8 @@ impl LogApplier {
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
-            inherited: control.replica.declared,
+            inherited: control.declared,
+            cutoff_min: control.declared.cutoff,
             read_ahead: ReadAhead::start(host, &sequencer, control, epoch.settings.limits.wave_updates_max),
             sequencer,
             phase: Phase::Idle,
@@ -90,6 +94,17 @@ impl LogApplier {
         self.phase == Phase::Idle
     }
 
+    /// Logs a record that changes nothing, through any outage, so that the next superstep has a new cutoff.
+    pub(super) async fn move_cutoff(&mut self) -> Result<(), EpochError> {
+        self.cutoff_min = loop {
+            match self.host.updates.append(Record::Advance(0).encode()).await {
+                Err(LogError::Unavailable(_)) => self.host.runtime.sleep(RETRY_PAUSE).await,
+                outcome => break outcome?.max(self.cutoff_min),
+            }
+        };
+        Ok(())
+    }
+
     /// Fails if no record can follow those that have been taken.
     pub(super) fn check(&self) -> Result<(), EpochError> {
         self.read_ahead.check()
@@ -102,7 +117,7 @@ impl LogApplier {
 
     /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
     pub(super) async fn await_declared_records(&self) -> Result<(), EpochError> {
-        let (cutoff, mut short_checks) = (self.inherited.cutoff, 0);
+        let (cutoff, mut short_checks) = (self.cutoff_min, 0);
         loop {
             if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.read_ahead.wait(cutoff)).await
             {
@@ -176,7 +191,7 @@ impl LogApplier {
         if !self.backlog.is_empty() {
             return Ok(None);
         }
-        if self.sequencer.position() < self.inherited.cutoff {
+        if self.sequencer.position() < self.cutoff_min {
             self.await_declared_records().await?;
             self.fill_backlog();
             return Ok(None);
@@ -227,7 +242,7 @@ mod tests {
     fn first_superstep(records: &[Record], inherited: Declaration) -> Result<(Vec<usize>, Applied), EpochError> {
         let (cluster, mut control) = (MemoryCluster::default(), ControlState::default());
         let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
-        control.replica.declared = inherited;
+        control.declared = inherited;
         cluster.block_on(async {
             for record in records {
                 host.updates.append(record.encode()).await?;

@@ -57,7 +57,7 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 ///     let mut leader = Leader::new(host, epoch, state, Sequencer::default(), 0, &Arc::default());
 ///     leader.next_wave().await?;
 ///     leader.confirm().await?;
-///     let declared = Control::connect(host).await?.read(|state| state.replica.declared);
+///     let declared = Control::connect(host).await?.read(|state| state.declared);
 ///     assert_eq!((declared.superstep, declared.cutoff), (1, 1));
 ///     Ok(())
 /// })?;
@@ -65,7 +65,7 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 /// ```
 pub struct Leader {
     host: Host,
-    epoch: u64,
+    epoch: Arc<Epoch>,
     control: Control,
     requests: Arc<LeaderRequests>,
     applier: LogApplier,
@@ -89,10 +89,10 @@ impl Leader {
         requests.open_for(Some(epoch.number));
         Self {
             host: host.clone(),
-            epoch: epoch.number,
+            epoch: Arc::clone(epoch),
             requests: Arc::clone(requests),
             applier: LogApplier::start(host, epoch, &state, sequencer),
-            scheduler: Scheduler::new(epoch, state.replica.declared, edges, host.runtime.now()),
+            scheduler: Scheduler::new(epoch, &state, edges, host.runtime.now()),
             control: Control::resume(host, state),
             declaring: None,
             committing: None,
@@ -120,7 +120,7 @@ impl Leader {
     pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
         // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
-        if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_epoch_after(self.epoch).await? {
+        if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_superseded(&self.epoch).await? {
             return Err(EpochError::Superseded);
         }
         outcome
@@ -128,9 +128,9 @@ impl Leader {
 
     /// Waits until the present superstep's declaration has been read back with no later claim before it.
     pub async fn confirm(&mut self) -> Result<(), EpochError> {
-        let verdict = |state: &ControlState| match state.replica.epoch_number() {
-            number if number > self.epoch => Some(Err(EpochError::Superseded)),
-            _ => (state.replica.declared == self.scheduler.declared()).then_some(Ok(())),
+        let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
+            true => Some(Err(EpochError::Superseded)),
+            false => (state.replica(self.epoch.replica).declared == self.scheduler.declared()).then_some(Ok(())),
         };
         let began = self.now();
         let outcome = self.control.until(verdict).await?;
@@ -154,6 +154,9 @@ impl Leader {
         let began = self.now();
         if self.applier.is_idle() {
             self.await_work().await?;
+            if self.control.read(|state| self.scheduler.needs_new_cutoff(state)) {
+                self.applier.move_cutoff().await?;
+            }
             let needs_full_run = self.scheduler.begin(self.requests.take());
             self.applier.begin(needs_full_run, self.scheduler.edges());
         } else {
@@ -171,14 +174,16 @@ impl Leader {
         Ok(outbox)
     }
 
-    /// Waits for a reason to run a superstep: a record, a request for a pin, or something that the scheduler has due.
+    /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.
     async fn await_work(&self) -> Result<(), EpochError> {
         if self.scheduler.is_first() {
             return self.applier.await_declared_records().await;
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
-            let news = race(self.applier.await_record(), self.requests.wait().map(Ok));
+            let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
+            let request = race(self.requests.wait(), self.requests.await_passing(is_due));
+            let news = race(self.applier.await_record(), request.map(Ok));
             if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
                 return outcome;
             }
@@ -193,7 +198,7 @@ impl Leader {
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
         let now = self.now();
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
-        let record = ControlRecord::Declare { epoch: self.epoch, declaration: self.scheduler.declared() };
+        let record = ControlRecord::Declare { epoch: self.epoch.number, declaration: self.scheduler.declared() };
         self.declaring = Some(self.propose_in_background(record));
         plan
     }

@@ -39,7 +39,7 @@ struct Queue {
 
 impl ReadAhead {
     pub(super) fn start(host: &Host, sequencer: &Sequencer, control: &ControlState, weight_max: u64) -> Self {
-        let decoder = Decoder { skipped: control.skipped.clone(), declared: control.replica.declared.cutoff };
+        let decoder = Decoder { skipped: control.skipped.clone(), declared: control.declared.cutoff };
         let queue = Arc::<Watched<Queue>>::default();
         let (shared, resume) = (Arc::clone(&queue), (sequencer.position(), sequencer.last_checksum()));
         let reader = host.updates.read_after(sequencer.position().saturating_sub(1));

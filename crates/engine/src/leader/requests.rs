@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use tidewater_model::Position;
+use tidewater_model::{Position, Superstep};
 
 use crate::Summary;
 use crate::publish::{PINS_MAX, PinId};
@@ -20,6 +20,8 @@ pub(super) struct PinRequest {
 #[derive(Default)]
 pub struct LeaderRequests {
     pins: Watched<(Option<u64>, Vec<PinRequest>)>,
+    /// The highest number of another replica's that a reader has needed this one to pass.
+    to_pass: Watched<Superstep>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,
 }
@@ -56,6 +58,15 @@ impl LeaderRequests {
             }
         });
         outcome.await.ok()
+    }
+
+    pub(crate) fn ask_to_pass(&self, superstep: Superstep) {
+        self.to_pass.update(|highest| *highest = superstep.max(*highest));
+    }
+
+    /// Waits until a reader needs a number to be passed for which `is_due` holds.
+    pub(super) async fn await_passing(&self, is_due: impl Fn(Superstep) -> bool) {
+        self.to_pass.until(|highest| is_due(*highest).then_some(())).await;
     }
 
     pub(super) async fn wait(&self) {

@@ -3,18 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_model::Superstep;
+
 use super::applier::Applied;
 use super::catch_up::CatchUp;
 use super::pacing::{Pacing, Placing};
 use super::plan::SuperstepPlan;
 use super::requests::PinRequest;
 use crate::checkpoint::{Planner, SaveProgress};
+use crate::control::Numbering;
 use crate::publish::PinId;
 use crate::{ControlRecord, ControlState, Declaration, Epoch, Summary};
 
 /// Numbers an epoch's supersteps, and gives each its pins, its checkpoint barrier and its allowance for migration.
 pub(super) struct Scheduler {
     epoch: u64,
+    replica: usize,
+    numbering: Numbering,
     /// The last superstep that this epoch or an earlier one declared.
     declared: Declaration,
     /// The last superstep that this epoch completed.
@@ -30,10 +35,12 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub(super) fn new(epoch: &Epoch, declared: Declaration, inherited_edges: u64, now: Duration) -> Self {
+    pub(super) fn new(epoch: &Epoch, control: &ControlState, inherited_edges: u64, now: Duration) -> Self {
         Self {
             epoch: epoch.number,
-            declared,
+            replica: epoch.replica,
+            numbering: control.numbering,
+            declared: control.declared,
             previous: None,
             inherited_edges,
             pin_requests: Vec::new(),
@@ -70,6 +77,22 @@ impl Scheduler {
             || self.previous.as_ref().is_some_and(|previous| previous.is_memory_full)
     }
 
+    /// Whether only a superstep without updates would take this replica past another's number. If that has a later
+    /// cutoff, updates are on their way.
+    pub(super) fn is_due_to_pass(&self, superstep: Superstep, control: &ControlState) -> bool {
+        let is_at_cutoff = |replica| self.numbering.allows(superstep, self.declared.cutoff, replica);
+        superstep > self.declared.superstep && control.replica_numbers().any(is_at_cutoff)
+    }
+
+    /// Whether this replica, or another, has used up the numbers of the last cutoff.
+    pub(super) fn needs_new_cutoff(&self, control: &ControlState) -> bool {
+        let is_used_up = |last: &Declaration| {
+            last.cutoff == self.declared.cutoff
+                && self.numbering.next(last.superstep, last.cutoff, self.replica).is_none()
+        };
+        [self.declared, control.declared].iter().any(is_used_up)
+    }
+
     /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
     pub(super) fn begin(&mut self, pin_requests: Vec<PinRequest>) -> bool {
         self.pin_requests = pin_requests;
@@ -80,7 +103,10 @@ impl Scheduler {
     pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
         let Applied { cutoff, log_checksum, sources, stream_time, is_full_run, has_import, is_large } = applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
-        self.declared = Declaration { superstep: self.declared.superstep + 1, cutoff, log_checksum };
+        // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
+        let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
+        let superstep = above(control.declared.superstep).or_else(|| above(0)).expect("a used-up cutoff is moved on");
+        self.declared = Declaration { superstep, cutoff, log_checksum };
         if has_news {
             self.pacing.note_news(now);
         }
@@ -94,7 +120,8 @@ impl Scheduler {
         // run after another must not put a checkpoint off for ever.
         let is_behind = self.catch_up.is_under_way();
         let may_checkpoint = !is_behind || self.checkpoints.is_urgent() || (is_full_run && !self.is_first());
-        let committed = control.replica.checkpoints.first().filter(|newest| newest.epoch.number == self.epoch);
+        let committed =
+            control.replica(self.replica).checkpoints.first().filter(|newest| newest.epoch.number == self.epoch);
         let last_duration = self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration);
         SuperstepPlan {
             superstep: self.declared.superstep,
@@ -149,7 +176,12 @@ mod tests {
     /// An epoch whose predecessor declared superstep 7 at position 10.
     fn scheduler() -> Scheduler {
         let declared = Declaration { superstep: 7, cutoff: 10, log_checksum: 0 };
-        Scheduler::new(&Epoch::on_machines(["m"]), declared, 0, Duration::ZERO)
+        Scheduler::new(
+            &Epoch::on_machines(["m"]),
+            &ControlState { declared, ..ControlState::default() },
+            0,
+            Duration::ZERO,
+        )
     }
 
     /// Plans and completes a superstep that takes so many milliseconds.

@@ -20,7 +20,16 @@ pub fn in_memory<T>(
 ) -> Result<Vec<T>, EpochError> {
     let member = |name: String| Member { machine: name.clone(), address: (&*name).into(), name, incarnation: 0 };
     let members = (0..size).map(|rank| member(format!("worker-{rank}"))).collect();
-    let epoch = Arc::new(Epoch { number: 1, nonce: 0, home_key: 0, members, settings, reason: String::new() });
+    let epoch = Arc::new(Epoch {
+        number: 1,
+        replica: 0,
+        replicas: 1,
+        nonce: 0,
+        home_key: 0,
+        members,
+        settings,
+        reason: String::new(),
+    });
     let cluster = MemoryCluster::default();
     let join = |rank: usize| {
         let mailbox = Arc::new(Mailbox::default());

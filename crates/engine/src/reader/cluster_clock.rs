@@ -50,7 +50,7 @@ impl ClusterClock {
 
     /// Waits for the cluster to start and, if it has a window, for clocks to agree. `None` if the control log fails.
     pub(super) async fn present(&self) -> Option<Present> {
-        let window = self.control.until(|state| Some(state.replica.epoch.as_ref()?.settings.window)).await.ok()?;
+        let window = self.control.until(|state| Some(state.newest_epoch()?.settings.window)).await.ok()?;
         let Some(window) = window else {
             // Without a window a wrong time harms nothing else, so no write need wait.
             let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
@@ -85,8 +85,8 @@ impl ClusterClock {
     }
 
     async fn read_some_clocks(&self, poll: usize) {
-        let (epoch, coordinator) = self.control.read(|state| (state.replica.epoch.clone(), state.coordinator.clone()));
-        let workers = epoch.as_ref().map_or(&[][..], |epoch| &epoch.members);
+        let (workers, coordinator) =
+            self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.coordinator.clone()));
         let worker = |member: &Member| Node::Worker { machine: member.machine.clone(), name: member.name.clone() };
         let coordinator = coordinator.map(|address| (Node::Coordinator(address.to_string()), address));
         let members: BTreeSet<Node> =

@@ -2,6 +2,9 @@
 //!
 //! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even
 //! its own restart can take it back. After that its floor is whatever it last answered from.
+//!
+//! All replicas share that one floor. A question goes to the one that is ahead, and if that is silent, to any other as
+//! soon as it has passed the floor.
 
 mod advance;
 mod clocks;
@@ -10,11 +13,13 @@ mod pin;
 mod replica;
 mod view;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::future::{join, join_all, pending, select_ok};
 use serde::de::DeserializeOwned;
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Position, Rank, Record, Superstep, Time, VertexId};
@@ -26,17 +31,22 @@ pub use self::cluster_clock::Present;
 pub use self::pin::{Pages, Pin};
 use self::view::{ReplicaView, View};
 use crate::calls::ask_all;
+use crate::control::Numbering;
 use crate::protocol::ToWorker;
 use crate::semaphore::Semaphore;
 use crate::tasks::{Task, race};
 use crate::{
-    Control, ControlError, Crossings, Intent, Layout, SharedStore, SourceBudgets, SourcePage, SourceReport, Stamp,
-    Summary, Threshold, Verdict, VertexResult,
+    Control, ControlError, ControlState, Crossings, Declaration, Intent, Layout, REPLICAS_MAX, SharedStore,
+    SourceBudgets, SourcePage, SourceReport, Stamp, Summary, Threshold, Verdict, VertexResult,
 };
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// Requests for pins that the leader has yet to answer, whether or not anyone still wants them.
+/// A replica that has not answered by now may have lost a machine, so the others are asked too.
+const SWITCH_DELAY: Duration = Duration::from_millis(50);
+/// A feed of alerts leaves its replica once that is this far behind another.
+const FEED_LAG_MAX: Duration = Duration::from_secs(1);
+/// Requests for pins that one leader has yet to answer, whether or not anyone still wants them.
 const PIN_REQUESTS_MAX: usize = 16;
 
 /// How recent an answer must be.
@@ -111,10 +121,10 @@ struct ReaderState {
     host: Host,
     control: Control,
     store: SharedStore,
-    first_floor: Superstep,
+    first_floor: Declaration,
     view: Arc<View>,
     clock: Arc<ClusterClock>,
-    pin_requests: Semaphore,
+    pin_requests: [Semaphore; REPLICAS_MAX],
     /// They keep `view` and `clock` up to date.
     _tasks: [Task; 2],
 }
@@ -123,13 +133,14 @@ impl Reader {
     /// Waits, through any outage, until it has caught up with the control log.
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&host).await?;
-        let first_floor = control.read(|state| state.replica.declared.superstep);
-        let (view, clock) = (Arc::new(View::new(first_floor)), Arc::new(ClusterClock::new(&host, &control)));
+        let first_floor = control.read(|state| state.declared);
+        let (view, clock) = (Arc::new(View::new(first_floor.superstep)), Arc::new(ClusterClock::new(&host, &control)));
         let _tasks = [
-            Task::spawn(&*host.runtime, replica::watch(host.clone(), control.clone(), Arc::clone(&view))),
+            Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&view))),
             Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading()),
         ];
-        let (store, pin_requests) = (SharedStore::following(&host, &control), Semaphore::new(PIN_REQUESTS_MAX));
+        let (store, pin_requests) =
+            (SharedStore::following(&host, &control), std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX)));
         Ok(Self(Arc::new(ReaderState { host, control, store, first_floor, view, clock, pin_requests, _tasks })))
     }
 
@@ -149,14 +160,18 @@ impl Reader {
         self.0.view.latest().map(ReplicaView::into_summary)
     }
 
-    /// It has nothing to answer from until this superstep or a later one has completed.
-    pub(crate) fn first_floor(&self) -> Superstep {
-        self.0.first_floor
+    /// The same for one replica, unless that is from before anything that this reader may answer from.
+    pub fn latest_of(&self, replica: usize) -> Option<Answer<Arc<Summary>>> {
+        let (latest, first) = (self.0.view.of(replica)?.into_summary(), self.0.first_floor);
+        // One of several can be asked to pass a number whose cutoff it has.
+        let can_pass = latest.layout.epoch.replicas > 1 && latest.stamp.cutoff >= first.cutoff;
+        (can_pass || latest.stamp.superstep >= first.superstep).then_some(latest)
     }
 
     /// A superstep's figures.
     pub async fn summary(&self, wanted: Wanted) -> Result<Answer<Arc<Summary>>, ReadError> {
-        self.0.host.runtime.within(wanted.wait, self.0.view.recent_summary(wanted)).await.ok_or(ReadError::NotYet)
+        let recent = race(self.0.view.recent_summary(wanted), self.hasten(wanted));
+        self.0.host.runtime.within(wanted.wait, recent).await.ok_or(ReadError::NotYet)
     }
 
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
@@ -179,6 +194,9 @@ impl Reader {
     /// Waits for a superstep later than `after`, and gives the crossings since, as far as the homes still know them.
     /// This needs every home, so it fails in a recovery.
     ///
+    /// Replicas end their supersteps at different cutoffs, so one's crossings do not follow on from another's. They
+    /// come from the replica that `after` is of. If that falls behind, the answer is a gap that ends in another.
+    ///
     /// The threshold is chosen by layout, since a program's number can change with the epoch.
     pub async fn crossings(
         &self,
@@ -186,8 +204,50 @@ impl Reader {
         wanted: Wanted,
         threshold: impl FnOnce(&Layout) -> Result<Threshold, ReadError>,
     ) -> Result<Crossings, ReadError> {
-        let (host, min_superstep) = (&self.0.host, wanted.min_superstep.max(after.saturating_add(1)));
-        let replica = self.recent(Wanted { min_superstep, ..wanted }, host.runtime.now()).await?;
+        let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.saturating_add(1)), ..wanted };
+        let (runtime, view, replicas) = (&self.0.host.runtime, &self.0.view, self.replicas().len());
+        if replicas == 1 {
+            return self.crossings_in(self.recent(wanted, runtime.now()).await?, after, threshold).await;
+        }
+        let own = Numbering::replica_of(after, replicas);
+        let following = async {
+            let replica = runtime.within(wanted.wait, view.reached(own, wanted)).await.ok_or(ReadError::NotYet)?;
+            let outcome = self.crossings_in(replica, after, threshold).await;
+            if outcome == Err(ReadError::Unavailable) {
+                // Long enough to find out whether it has been left behind.
+                runtime.sleep(FEED_LAG_MAX * 3 / 2).await;
+            }
+            outcome
+        };
+        let leaving = async {
+            self.left_behind(own).await;
+            let through = view.recent(wanted).await.stamp().superstep;
+            Ok(Crossings { after: through, through, crossings: Vec::new() })
+        };
+        race(following, leaving).await
+    }
+
+    /// Waits until a replica has lacked another's cutoff for longer than a feed will wait.
+    async fn left_behind(&self, replica: usize) {
+        loop {
+            let wanted = Wanted { min_cutoff: self.0.view.cutoff_ahead_of(replica).await, ..Wanted::default() };
+            if self.0.host.runtime.within(FEED_LAG_MAX, self.0.view.reached(replica, wanted)).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    async fn crossings_in(
+        &self,
+        replica: ReplicaView,
+        after: Superstep,
+        threshold: impl FnOnce(&Layout) -> Result<Threshold, ReadError>,
+    ) -> Result<Crossings, ReadError> {
+        // The number of replicas may just have changed.
+        if Numbering::replica_of(after, replica.layout().epoch.replicas) != replica.number() {
+            return Err(ReadError::Unavailable);
+        }
+        let host = &self.0.host;
         let request = ToWorker::Crossings { proof: replica.proof(), threshold: threshold(replica.layout())?, after };
         let epoch = &replica.layout().epoch;
         let answers = ask_all(host, &epoch.addresses(0..epoch.members.len()), &request, READ_LIMIT * 5).await;
@@ -200,12 +260,14 @@ impl Reader {
 
     /// Has the workers run a superstep, and keep it.
     pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
-        self.request_pin(wanted, false).await
+        self.pin_any(self.replicas(), wanted, false).await
     }
 
     /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
     pub async fn pin_full_run(&self, wanted: Wanted) -> Result<Pin, ReadError> {
-        self.request_pin(wanted, true).await
+        // A full run holds up the replica that makes it, so it is asked of one that has just shown that it works.
+        let replica = if self.replicas().len() > 1 { self.pin(wanted).await?.layout().epoch.replica } else { 0 };
+        self.pin_any(replica..replica + 1, wanted, true).await
     }
 
     /// Whether a write may be made, as of `position` or later. The leader answers as soon as it has read that far,
@@ -261,7 +323,43 @@ impl Reader {
     async fn recent(&self, wanted: Wanted, began: Duration) -> Result<ReplicaView, ReadError> {
         let runtime = &self.0.host.runtime;
         let limit = (began + wanted.wait).saturating_sub(runtime.now());
-        runtime.within(limit, self.0.view.recent(wanted)).await.ok_or(ReadError::NotYet)
+        runtime.within(limit, race(self.0.view.recent(wanted), self.hasten(wanted))).await.ok_or(ReadError::NotYet)
+    }
+
+    /// Runs beside a wait for a superstep, and never ends. The replica that declared it may never complete it, so after
+    /// a while the others are asked to pass it. An undeclared one is left alone, or long polls would drive supersteps.
+    async fn hasten<T>(&self, wanted: Wanted) -> T {
+        if self.replicas().len() > 1 {
+            let superstep = self.0.view.with_floor(wanted).min_superstep;
+            if self.0.control.until(|state| (state.declared.superstep >= superstep).then_some(())).await.is_ok() {
+                self.0.host.runtime.sleep(SWITCH_DELAY).await;
+                self.0.view.need(superstep);
+            }
+        }
+        pending().await
+    }
+
+    fn replicas(&self) -> Range<usize> {
+        self.0.control.read(ControlState::replica_numbers)
+    }
+
+    /// The first answer from any replica. All but `first` are asked only after a while.
+    async fn first_answer<T, Asking: Future<Output = Option<T>>>(
+        &self,
+        first: usize,
+        ask: impl Fn(usize) -> Asking,
+    ) -> Option<T> {
+        let others = self.replicas().filter(|&replica| replica != first);
+        let attempts = [first].into_iter().chain(others).map(|replica| {
+            let asking = ask(replica);
+            Box::pin(async move {
+                if replica != first {
+                    self.0.host.runtime.sleep(SWITCH_DELAY).await;
+                }
+                asking.await.ok_or(())
+            })
+        });
+        select_ok(attempts).await.ok().map(|(answer, _)| answer)
     }
 
     /// Pauses before another attempt, unless a request that `began` then has had its time.
@@ -280,43 +378,76 @@ impl Reader {
         question: impl Fn(&ReplicaView) -> Result<(Rank, ToWorker), ReadError>,
     ) -> Result<Answer<T>, ReadError> {
         let ReaderState { host, view, .. } = &*self.0;
-        let began = host.runtime.now();
+        let (began, least) = (host.runtime.now(), view.with_floor(wanted));
         loop {
-            let replica = self.recent(wanted, began).await?;
-            let ((home, request), epoch) = (question(&replica)?, &replica.layout().epoch);
-            // A backup that has moved on to a later epoch refuses, and a home that is cut off would use up all the time.
-            let moved_on = view.epoch_after(epoch.number).map(|()| None);
-            if let Some((stamp, value)) = race(replica::ask_home(host, epoch, home, &request), moved_on).await {
+            let ahead = self.recent(wanted, began).await?;
+            question(&ahead)?;
+            let (first, question) = (&ahead, &question);
+            let ask = |number| async move {
+                let replica = if number == first.number() {
+                    first.clone()
+                } else {
+                    view.need(least.min_superstep.min(first.stamp().superstep));
+                    host.runtime.within(READ_LIMIT, view.reached(number, least)).await?
+                };
+                let ((home, request), epoch) = (question(&replica).ok()?, &replica.layout().epoch);
+                let (stamp, value) = replica::ask_home(host, epoch, home, &request).await?;
                 view.note_answer(epoch.number, stamp);
-                return Ok(replica.into_answer(stamp, value));
+                Some(replica.into_answer(stamp, value))
+            };
+            // A backup that has moved on to a later epoch refuses, and a home that is cut off would use up all the time.
+            let moved_on = view.epoch_after(&ahead.layout().epoch).map(|()| None);
+            if let Some(answer) = race(self.first_answer(ahead.number(), ask), moved_on).await {
+                return Ok(answer);
             }
             self.back_off(wanted, began, READ_RETRY_PAUSE).await?;
         }
     }
 
-    async fn request_pin(&self, wanted: Wanted, is_full_run: bool) -> Result<Pin, ReadError> {
-        let began = self.0.host.runtime.now();
-        loop {
-            let layout = Arc::clone(self.recent(wanted, began).await?.layout());
-            let (permit, (sender, outcome)) = (self.0.pin_requests.acquire().await, oneshot::channel());
-            // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
-            let state = Arc::clone(&self.0);
-            self.0.host.runtime.spawn(Box::pin(async move {
-                let pin = Pin::request(&state.host, &state.control, &state.view, layout, is_full_run).await;
-                drop((sender.send(pin), permit));
-            }));
-            if let Ok(Some(pin)) = outcome.await {
-                return Ok(pin);
-            }
-            self.back_off(wanted, began, READ_RETRY_PAUSE * 5).await?;
-        }
+    /// Asks all of these replicas at once, since a pin waits for a superstep. The pins that come later are released.
+    async fn pin_any(&self, replicas: Range<usize>, wanted: Wanted, is_full_run: bool) -> Result<Pin, ReadError> {
+        let (began, least) = (self.0.host.runtime.now(), self.0.view.with_floor(wanted));
+        self.recent(wanted, began).await?;
+        let attempts = replicas.map(|replica| {
+            Box::pin(async move {
+                loop {
+                    match self.request_pin(replica, is_full_run).await {
+                        Some(pin) if least.is_met_by(pin.stamp()) => return Ok(pin),
+                        _ => self.back_off(wanted, began, READ_RETRY_PAUSE * 5).await?,
+                    }
+                }
+            })
+        });
+        select_ok(attempts).await.map(|(pin, _)| pin)
     }
 
+    async fn request_pin(&self, replica: usize, is_full_run: bool) -> Option<Pin> {
+        let layout = Arc::clone(self.0.view.of(replica)?.layout());
+        let (permit, (sender, outcome)) = (self.0.pin_requests[replica].acquire().await, oneshot::channel());
+        // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
+        let state = Arc::clone(&self.0);
+        self.0.host.runtime.spawn(Box::pin(async move {
+            let pin = Pin::request(&state.host, &state.control, &state.view, layout, is_full_run).await;
+            drop((sender.send(pin), permit));
+        }));
+        outcome.await.ok()?
+    }
+
+    /// What a leader says follows from the log alone, so any replica's will do.
     async fn ask_leader<T: DeserializeOwned>(
         &self,
         request: ToWorker,
         wait: Duration,
     ) -> Result<(Position, T), ReadError> {
-        replica::ask_leader(&self.0.host, &self.0.control, &request, wait).await.ok_or(ReadError::Unavailable)
+        let ask = |replica| replica::ask_leader(&self.0.host, &self.0.control, replica, &request, wait);
+        let ahead = self.0.view.latest().map_or(0, |latest| latest.number());
+        self.first_answer(ahead, ask).await.ok_or(ReadError::Unavailable)
     }
+}
+
+/// Keeps the view up to date, for every replica that the cluster has or may come to have.
+async fn follow_replicas(host: Host, control: Control, view: Arc<View>) {
+    let follow =
+        |number| join(replica::watch(&host, &control, &view, number), replica::keep_above_floor(&host, &view, number));
+    join_all((0..REPLICAS_MAX).map(follow)).await;
 }

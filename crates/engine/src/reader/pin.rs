@@ -83,7 +83,7 @@ impl Pin {
         let (epoch, leader) = (layout.epoch.number, &layout.epoch.members[Epoch::LEADER].address);
         let request = ToWorker::Pin { epoch, is_full_run };
         let limit = if is_full_run { FULL_RUN_LIMIT } else { PINNING_LIMIT };
-        let superseded = control.epoch_after(epoch).map(|_| None);
+        let superseded = control.until_claimed(|state| state.has_superseded(&layout.epoch).then_some(None));
         let granted: Option<Option<(PinId, Arc<Summary>)>> = race(superseded, ask(host, leader, &request, limit)).await;
         let (id, summary) = granted.flatten()?;
         view.note_answer(epoch, summary.stamp);

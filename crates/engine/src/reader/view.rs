@@ -2,19 +2,28 @@
 
 use std::sync::Arc;
 
-use tidewater_model::Superstep;
+use tidewater_model::{Position, Superstep};
 
 use super::{Answer, Wanted};
 use crate::publish::{News, Proof};
 use crate::watched::Watched;
-use crate::{Layout, Stamp, Summary};
+use crate::{Epoch, Layout, REPLICAS_MAX, Stamp, Summary};
 
 /// The floor only ever rises: to whatever has been answered from, or heard of.
 pub(super) struct View(Watched<Known>);
 
 struct Known {
     floor: Superstep,
-    replica: Option<ReplicaView>,
+    /// By their numbers.
+    replicas: [Option<ReplicaView>; REPLICAS_MAX],
+    /// The highest superstep that a request has had to wait for, among those that are known to have been declared.
+    needed: Superstep,
+}
+
+impl Known {
+    fn views(&self) -> impl Iterator<Item = &ReplicaView> {
+        self.replicas.iter().flatten()
+    }
 }
 
 /// The newest superstep that a replica is known to have completed, and where its results are.
@@ -29,6 +38,14 @@ pub(super) struct ReplicaView {
 impl ReplicaView {
     pub(super) fn layout(&self) -> &Arc<Layout> {
         &self.layout
+    }
+
+    pub(super) fn number(&self) -> usize {
+        self.layout.epoch.replica
+    }
+
+    pub(super) fn stamp(&self) -> Stamp {
+        self.stamp
     }
 
     pub(super) fn proof(&self) -> Proof {
@@ -51,32 +68,77 @@ impl ReplicaView {
 
 impl View {
     pub(super) fn new(floor: Superstep) -> Self {
-        Self(Watched::new(Known { floor, replica: None }))
+        Self(Watched::new(Known { floor, replicas: Default::default(), needed: floor }))
     }
 
-    /// It may be below the floor.
+    /// The replica whose summary is the newest. It may be below the floor.
     pub(super) fn latest(&self) -> Option<ReplicaView> {
-        self.0.with(|known| known.replica.clone())
+        self.0.with(|known| known.views().max_by_key(|it| it.summarised()).cloned())
     }
 
-    /// Waits for a superstep that is recent enough for both the client and the floor.
+    pub(super) fn of(&self, replica: usize) -> Option<ReplicaView> {
+        self.0.with(|known| known.replicas[replica].clone())
+    }
+
+    /// What a request that begins now must be answered from, by whichever replica.
+    pub(super) fn with_floor(&self, wanted: Wanted) -> Wanted {
+        self.0.with(|known| Wanted { min_superstep: wanted.min_superstep.max(known.floor), ..wanted })
+    }
+
+    /// Waits for a superstep that is recent enough for both the client and the floor, in the replica that is ahead.
     pub(super) async fn recent(&self, wanted: Wanted) -> ReplicaView {
         let recent = |known: &mut Known| {
-            known.replica.clone().filter(|it| it.stamp.superstep >= known.floor && wanted.is_met_by(it.stamp))
+            let ahead = known.views().max_by_key(|it| it.stamp.superstep);
+            ahead.filter(|it| it.stamp.superstep >= known.floor && wanted.is_met_by(it.stamp)).cloned()
         };
         self.0.until(recent).await
     }
 
+    /// Waits until this replica has what is wanted, whatever the floor.
+    pub(super) async fn reached(&self, replica: usize, wanted: Wanted) -> ReplicaView {
+        self.0.until(|known| known.replicas[replica].clone().filter(|it| wanted.is_met_by(it.stamp))).await
+    }
+
     /// Waits for a summary that is recent enough for the client, and for the floor as it is now.
     pub(super) async fn recent_summary(&self, wanted: Wanted) -> Answer<Arc<Summary>> {
-        let wanted = self.0.with(|known| Wanted { min_superstep: wanted.min_superstep.max(known.floor), ..wanted });
-        let recent = |known: &mut Known| known.replica.clone().filter(|it| wanted.is_met_by(it.summary.stamp));
+        let wanted = self.with_floor(wanted);
+        let recent = |known: &mut Known| {
+            known.views().max_by_key(|it| it.summarised()).filter(|it| wanted.is_met_by(it.summary.stamp)).cloned()
+        };
         self.0.until(recent).await.into_summary()
     }
 
-    /// Waits until an epoch after this one has completed a superstep.
-    pub(super) async fn epoch_after(&self, number: u64) {
-        self.0.until(|known| known.replica.as_ref().filter(|it| it.layout.epoch.number > number).map(drop)).await;
+    /// Waits until a later epoch of the same replica has completed a superstep.
+    pub(super) async fn epoch_after(&self, epoch: &Epoch) {
+        let is_later = |it: &&ReplicaView| it.layout.epoch.number > epoch.number;
+        self.0.until(|known| known.replicas[epoch.replica].as_ref().filter(is_later).map(drop)).await;
+    }
+
+    /// Waits until another replica has a later cutoff than this one, and returns that.
+    pub(super) async fn cutoff_ahead_of(&self, replica: usize) -> Position {
+        let ahead = |known: &mut Known| {
+            let own = known.replicas[replica].as_ref().map(|it| it.stamp.cutoff);
+            known.views().map(|it| it.stamp.cutoff).max().filter(|&cutoff| Some(cutoff) > own)
+        };
+        self.0.until(ahead).await
+    }
+
+    /// Notes that a request is waiting for a superstep that some replica has declared.
+    pub(super) fn need(&self, superstep: Superstep) {
+        self.0.update_if(|known| {
+            let is_higher = superstep > known.needed;
+            known.needed = known.needed.max(superstep);
+            is_higher
+        });
+    }
+
+    /// Waits until this replica is below a superstep that has been needed. Returns its epoch, and that superstep.
+    pub(super) async fn shortfall(&self, replica: usize) -> (Arc<Epoch>, Superstep) {
+        let short = |known: &mut Known| {
+            let view = known.replicas[replica].as_ref().filter(|it| it.summarised() < known.needed)?;
+            (view.layout.epoch.replicas > 1).then(|| (Arc::clone(&view.layout.epoch), known.needed))
+        };
+        self.0.until(short).await
     }
 
     pub(super) fn raise_floor(&self, superstep: Superstep) {
@@ -87,21 +149,24 @@ impl View {
     pub(super) fn note_answer(&self, epoch: u64, stamp: Stamp) {
         self.0.update_if(|known| {
             known.floor = known.floor.max(stamp.superstep);
-            let same_epoch = known.replica.as_mut().filter(|it| it.layout.epoch.number == epoch);
+            let same_epoch = known.replicas.iter_mut().flatten().find(|it| it.layout.epoch.number == epoch);
             same_epoch.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
         });
     }
 
-    /// Takes in word of a completed superstep. It comes without a layout if that is the same as `asked_with`'s.
-    pub(super) fn note_news(&self, News { summary, layout }: News, asked_with: Option<ReplicaView>) {
-        let layout = layout.or(asked_with.map(|it| it.layout));
-        let Some(layout) = layout.filter(|layout| !layout.epoch.members.is_empty()) else { return };
-        self.0.update(|known| {
+    /// Takes in word of a superstep that a replica has completed. It comes without a layout if that is the same as
+    /// `asked_with`'s. Returns whether it was of that replica: a spare may still have another's results.
+    pub(super) fn note_news(&self, replica: usize, news: News, asked_with: Option<ReplicaView>) -> bool {
+        let (summary, layout) = (news.summary, news.layout.or(asked_with.map(|it| it.layout)));
+        let is_own = |layout: &Arc<Layout>| layout.epoch.replica == replica && !layout.epoch.members.is_empty();
+        let Some(layout) = layout.filter(is_own) else { return false };
+        self.0.update(|Known { floor, replicas, .. }| {
             let seen =
-                known.replica.as_ref().map(|it| it.stamp).filter(|seen| seen.superstep > summary.stamp.superstep);
-            known.floor = known.floor.max(summary.stamp.superstep);
-            known.replica = Some(ReplicaView { layout, stamp: seen.unwrap_or(summary.stamp), summary });
+                replicas[replica].as_ref().map(|it| it.stamp).filter(|seen| seen.superstep > summary.stamp.superstep);
+            *floor = summary.stamp.superstep.max(*floor);
+            replicas[replica] = Some(ReplicaView { layout, stamp: seen.unwrap_or(summary.stamp), summary });
         });
+        true
     }
 }
 
@@ -110,7 +175,6 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::Epoch;
 
     fn stamp(superstep: Superstep) -> Stamp {
         Stamp { superstep, ..Stamp::default() }
@@ -119,7 +183,7 @@ mod tests {
     fn hear(view: &View, superstep: Superstep) {
         let layout = Layout { epoch: Arc::new(Epoch::on_machines(["m"])), schemas: Vec::new() };
         let summary = Summary { stamp: stamp(superstep), ..Summary::default() };
-        view.note_news(News { summary: Arc::new(summary), layout: Some(Arc::new(layout)) }, None);
+        view.note_news(0, News { summary: Arc::new(summary), layout: Some(Arc::new(layout)) }, None);
     }
 
     /// The supersteps that a read and a request for a summary would be answered from at once.

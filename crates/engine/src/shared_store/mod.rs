@@ -40,7 +40,7 @@ const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they a
 ///
 /// let cluster = example_cluster(3);
 /// let sound = cluster.block_on(Reader::connect(cluster.host()))?;
-/// cluster.block_on(sound.control().until(|state| state.replica.epoch.clone()))?;
+/// cluster.block_on(sound.control().until(|state| state.newest_epoch().cloned()))?;
 /// cluster.block_on(sound.store().put("imports/a", "rows".into()))?;
 ///
 /// // This node writes to a store that nobody else reads, and is not told that its object is saved.

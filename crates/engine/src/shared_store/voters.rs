@@ -20,7 +20,7 @@ const COORDINATOR_LIMIT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Voters {
     pub position: Position,
-    /// The leader, and a few workers that are spread over the machines.
+    /// Each replica's leader, and a few workers that are spread over the machines.
     pub workers: Vec<Address>,
     pub coordinator: Option<Address>,
     /// Objects of the kept checkpoints, newest first.
@@ -31,14 +31,15 @@ pub(crate) struct Voters {
 
 impl Voters {
     pub(crate) fn of(state: &ControlState) -> Self {
-        let workers = state.replica.epoch.as_ref().map(|epoch| epoch.addresses(epoch.sample(&[])));
-        let is_trimming = state.replica.epoch.as_ref().is_some_and(|epoch| epoch.settings.trim_after.is_some());
+        let is_trimming = state.epochs().any(|epoch| epoch.settings.trim_after.is_some());
+        let mut checkpoints = Vec::from_iter(state.checkpoints());
+        checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
         Self {
             position: state.position,
-            workers: workers.unwrap_or_default(),
+            workers: state.epochs().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))).collect(),
             coordinator: state.coordinator.clone(),
-            checkpoint_keys: state.replica.checkpoints.iter().flat_map(identifying_keys).collect(),
-            is_only_copy: is_trimming && state.replica.checkpoints.len() > 1,
+            checkpoint_keys: checkpoints.into_iter().flat_map(identifying_keys).collect(),
+            is_only_copy: is_trimming && state.replicas.iter().any(|replica| replica.checkpoints.len() > 1),
         }
     }
 }

@@ -10,7 +10,6 @@ use super::checks::SelfChecks;
 use super::status::EpochStatus;
 use crate::SharedStore;
 use crate::calls::ask;
-use crate::control::EpochAssignment;
 use crate::protocol::{HeartbeatReply, ToCoordinator};
 use crate::tasks::RETRY_PAUSE;
 
@@ -48,10 +47,10 @@ impl Heartbeats {
             if reply.as_ref().is_some_and(|reply| reply.is_trial_wanted) {
                 self.status.request_trial();
             }
-            match reply.map(|reply| reply.assignment.as_ref().map(EpochAssignment::open)) {
-                Some(Some(Ok(control))) => self.status.adopt(control),
+            match reply.map(|reply| reply.assignment.map(|(replica, state)| (replica, state.open()))) {
+                Some(Some((replica, Ok(control)))) => self.status.adopt(replica, control),
                 Some(None) => {}
-                None | Some(Some(Err(_))) => self.host.runtime.sleep(RETRY_PAUSE).await,
+                None | Some(Some((_, Err(_)))) => self.host.runtime.sleep(RETRY_PAUSE).await,
             }
         }
     }

@@ -29,7 +29,7 @@ use crate::peers::{Mailbox, Peers};
 use crate::publish::{Pins, ResultVersions};
 use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
-use crate::{Catalog, ControlState, Member};
+use crate::{Catalog, ControlState, Epoch, Member};
 
 /// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
 const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
@@ -46,6 +46,8 @@ pub struct WorkerConfig {
     pub coordinators: Vec<Address>,
     /// A spare joins only to take a lost worker's place.
     pub is_spare: bool,
+    /// The replica that it works for. A spare joins whichever needs it.
+    pub replica: usize,
     /// Near this many resident bytes, it has the cluster refuse inserts.
     pub memory_limit: Option<u64>,
     /// The programs that it can run.
@@ -76,6 +78,7 @@ impl WorkerConfig {
 ///     member: Member { name: "third".into(), machine: "m".into(), address: "third".into(), incarnation: 7 },
 ///     coordinators: vec!["coordinator".into()],
 ///     is_spare: false,
+///     replica: 0,
 ///     memory_limit: None,
 ///     catalog: Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(3) }),
 ///     policy: None,
@@ -86,7 +89,7 @@ impl WorkerConfig {
 ///
 /// // The coordinator hears its heartbeats, and claims an epoch that has it.
 /// let control = cluster.block_on(Control::connect(&cluster.host()))?;
-/// cluster.block_on(control.until(|state| (state.replica.members().len() == 3).then_some(())))?;
+/// cluster.block_on(control.until(|state| (state.members().count() == 3).then_some(())))?;
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub struct Worker {
@@ -112,7 +115,7 @@ impl Worker {
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let state = Arc::new(WorkerState {
-            status: Arc::new(EpochStatus::new(&host.runtime, &config.member)),
+            status: Arc::new(EpochStatus::new(&host.runtime, &config.member, config.replica)),
             mailbox: Arc::default(),
             leader_requests: Arc::default(),
             versions: Arc::default(),
@@ -134,11 +137,12 @@ impl Worker {
         let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
         host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
         let _tasks = self.spawn_tasks();
-        let mut control = ControlState::default();
+        let mut assigned = status.await_epoch_after(0).await;
         loop {
             // A newer epoch ends this one, wherever it has got to.
-            control = race(status.await_epoch_after(control.epoch_number()), async {
-                self.take_part(control).await;
+            let (epoch, control) = assigned;
+            assigned = race(status.await_epoch_after(epoch.number), async {
+                self.take_part(epoch, control).await;
                 std::future::pending().await
             })
             .await;
@@ -158,9 +162,8 @@ impl Worker {
     }
 
     /// Runs an epoch, if it names this worker, until something goes wrong.
-    async fn take_part(&self, control: ControlState) {
+    async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState) {
         let state = &*self.state;
-        let Some(epoch) = control.replica.epoch.clone() else { return };
         let Some(rank) = epoch.members.iter().position(|member| *member == state.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());

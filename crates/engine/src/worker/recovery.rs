@@ -48,7 +48,8 @@ pub(super) async fn recover(
     requests: &Arc<LeaderRequests>,
 ) -> Result<Recovered, EpochError> {
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
-    let (loader, mut timer) = (Loader::new(&host, &control.replica.checkpoints), PhaseTimer::start(&host.runtime));
+    let kept = &control.replica(epoch.replica).checkpoints;
+    let (loader, mut timer) = (Loader::new(&host, kept), PhaseTimer::start(&host.runtime));
     let start = |peers: &Peers, graph, sequencer| {
         let shard = Shard::new(peers, graph);
         let edges = shard.partition().counts().edges_out * peers.size() as u64;
@@ -58,7 +59,7 @@ pub(super) async fn recover(
 
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
-    let mut checkpoints = control.replica.checkpoints.iter();
+    let mut checkpoints = kept.iter();
     let (cutoff, (mut shard, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
             break (0, start(peers, Graph::new(peers.rank()), Sequencer::default()));
@@ -68,7 +69,7 @@ pub(super) async fn recover(
                 (Some(start(peers, graph, sequencer)), Outbox::of(Channel::MigratedEdges, reassigned))
             }
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
-            Err(_) if Control::resume(&host, control.clone()).has_epoch_after(epoch.number).await? => {
+            Err(_) if Control::resume(&host, control.clone()).has_superseded(&epoch).await? => {
                 return Err(EpochError::Superseded);
             }
             Err(error) => {

@@ -92,6 +92,10 @@ impl WorkerService {
             ToWorker::Pin { epoch, is_full_run } => {
                 respond(&leader_requests.pin(epoch, is_full_run, pins.count()).await)
             }
+            ToWorker::Pass { superstep } => {
+                leader_requests.ask_to_pass(superstep);
+                respond(&())
+            }
             ToWorker::Pinned { pin, query } => self.query_pin(pin, query).await,
         }
     }

@@ -14,12 +14,15 @@ use crate::{ControlState, Epoch, EpochError, Member};
 pub(super) struct EpochStatus {
     runtime: Arc<dyn Runtime>,
     member: Member,
+    /// The replica that it was started for.
+    replica: usize,
     state: Watched<State>,
 }
 
 /// All of it starts again with each epoch.
 #[derive(Default)]
 struct State {
+    epoch: Option<Arc<Epoch>>,
     /// The control log as of that epoch.
     control: ControlState,
     /// Why this worker has given it up, if it has.
@@ -29,31 +32,39 @@ struct State {
     is_trial_wanted: bool,
 }
 
+impl State {
+    fn epoch_number(&self) -> u64 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+    }
+}
+
 impl EpochStatus {
-    pub(super) fn new(runtime: &Arc<dyn Runtime>, member: &Member) -> Self {
-        Self { runtime: Arc::clone(runtime), member: member.clone(), state: Watched::default() }
+    pub(super) fn new(runtime: &Arc<dyn Runtime>, member: &Member, replica: usize) -> Self {
+        Self { runtime: Arc::clone(runtime), member: member.clone(), replica, state: Watched::default() }
     }
 
     /// The newest epoch, which need not name this worker.
     pub(super) fn epoch(&self) -> Option<Arc<Epoch>> {
-        self.state.with(|state| state.control.replica.epoch.clone())
+        self.state.with(|state| state.epoch.clone())
     }
 
     /// The same, once there is one.
     pub(super) async fn await_epoch(&self) -> Arc<Epoch> {
-        self.state.until(|state| state.control.replica.epoch.clone()).await
+        self.state.until(|state| state.epoch.clone()).await
     }
 
-    /// Waits for an epoch after this one, and returns the control log as of then.
-    pub(super) async fn await_epoch_after(&self, number: u64) -> ControlState {
-        self.state.until(|state| (state.control.epoch_number() > number).then(|| state.control.clone())).await
+    /// Waits for an epoch after this one, and returns it with the control log as of then.
+    pub(super) async fn await_epoch_after(&self, number: u64) -> (Arc<Epoch>, ControlState) {
+        let newer =
+            |state: &mut State| Some((state.epoch.clone().filter(|it| it.number > number)?, state.control.clone()));
+        self.state.until(newer).await
     }
 
-    /// Takes in a coordinator's view of the control log, unless it has no newer epoch.
-    pub(super) fn adopt(&self, control: ControlState) {
+    /// Takes in a coordinator's view of the control log, unless it has no newer epoch for this replica.
+    pub(super) fn adopt(&self, replica: usize, control: ControlState) {
         self.state.update(|state| {
-            if control.epoch_number() > state.control.epoch_number() {
-                *state = State { control, ..State::default() };
+            if control.replica(replica).epoch_number() > state.epoch_number() {
+                *state = State { epoch: control.replica(replica).epoch.clone(), control, ..State::default() };
             }
         });
     }
@@ -66,7 +77,7 @@ impl EpochStatus {
             _ => None,
         };
         self.state.with(|state| {
-            if state.control.epoch_number() == epoch.number {
+            if state.epoch_number() == epoch.number {
                 state.trouble = Some(Trouble { reason: error.to_string(), suspect, halt: error.halt().map(Box::new) });
             }
         });
@@ -74,7 +85,7 @@ impl EpochStatus {
 
     /// Whether this worker takes part in the newest epoch, or else why not.
     pub(super) fn is_at_work(&self) -> Result<(), String> {
-        self.state.with(|state| match (&state.control.replica.epoch, &state.trouble) {
+        self.state.with(|state| match (&state.epoch, &state.trouble) {
             (_, Some(trouble)) => Err(format!("has given up ({})", trouble.reason)),
             (Some(epoch), None) if epoch.members.contains(&self.member) => Ok(()),
             _ => Err("has restarted or been left out".into()),
@@ -97,7 +108,8 @@ impl EpochStatus {
         self.state.with(|state| Heartbeat {
             member: self.member.clone(),
             is_spare,
-            epoch: state.control.epoch_number(),
+            replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
+            epoch: state.epoch_number(),
             trouble: state.trouble.clone(),
             pace: state.pace.at(self.runtime.now()),
             checks,
@@ -114,11 +126,12 @@ mod tests {
     #[test]
     fn trouble_lasts_for_its_own_epoch_only() {
         let [first, second] = [1, 2].map(|number| Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
-        let status = EpochStatus::new(&MemoryCluster::default().host().runtime, &first.members[0]);
+        let status = EpochStatus::new(&MemoryCluster::default().host().runtime, &first.members[0], 0);
         let adopt = |epoch: &Arc<Epoch>| {
             let mut control = ControlState::default();
-            control.replica.epoch = Some(Arc::clone(epoch));
-            status.adopt(control);
+            control.apply(1, crate::ControlRecord::Claim(Arc::clone(&first)));
+            control.apply(2, crate::ControlRecord::Claim(Arc::clone(epoch)));
+            status.adopt(0, control);
         };
         adopt(&first);
         status.give_up(&first, &EpochError::CutOff);

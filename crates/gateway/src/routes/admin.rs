@@ -54,7 +54,8 @@ pub async fn retire(
 
 fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
-    let names = state.replica.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
+    let own = state.epochs().find(|epoch| epoch.members.iter().any(|member| member.name == worker));
+    let names = own.into_iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
     let working: Vec<_> = names.filter(|name| !state.orders.retired.contains(*name)).collect();
     if state.orders.retired.contains(worker) || state.left_out().any(|(name, _)| name == worker) {
         Ok(())

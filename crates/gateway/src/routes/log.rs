@@ -58,7 +58,7 @@ pub async fn log(
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     let control = caught_up(&cluster).await?;
-    if cutoff > control.read(|state| state.replica.declared.cutoff) && cutoff > cluster.update_log().end().await? {
+    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > cluster.update_log().end().await? {
         cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let exported = control.read(ExportedLog::new);
@@ -82,7 +82,7 @@ pub async fn log(
 )]
 pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
     let known =
-        caught_up(&cluster).await?.read(|state| Some((state.replica.epoch.clone()?, state.replica.declared.cutoff)));
+        caught_up(&cluster).await?.read(|state| Some((Arc::clone(state.newest_epoch()?), state.declared.cutoff)));
     let (epoch, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
     Ok(Json(LogEnd { position: cluster.update_log().end().await?.max(declared), window_s: epoch.settings.window }))
 }

@@ -73,6 +73,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
         states.get_or_create(&[("state", state.name())]).set((state == present).into());
     }
     registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
+    describe_replicas(&mut registry, &cluster.replicas());
     if let Some(latest) = cluster.latest() {
         describe_cluster(&mut registry, &latest);
     }
@@ -115,6 +116,16 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         sent.get_or_create(&[("kind", kind.name())]).inc_by(bytes);
     }
     registry.register("sent_bytes", "What workers have sent to workers in this epoch", sent);
+}
+
+fn describe_replicas(registry: &mut Registry, replicas: &[tidewater_api::ReplicaStatus]) {
+    let [in_step, cutoffs] = [(); 2].map(|()| Family::<[(&str, usize); 1], Gauge>::default());
+    for status in replicas {
+        in_step.get_or_create(&[("replica", status.replica)]).set(status.in_step.into());
+        cutoffs.get_or_create(&[("replica", status.replica)]).set(status.cutoff as i64);
+    }
+    registry.register("replica_in_step", "1 for each replica that could carry the cluster alone", in_step);
+    registry.register("replica_cutoff", "The cutoff of each replica's newest completed superstep", cutoffs);
 }
 
 fn describe_workers(registry: &mut Registry, state: &ControlState) {

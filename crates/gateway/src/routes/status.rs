@@ -39,6 +39,7 @@ pub async fn status(
         cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     let (reader, health) = (cluster.reader(wanted.wait()).await?, (cluster.health(), cluster.behind()));
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
+    status.replicas = cluster.replicas();
     status.present = reader.agreed_time();
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
@@ -92,6 +93,8 @@ fn describe(
         sources: summary.sources.count,
         gaps: summary.sources.gaps,
         sources_over_budget: summary.sources.over_budget.len(),
+        replica: layout.epoch.replica,
+        replicas: Vec::new(),
         epoch: layout.epoch.number,
         worker_count: summary.workers.len(),
         resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),

@@ -66,9 +66,9 @@ fn reserved_prefix(token: Option<&str>) -> String {
 impl SourceGrants {
     /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget.
     pub async fn ensure(&self, intent: Intent, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
-        let (budgets, declared) = reader.control().read(|state| {
-            (state.replica.epoch.as_ref().map(|epoch| epoch.settings.source_budgets), state.replica.declared.cutoff)
-        });
+        let (budgets, declared) = reader
+            .control()
+            .read(|state| (state.newest_epoch().map(|epoch| epoch.settings.source_budgets), state.declared.cutoff));
         let budgets = budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
         let outcome = self.0.lock().consider(&intent, latest.stamp.superstep, &latest.sources, budgets);

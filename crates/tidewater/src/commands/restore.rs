@@ -56,5 +56,5 @@ pub async fn run(Arguments { file, common }: Arguments) -> Result<()> {
 
 async fn window_of(host: &Host) -> Result<Option<Time>> {
     let control = Control::connect(host).await?;
-    Ok(control.until(|state| state.replica.epoch.as_ref().map(|epoch| epoch.settings.window)).await?)
+    Ok(control.until(|state| state.newest_epoch().map(|epoch| epoch.settings.window)).await?)
 }

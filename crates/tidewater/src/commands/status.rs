@@ -37,6 +37,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         state if state != State::Running => format!("{}: {}", state.name().to_uppercase(), status.health.detail),
         _ if status.memory_full => "refusing inserts, because memory is full".into(),
         _ if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
+        _ if status.replicas.iter().any(|it| !it.in_step) && status.replicas.len() > 1 => replicas_out_of_step(status),
         _ => "running".into(),
     };
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired"));
@@ -50,6 +51,10 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         format!("; position {} is skipped{loss}", skipped.position)
     });
     let skipped = skipped.format("");
+    let replica = match status.replicas.len() {
+        0 | 1 => String::new(),
+        count => format!(", of replica {} among {count}", status.replica),
+    };
     listing([
         ("state", state),
         ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms{skipped}", status.superstep_ms)),
@@ -58,12 +63,18 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
-        ("workers", format!("{} in epoch {}{others}", status.worker_count, status.epoch)),
+        ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
         ("sent", status.bytes_by_kind.iter().map(|(kind, &bytes)| format!("{kind} {}", BinaryBytes(bytes))).join(", ")),
     ])
+}
+
+fn replicas_out_of_step(status: &Status) -> String {
+    let (sound, others): (Vec<_>, Vec<_>) = status.replicas.iter().partition(|it| it.in_step);
+    let others = others.iter().map(|it| format!("; in replica {}, {}", it.replica, it.health.detail)).format("");
+    format!("running, with ONLY {} OF {} REPLICAS IN STEP{others}", sound.len(), status.replicas.len())
 }
 
 fn stream_time(status: &Status) -> String {

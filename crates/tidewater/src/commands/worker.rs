@@ -43,7 +43,7 @@ async fn supervise(count: u16, dir: &Path) -> Result<()> {
             command
         };
         let (name, dir) = (format!("worker {ordinal}"), dir.join(ordinal.to_string()));
-        supervisor.keep(Node { name, role: "worker", dir, output: None, launch: Box::new(launch) });
+        supervisor.keep(Node { name, role: "worker", replica: None, dir, output: None, launch: Box::new(launch) });
     }
     let outcome = tokio::select! {
         error = supervisor.run() => Err(error),
@@ -73,6 +73,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
     let config = WorkerConfig {
         member: Member { name: name.clone(), machine, address, incarnation: getrandom::u64()? },
         coordinators: coordinators.iter().map(|coordinator| coordinator.0.clone()).collect(),
+        replica: own.replica.unwrap_or(0).into(),
         is_spare: own.spare == Some(true),
         memory_limit: own.memory_limit.as_ref().map(|limit| limit.as_u64()),
         catalog,

@@ -125,7 +125,10 @@ pub struct Worker {
     /// This worker's own disk. It only speeds up recovery, and may be lost
     #[arg(long, env = "TIDEWATER_DIR")]
     pub dir: Option<PathBuf>,
-    /// Stand by until another worker is lost
+    /// The replica that it works for, from 0. Give all of a machine's workers the same [default: 0]
+    #[arg(long, env = "TIDEWATER_REPLICA", value_name = "N")]
+    pub replica: Option<u8>,
+    /// Stand by until another worker is lost, in any replica
     #[arg(long, env = "TIDEWATER_SPARE", num_args = 0, default_missing_value = "true")]
     pub spare: Option<bool>,
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
@@ -148,7 +151,10 @@ pub struct Coordinator {
     /// Where other nodes reach this one, if not where it listens
     #[arg(long, env = "TIDEWATER_ADVERTISE", value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
-    /// How many workers the cluster should have. More are welcome, and spares make up for fewer [default: 1]
+    /// How many whole sets of workers the cluster has, from 1 to 10 [default: 1]
+    #[arg(long, env = "TIDEWATER_REPLICAS", value_name = "N")]
+    pub replicas: Option<u8>,
+    /// How many workers each replica should have. More are welcome, and spares make up for fewer [default: 1]
     #[arg(long, env = "TIDEWATER_WORKERS", value_name = "N")]
     pub workers: Option<NonZero<usize>>,
     /// How long a worker may be silent before the cluster goes on without it [default: 2s]

@@ -24,6 +24,8 @@ use monitor::Monitor;
 pub struct Node {
     pub name: String,
     pub role: &'static str,
+    /// The replica that it works for, if it is a worker and no spare.
+    pub replica: Option<u8>,
     /// Its own disk, made anew before each start if it has gone.
     pub dir: PathBuf,
     /// The file that its output is appended to, which is rotated. With none it shares the supervisor's.
@@ -37,6 +39,8 @@ pub struct Node {
 pub struct Running {
     pub name: String,
     pub role: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica: Option<u8>,
     pub pid: u32,
     pub dir: PathBuf,
 }

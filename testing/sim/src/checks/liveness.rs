@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Answer, Checkpoint, Wanted};
+use tidewater_engine::{Answer, Checkpoint, ReplicaState, Wanted};
 
 use super::{Verdict, Violation, folder, require};
 use crate::client::{self, Question};
@@ -39,21 +39,26 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
     let (deadline, healed_in) = (world.now() + PATIENCE, cluster.control().epoch_number());
     loop {
         progress(load, GATEWAYS[1]).await?;
-        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        let answered_in = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        let before = cluster.control().epoch_number();
         world.sleep(QUIET).await;
-        let number = cluster.control().epoch_number();
+        let (control, replicas) = (cluster.control(), cluster.setup.lock().replicas);
+        let number = control.epoch_number();
         require!(
             "steady",
-            number <= healed_in + EPOCHS_AFTER_HEALING_MAX,
+            number <= healed_in + EPOCHS_AFTER_HEALING_MAX * replicas as u64,
             "epochs {healed_in} to {number} since healing"
         );
         // A spare keeps the place that it took, since giving it back would cost an epoch.
-        let (members, due, litter) = (epoch.members.len(), cluster.workers().len(), litter(cluster));
-        if number == epoch.number && members == due && litter.is_none() {
+        let members = Vec::from_iter(control.replicas.iter().map(|replica| replica.members().len()));
+        let due = Vec::from_iter((0..replicas).map(|replica| cluster.workers_of(replica).len()));
+        let is_steady = number == before && control.replica(answered_in.replica).epoch_number() == answered_in.number;
+        let litter = litter(cluster);
+        if is_steady && members == due && litter.is_none() {
             return Ok(());
         }
         require!("collected", world.now() < deadline || litter.is_none(), "{litter:?}");
-        require!("steady", world.now() < deadline, "epoch {number} has {members} workers, not {due}");
+        require!("steady", world.now() < deadline, "epoch {number} has {members:?} workers, not {due:?}");
         // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
         if cluster.setup.lock().is_shuffled {
             client::change_orders(cluster, |orders| orders.migration_bytes_per_s = Some(0)).await;
@@ -61,18 +66,19 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
     }
 }
 
-/// Why the store is not as it should be once the cluster is idle: with a checkpoint of the newest epoch, and no object
-/// that is outside the kept ones.
+/// Why the store is not as it should be once the cluster is idle: with a checkpoint of each newest epoch, and no
+/// object that is outside the kept ones.
 fn litter(cluster: &Cluster) -> Option<String> {
     let control = cluster.control();
-    if control.replica.checkpoints.first().is_none_or(|newest| newest.epoch.number < control.epoch_number()) {
-        return Some("this epoch has no checkpoint".into());
+    let is_unsaved =
+        |it: &&ReplicaState| it.checkpoints.first().is_none_or(|newest| newest.epoch.number != it.epoch_number());
+    if let Some(replica) = control.replicas.iter().find(is_unsaved) {
+        return Some(format!("epoch {} has no checkpoint", replica.epoch_number()));
     }
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> =
-        control.replica.checkpoints.into_iter().flat_map(prefixes).chain(["imports/".into()]).collect();
+    let kept: Vec<String> = control.checkpoints().cloned().flat_map(prefixes).chain(["imports/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
     objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
 }

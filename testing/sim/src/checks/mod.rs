@@ -10,7 +10,7 @@ use tidewater_engine::Epoch;
 
 pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
-use self::promises::{durable, exact, forwards, once, one_owner, saved, tagged, whole};
+use self::promises::{durable, exact, forwards, kept, once, one_owner, saved, tagged, whole};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{DAMAGED_CHECKPOINTS, PRIVATE_STORE};
 use crate::world::CHECKPOINTS;
@@ -81,6 +81,13 @@ pub(crate) fn judge(cluster: &Cluster) -> Verdict {
         })?;
     }
     Ok(())
+}
+
+/// Checks that trimming and garbage collection have left every replica what it needs, as of now.
+pub(crate) fn recoverable(cluster: &Cluster) -> Verdict {
+    let world = &cluster.world;
+    let objects = (world.observer.times(DAMAGED_CHECKPOINTS) == 0).then(|| world.store.objects.lock());
+    kept(&cluster.control(), world.updates.last_trim().0, objects.as_deref())
 }
 
 /// Checks that no gateway takes a later time for the present than it is, nor one earlier than a slow answer explains.

@@ -5,9 +5,9 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_engine::{Answer, ControlRecord, Stamp};
+use tidewater_engine::{Answer, Checkpoint, ControlRecord, ControlState, Stamp};
 use tidewater_graph::edge_checksum;
-use tidewater_model::VertexId;
+use tidewater_model::{Position, VertexId};
 
 use super::oracle::Truth;
 use super::{Verdict, folder, require};
@@ -44,6 +44,25 @@ pub(super) fn saved(control_log: &[Logged], puts: &[(Duration, String, Bytes)]) 
                 }
             }
             _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// No replica has lost what it would recover from: the log after its oldest checkpoint, and the objects of all.
+pub(super) fn kept(
+    control: &ControlState,
+    trimmed_before: Position,
+    store: Option<&BTreeMap<String, Bytes>>,
+) -> Verdict {
+    for (number, replica) in control.replicas.iter().enumerate().filter(|(_, replica)| replica.epoch.is_some()) {
+        let needed = replica.checkpoints.last().map_or(0, |oldest| oldest.cutoff) + 1;
+        require!("kept", trimmed_before <= needed, "replica {number} needs position {needed}, which was trimmed");
+    }
+    for (Checkpoint { epoch, base, head, .. }, store) in control.checkpoints().flat_map(|kept| Some(kept).zip(store)) {
+        for part in [format!("{base}.base-0"), format!("{head}.sequencer")] {
+            let key = folder(epoch) + &part;
+            require!("kept", store.contains_key(&key), "{key} was deleted");
         }
     }
     Ok(())
@@ -130,15 +149,19 @@ pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
     Ok(())
 }
 
-/// An answer's superstep had been declared with that cutoff, by the epoch that answered, while that epoch was the
-/// newest. A number never gets a second meaning, nor a later one a lower cutoff.
+/// An answer's superstep had been declared with that cutoff, by the epoch that answered, while that epoch was its
+/// replica's newest. A number never gets a second meaning, nor a later one a lower cutoff.
 pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
-    let (mut newest_epoch, mut declared) = (0, BTreeMap::new());
+    let (mut last_claim, mut newest, mut declared) = (0, Vec::new(), BTreeMap::new());
     for Logged { at, payload } in control_log {
         match ControlRecord::decode(payload) {
-            Ok(ControlRecord::Claim(epoch)) => newest_epoch = epoch.number.max(newest_epoch),
-            Ok(ControlRecord::Declare { epoch, declaration }) if epoch == newest_epoch => {
-                declared.entry(declaration.superstep).or_insert((*at, epoch, declaration.cutoff));
+            Ok(ControlRecord::Claim(epoch)) if epoch.number > last_claim => {
+                newest.resize(epoch.replicas, 0);
+                (last_claim, newest[epoch.replica]) = (epoch.number, epoch.number);
+            }
+            Ok(ControlRecord::Declare { epoch, declaration }) if newest.contains(&epoch) => {
+                let (_, first, _) = *declared.entry(declaration.superstep).or_insert((*at, epoch, declaration.cutoff));
+                require!("tagged", first == epoch, "epochs {first} and {epoch} both declared {declaration:?}");
             }
             _ => {}
         }

@@ -156,7 +156,16 @@ fn setup() -> Setup {
         },
         ..Settings::default()
     };
-    Setup { workers: 3, spares: 0, machines: 7, settings, is_shuffled: false, shape: Shape::Circles(SUBSCRIBERS) }
+    Setup {
+        replicas: 1,
+        is_replicated: false,
+        workers: 3,
+        spares: 0,
+        machines: 7,
+        settings,
+        is_shuffled: false,
+        shape: Shape::Circles(SUBSCRIBERS),
+    }
 }
 
 /// One node of each kind is never restarted, and so lives through all that happens to the others.

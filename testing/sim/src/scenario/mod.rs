@@ -14,7 +14,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidewater_model::hash::mix_all;
 
-use self::scripted::{health, nodes, programs, readers, sickness, storage, time};
+use self::scripted::{health, nodes, programs, readers, replicas, sickness, storage, time};
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
@@ -92,6 +92,10 @@ pub enum Scenario {
     FullWindow,
     /// The log is trimmed on time, however often coordinators restart
     TrimClock,
+    /// A storm on two or three replicas, whose number changes with each restart
+    ReplicatedStorm,
+    /// Faults in one replica delay no read, pin or update
+    LostReplica,
 }
 
 impl Scenario {
@@ -112,7 +116,8 @@ impl Scenario {
         let outcome = match self {
             Self::Calm => calm::run(load, Vec::new()).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
-            Self::Storm => storm::run(load).await,
+            Self::Storm | Self::ReplicatedStorm => storm::run(load).await,
+            Self::LostReplica => replicas::lost_replica(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
@@ -154,6 +159,7 @@ impl Scenario {
             Self::Calm if rng.u8(..8) == 0 => rng.usize(9..=30),
             Self::Calm => rng.usize(1..=8),
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
+            Self::ReplicatedStorm | Self::LostReplica => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::SickWorker | Self::NobodySick => rng.usize(4..=7),
             _ => rng.usize(2..=6),
@@ -173,6 +179,9 @@ impl Scenario {
         match self {
             Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
+            Self::ReplicatedStorm | Self::LostReplica => {
+                (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
+            }
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}
@@ -184,10 +193,13 @@ impl Scenario {
 fn count_work(cluster: &Cluster) {
     let (observer, control, mut moves) = (&cluster.world.observer, cluster.control(), BTreeMap::new());
     observer.count("epochs", control.epoch_number());
-    observer.count("supersteps", control.replica.declared.superstep);
+    observer.count("supersteps", control.replicas.iter().map(|replica| replica.declarations).sum::<u64>());
     observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {
         observer.count("reads checked", 1_u64);
+        if read.answer.layout.epoch.replica > 0 {
+            observer.count("reads from a further replica", 1_u64);
+        }
         if let Seen::Export(export) = &read.answer.value {
             observer.count("exports checked", 1_u64);
             let most = moves.entry(read.answer.layout.epoch.number).or_default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, pending, select};
 
-use crate::checks::{Verdict, present, recovery};
+use crate::checks::{Verdict, present, recoverable, recovery};
 use crate::faults::{Fault, any};
 use crate::greed;
 use crate::load::Load;
@@ -56,5 +56,6 @@ async fn keep_one_clock_wrong(load: &Load) -> Verdict {
             Ok(())
         };
         Fault::WrongClock(node, seconds).during(cluster, watching).await?;
+        recoverable(cluster)?;
     }
 }

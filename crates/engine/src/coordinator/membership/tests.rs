@@ -25,7 +25,8 @@ struct Scene {
 
 impl Scene {
     fn new(expected: usize) -> Self {
-        let (pool, membership) = (WorkerPool::new(TIMEOUT, Duration::ZERO), Membership::new(expected, Duration::ZERO));
+        let (pool, membership) =
+            (WorkerPool::new(TIMEOUT, Duration::ZERO), Membership::new(0, 1, expected, Duration::ZERO));
         let (state, now, workers) = Default::default();
         Self { pool, membership, state, now, workers, is_serving: true }
     }
@@ -41,6 +42,7 @@ impl Scene {
         self.workers.entry(name).or_insert(Heartbeat {
             member,
             is_spare: name.is_uppercase(),
+            replica: 0,
             epoch: 0,
             trouble: None,
             pace: Duration::ZERO,
@@ -50,7 +52,7 @@ impl Scene {
 
     fn give_up(&mut self, name: char, suspect: Option<char>, is_fatal: bool) {
         self.worker(name).epoch = self.state.epoch_number();
-        let halt = is_fatal.then(|| Box::new(Halt { reason: "no".into(), unreadable: None }));
+        let halt = is_fatal.then(|| Box::new(Halt { reason: "no".into(), unreadable: None, is_shared: false }));
         self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), halt });
     }
 
@@ -61,7 +63,7 @@ impl Scene {
 
     fn tick(&mut self, names: &str) -> Option<String> {
         self.now += TICK;
-        self.state.replica.declared.superstep += u64::from(self.is_serving);
+        self.state.replicas.iter_mut().for_each(|replica| replica.declarations += u64::from(self.is_serving));
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
             self.pool.hear(heartbeat, self.now);
@@ -73,6 +75,8 @@ impl Scene {
             Decision::Claim { members, .. } => {
                 let claim = Epoch {
                     number: epoch + 1,
+                    replica: 0,
+                    replicas: 1,
                     nonce: 0,
                     home_key: 0,
                     members,
@@ -83,11 +87,11 @@ impl Scene {
             }
         }
         self.state
-            .replica
+            .replica(0)
             .halted
             .clone()
             .map(|halt| halt.reason)
-            .or(Some(self.state.replica.members().iter().map(|member| &*member.name).collect()))
+            .or(Some(self.state.replica(0).members().iter().map(|member| &*member.name).collect()))
     }
 }
 
@@ -303,7 +307,7 @@ fn a_newcomer_is_let_in_only_once_it_has_passed_its_checks() {
 fn a_worker_that_is_sick_whenever_it_works_is_tried_ever_more_seldom() {
     let (mut scene, mut epochs) = (Scene::running(3, "abc"), 0);
     for _ in 0..3600 {
-        scene.worker('c').checks.processor = if scene.state.replica.members().len() == 3 { SLOW } else { QUICK };
+        scene.worker('c').checks.processor = if scene.state.replica(0).members().len() == 3 { SLOW } else { QUICK };
         epochs += scene.run("abc", 1).len();
     }
     assert_eq!(epochs, 17);
@@ -329,7 +333,7 @@ fn slowness_alone_never_takes_more_than_half_of_the_workers() {
     for name in "fedc".chars() {
         scene.worker(name).checks.network = SLOW;
         scene.run("abcdef", 20);
-        assert!(scene.state.replica.members().len() >= 3);
+        assert!(scene.state.replica(0).members().len() >= 3);
     }
 }
 

@@ -28,7 +28,7 @@ pub async fn start(folder: &Folder, port: u16, jars: Jars) -> Result<LocalKafka>
 
 /// Its processes, as `cluster.json` lists them.
 pub fn report(kafka: Option<&LocalKafka>) -> Vec<Running> {
-    let node = |Member { name, role, pid, dir, .. }| Running { name, role: role.name(), pid, dir };
+    let node = |Member { name, role, pid, dir, .. }| Running { name, role: role.name(), replica: None, pid, dir };
     kafka.into_iter().flat_map(LocalKafka::members).map(node).collect()
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tidewater_engine::{Catalog, Control, ControlState};
+use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX};
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_storage::StoreSpec;
@@ -47,6 +47,9 @@ pub struct Arguments {
     /// How many workers share the graph. It may differ from one run to the next
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=4096))]
     workers: u32,
+    /// How many whole sets of that many workers to run. With two or more, results go on through a failure in one
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=REPLICAS_MAX as i64))]
+    replicas: u8,
     /// How many more stand by, to take the place of one that is lost
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4096))]
     spares: u32,
@@ -72,6 +75,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
+    given.coordinator.replicas = Some(arguments.replicas);
     let settings = given.over_file(arguments.config.as_deref())?;
     settings.engine.resolve(catalog)?;
     ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
@@ -97,10 +101,10 @@ async fn operate(
     supervisor: &mut Supervisor,
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
-    let Arguments { port, workers, spares, log, .. } = arguments;
+    let Arguments { port, workers, replicas, spares, log, .. } = arguments;
     let addresses = Addresses::from_port(port).await?;
     settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
-    complete(&mut settings, folder, &addresses, workers)?;
+    complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
     folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
@@ -108,10 +112,11 @@ async fn operate(
     let control = Control::connect(&node::host(&settings, None)?).await?;
     let old_epoch = control.read(ControlState::epoch_number);
     let planner = Planner::new(folder)?;
-    planner.initial_nodes(&addresses, workers).for_each(|node| supervisor.keep(node));
+    planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
-        let has_begun = control.until(|state| (state.epoch_number() > old_epoch).then_some(()));
+        let begun = |state: &ControlState| state.epochs().filter(|epoch| epoch.number > old_epoch).count();
+        let has_begun = control.until(|state| (begun(state) == usize::from(replicas)).then_some(()));
         supervisor.await_start(async { Ok(has_begun.await?) }).await?;
         planner.spares(spares).for_each(|node| supervisor.keep(node));
     }
@@ -144,7 +149,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     coordinator
         .failure_timeout
         .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
-    (worker.processes, worker.spare, worker.listen) = (None, None, None);
+    (worker.processes, worker.spare, worker.replica, worker.listen) = (None, None, None, None);
     Ok(())
 }
 
@@ -152,7 +157,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
 /// and an operator needs the gateways for a backup and for a way on.
 async fn report_halts(control: &Control, mut reported_epoch: u64) -> Result<Infallible> {
     loop {
-        let halt = |state: &ControlState| Some((state.epoch_number(), state.replica.halted.clone()?));
+        let halt = |state: &ControlState| Some((state.epoch_number(), state.halt_in_force()?.clone()));
         let (epoch, halt) = control.until(|state| halt(state).filter(|(epoch, _)| *epoch > reported_epoch)).await?;
         tracing::error!("the cluster has halted: {}", halt.reason);
         reported_epoch = epoch;

@@ -45,15 +45,19 @@ impl<'a> Planner<'a> {
     }
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
-    pub fn initial_nodes(&self, addresses: &Addresses, workers: u32) -> impl Iterator<Item = Node> {
+    pub fn initial_nodes(&self, addresses: &Addresses, replicas: u8, workers: u32) -> impl Iterator<Item = Node> {
         let coordinators = (0..).zip(addresses.coordinators).map(|(number, address)| self.coordinator(number, address));
-        let workers = (0..workers).map(|number| self.worker(format!("worker-{number}"), None));
+        let workers = (0..replicas).flat_map(move |replica| {
+            // With the replicas in turn, a worker keeps its name and its cache when one is added or dropped.
+            let first = u32::from(replica) * workers;
+            (first..first + workers).map(move |number| self.worker(format!("worker-{number}"), Some(replica)))
+        });
         let gateways = (0..).zip(addresses.gateways).map(|(number, address)| self.gateway(number, address));
         coordinators.chain(workers).chain(gateways)
     }
 
     pub fn spares(&self, count: u32) -> impl Iterator<Item = Node> {
-        (0..count).map(|number| self.worker(format!("spare-{number}"), Some("--spare")))
+        (0..count).map(|number| self.worker(format!("spare-{number}"), None))
     }
 
     fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
@@ -66,11 +70,13 @@ impl<'a> Planner<'a> {
         self.node("gateway", name, vec![format!("--listen={address}"), format!("--audit={}", audit.display())])
     }
 
-    fn worker(&self, name: String, flag: Option<&str>) -> Node {
+    /// One without a replica is a spare.
+    fn worker(&self, name: String, replica: Option<u8>) -> Node {
         // Each process stands for a machine of its own: it is what can fail alone here.
         let dir = self.folder.join("nodes").join(&name);
         let flags = [format!("--dir={}", dir.display()), format!("--name={name}"), format!("--machine={name}")];
-        self.node("worker", name, flags.into_iter().chain(flag.map(String::from)).collect())
+        let part = replica.map_or("--spare".into(), |replica| format!("--replica={replica}"));
+        Node { replica, ..self.node("worker", name, flags.into_iter().chain([part]).collect()) }
     }
 
     fn node(&self, role: &'static str, name: String, flags: Vec<String>) -> Node {
@@ -85,7 +91,7 @@ impl<'a> Planner<'a> {
             command
         };
         let (dir, output) = (self.folder.join("nodes").join(&name), self.folder.join(format!("logs/{name}.log")));
-        Node { name, role, dir, output: Some(output), launch: Box::new(launch) }
+        Node { name, role, replica: None, dir, output: Some(output), launch: Box::new(launch) }
     }
 }
 

@@ -4,6 +4,7 @@ pub(super) mod health;
 pub(super) mod nodes;
 pub(super) mod programs;
 pub(super) mod readers;
+pub(super) mod replicas;
 pub(super) mod sickness;
 pub(super) mod storage;
 pub(super) mod time;

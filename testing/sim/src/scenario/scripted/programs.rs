@@ -26,9 +26,9 @@ pub(crate) async fn misfit(load: &Load) -> Verdict {
         (cluster.control(), "\"narrow\" is at fault: a value does not fit its 1-byte column \"small\"");
     require!(
         "halts",
-        halted.replica.halted.as_ref().is_some_and(|halt| halt.reason.contains(words)),
+        halted.replica(0).halted.as_ref().is_some_and(|halt| halt.reason.contains(words)),
         "{:?}",
-        halted.replica.halted
+        halted.replica(0).halted
     );
     load.during(world.sleep(A_WHILE * 4)).await;
     require!("one epoch", cluster.control().epoch_number() == halted.epoch_number(), "it tries again and again");

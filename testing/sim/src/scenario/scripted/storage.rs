@@ -47,9 +47,9 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
         world.sleep(A_WHILE * 2).await;
         let control = cluster.control();
-        let saved = control.replica.checkpoints.first().map(|newest| newest.cutoff);
+        let saved = control.replica(0).checkpoints.first().map(|newest| newest.cutoff);
         require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
-        let members = &control.replica.epoch.as_ref().expect("it has a checkpoint").members;
+        let members = &control.replica(0).epoch.as_ref().expect("it has a checkpoint").members;
         let is_in =
             members.iter().any(|member| member.name == name(node)) || control.coordinator == Some(address(node, 0));
         require!("left out", !is_in, "node {node} still takes part");
@@ -66,7 +66,7 @@ pub(crate) async fn changed_log(load: &Load) -> Verdict {
     let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     warm_up(load).await?;
     progress(load, GATEWAYS[0]).await?;
-    let declared = cluster.control().replica.declared;
+    let declared = cluster.control().replica(0).declared;
     let (last, is_truncated) = (declared.cutoff as usize - 1, rng.bool());
     let change = |log: &mut Vec<Logged>| match is_truncated {
         true => log.truncate(last),
@@ -87,7 +87,7 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     cluster.history.objects.lock().insert(chunk.key(), object.clone());
     client::write(cluster, &GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
     world.sleep(A_WHILE).await;
-    let (halted, words) = (cluster.control().replica.halted, chunk.key());
+    let (halted, words) = (cluster.control().replica(0).halted.clone(), chunk.key());
     require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
     world.observer.take_warnings(&words);
     world.store.objects.lock().insert(chunk.key(), object);
@@ -115,7 +115,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
     for _ in 0..2 {
         load.during(world.sleep(A_WHILE)).await;
-        let halt = cluster.control().replica.halted;
+        let halt = cluster.control().replica(0).halted.clone();
         require!("halts", halt.clone().and_then(|halt| Some(halt.unreadable?.0)) == Some(position), "it says {halt:?}");
         restart().await;
     }

@@ -43,7 +43,8 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
                 }
                 world.sleep(SECOND / 2).await;
             }
-            let members = cluster.control().replica.epoch.map(|epoch| epoch.members.clone()).unwrap_or_default();
+            let members =
+                cluster.control().replica(0).epoch.as_ref().map(|epoch| epoch.members.clone()).unwrap_or_default();
             let is_named = |node: &str| members.iter().any(|member| member.name == node);
             let due = Vec::from_iter(liar.map(name).filter(|node| is_named(node)));
             let wrong = cluster.reader(GATEWAYS[0]).await.wrong_clocks();
