@@ -18,6 +18,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
+| [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement |
 | [outages-and-imports](outages-and-imports.md) | A store that blinks during a recovery, and getting an import into a checkpoint |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker |
 | [sick-workers](sick-workers.md) | Replacing a worker that is slow or partly cut off, and nobody else |

@@ -17,7 +17,7 @@ const COPIES: &str = "target/mutants";
 const CORES_PER_BUG: usize = 8;
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 10] = [
+const SCENARIOS: [(&str, u64); 12] = [
     ("calm", 400),
     ("hubs", 100),
     ("lost-machine", 100),
@@ -28,6 +28,8 @@ const SCENARIOS: [(&str, u64); 10] = [
     ("nobody-sick", 100),
     ("store-outage", 100),
     ("storm", 1000),
+    ("lost-replica", 100),
+    ("replicated-storm", 300),
 ];
 
 /// Checks that every bug still has its one place in the code.

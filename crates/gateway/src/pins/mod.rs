@@ -6,6 +6,7 @@ mod shared;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tidewater_api::Wanted;
 use tidewater_engine::{Pin, Stamp};
 use tokio::time::timeout;
@@ -35,19 +36,30 @@ impl Pins {
         &self.named
     }
 
-    /// Works out an answer from one superstep.
+    /// Works out an answer from one superstep. If its workers fail it and there are other replicas, it starts again.
     pub async fn inquire<T>(
         &self,
         account: &Account,
         wanted: Wanted,
-        work: impl AsyncFnOnce(Arc<SharedPin>) -> Result<T, Refusal>,
+        work: impl AsyncFnOnce(Arc<SharedPin>) -> Result<T, Refusal> + Clone,
     ) -> Result<T, Refusal> {
         let (_lease, recent) = self.admit_scan(account, Resource::Inquiries, wanted).await?;
         let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
         let shared = self.shared.acquire(wanted, self.new_pin(account, wanted)).await?;
         let (late, _timer) =
             (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
-        timeout(INQUIRY_LIMIT, work(shared)).await.map_err(late).map_err(Refusal::unavailable)?
+        let working = async {
+            let (superstep, replicas) = (shared.pin().stamp().superstep, shared.pin().layout().epoch.replicas);
+            match work.clone()(shared).await {
+                // A later pin can only come from a replica that still completes supersteps.
+                Err(refusal) if refusal.status == StatusCode::SERVICE_UNAVAILABLE && replicas > 1 => {
+                    let later = Wanted { min_superstep: superstep + 1, ..wanted };
+                    work(self.shared.acquire(later, self.new_pin(account, wanted)).await?).await
+                }
+                outcome => outcome,
+            }
+        };
+        timeout(INQUIRY_LIMIT, working).await.map_err(late).map_err(Refusal::unavailable)?
     }
 
     /// Waits for the wanted superstep, and only then for the account's budget, so that requests for the far future

@@ -11,6 +11,7 @@ mod inquiries;
 mod monitoring;
 mod pressure;
 mod reads;
+mod replicas;
 mod security;
 mod sources;
 mod writes;

@@ -107,7 +107,7 @@ async fn a_halted_cluster_says_why() {
         }
         let halt = ControlRecord::Halt {
             epoch: status["epoch"].as_u64().unwrap(),
-            halt: Halt { reason: "the log has changed".into(), unreadable: None },
+            halt: Halt { reason: "the log has changed".into(), unreadable: None, is_shared: false },
         };
         control.append(halt.encode()).await.unwrap();
     }

@@ -1,0 +1,38 @@
+# Replicas
+
+## The problem
+
+A superstep takes tenths of a second, but a lost worker stops every result until the rest have noticed, loaded a checkpoint and made a full
+run. [Recovery](recovery.md) says where that time goes. The failure timeout alone is 2 s, so no tuning brings it under a second.
+
+Recovering in place would save the loading and keep the full run. Rebuilding only the lost part would need every table that a superstep
+overwrites to be undoable, and does nothing for a slow worker. Neither was built. Results are a function of the log, so a second set of
+workers can have them already. That doubles the cost, so one replica stays the default.
+
+## Numbers without agreement
+
+A reader must not go back, whichever replica answers. If the control log handed out numbers in order, a slow replica would give a
+higher number to a lower cutoff. If replicas agreed on cutoffs, each would wait for the other. So the number is worked out from the cutoff,
+with a digit for the replica and two for the supersteps that share a cutoff. A leader that has used those up logs an empty record.
+
+A lone replica still counts 1, 2, 3. Using the formula there too would have been one rule fewer, but an idle cluster that was still migrating would
+then write to its own update log, which nobody who runs one replica has asked for. The price is an origin, fixed when a cluster gains its second
+replica, and the rule that only a claim for replica 0 changes the number of replicas.
+
+While no updates come, the sound replica can have the floor's cutoff under a lower number, and would stay there for ever. Leaders could
+pass each other's numbers unasked, but two would then take turns without end. So a reader asks, and only for a number that has been declared.
+
+## One pool of workers for each replica
+
+A coordinator judges a worker against its peers, and counts the first blame of each epoch. Teaching all of that about replicas would have
+touched every rule. Instead each replica has a pool and a `Membership` of its own, which know almost nothing of the others, and spares are heard by every pool.
+
+## Skipping
+
+One replica may read an import's object just before it is lost, and another halt on it. Skipping that position would give the two different
+graphs at one cutoff. So a position is skipped only when every replica has halted on it, and otherwise the halted one borrows the other's checkpoints.
+
+## The feed of alerts
+
+Replicas end supersteps at different cutoffs, so a feed that simply went on with another would repeat some crossings and miss others. It stays
+with the replica of its cursor, and tells a gap when it has to leave. Carrying on without a gap is not built.
