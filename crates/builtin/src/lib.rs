@@ -7,6 +7,7 @@ use tidewater_engine::Catalog;
 use tidewater_fraud::Fraud;
 use tidewater_inquiry::Scorers;
 use tidewater_programs::{Cdlp, PageRank};
+use tidewater_suspicion::{Model, Suspicion};
 
 /// What a cluster computes unless it is told otherwise.
 pub const DEFAULT_PROGRAM: &str = Fraud::NAME;
@@ -23,6 +24,7 @@ const DEFAULT_ROUNDS: usize = 10;
 pub fn catalog() -> Catalog {
     Catalog::default()
         .with(|_| Fraud)
+        .with(|_| Suspicion::new(Model::built_in()))
         .with(|rounds| Cdlp { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
         .with(|rounds| PageRank { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
 }

@@ -13,7 +13,9 @@ use tidewater_suspicion::{Labelled, Network, Size, train};
 use tidewater_workload::{Model, Share, World};
 
 /// Many small networks, since each has only a few styles of fraud.
-const SEEDS: std::ops::Range<u64> = 1_000..1_600;
+const SEEDS: std::ops::Range<u64> = 1_000..1_800;
+/// One network in so many has the usual habits and rings, which are small.
+const USUAL_ONE_IN: u64 = 8;
 const SUBSCRIBERS: u32 = 10_000;
 const TREES: [usize; 4] = [32, 32, 32, 32];
 
@@ -24,7 +26,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let trees = if trees.is_empty() { &TREES[..] } else { &trees };
 
     let labelled = |seed| {
-        let world = World::new(Model { varied: true, ..Model::new(SUBSCRIBERS, seed) }).expect("the size is allowed");
+        let world = World::new(Model { varied: seed % USUAL_ONE_IN != 0, ..Model::new(SUBSCRIBERS, seed) })
+            .expect("the size is allowed");
         let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
         Labelled::new(network, |id| world.ring_of(id).is_some())
     };

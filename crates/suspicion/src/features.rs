@@ -5,7 +5,7 @@ use tidewater_model::Weights;
 use crate::standing::Standing;
 
 pub(crate) const FEATURES: usize = 64;
-const COMMON_MAX: u32 = 31;
+pub(crate) const COMMON_MAX: u32 = 31;
 const DIGITS_MAX: u32 = 8;
 
 /// A byte for each feature, in the order of [`names`].
@@ -57,6 +57,23 @@ pub(crate) struct Contact {
     pub standing: Standing,
 }
 
+#[inline]
+pub(crate) fn is_warm(weights: Weights) -> bool {
+    (weights.made > 0) & (weights.received > 0) | (weights.total() >= 3)
+}
+
+#[inline]
+fn digits(weights: Weights) -> u32 {
+    (u64::BITS - weights.total().leading_zeros()).min(DIGITS_MAX)
+}
+
+/// Whether anything in the definition can tell two weights of a contact apart.
+#[inline]
+pub(crate) fn distinguishes(before: Weights, after: Weights) -> bool {
+    let seen = |weights: Weights| (weights.made > 0, weights.received > 0, is_warm(weights), digits(weights));
+    seen(before) != seen(after)
+}
+
 /// A sum for each kind. Eight such lanes are one vector register, and a subscriber that is scored has too few contacts
 /// to overflow them.
 type ByKind = [i16; KINDS.len()];
@@ -99,8 +116,8 @@ impl Sums {
     #[inline]
     fn add(&mut self, Contact { weights, common, standing }: Contact) {
         let (calls, is_out, is_in) = (weights.total(), weights.made > 0, weights.received > 0);
-        let (common, digits) = (common.min(COMMON_MAX), (u64::BITS - calls.leading_zeros()).min(DIGITS_MAX));
-        let (level, is_warm) = (u32::from(standing.level()), is_out & is_in | (calls >= 3));
+        let (common, digits) = (common.min(COMMON_MAX), digits(weights));
+        let (level, is_warm) = (u32::from(standing.level()), is_warm(weights));
         let is_open = is_warm & (common == 0);
         let kinds = [true, is_warm, common >= 2, common >= 4, calls >= 8, is_open, !is_warm & is_out, !is_warm & is_in];
         let lanes = LANES[kinds.iter().rfold(0, |set, &is_kind| set << 1 | usize::from(is_kind))];
@@ -188,6 +205,22 @@ fn byte(value: u32) -> u8 {
 mod tests {
     use super::*;
     use crate::standing::{HUB_DEGREE, SCORE_MAX};
+
+    #[test]
+    fn weights_that_are_not_distinguished_give_the_same_features() {
+        let standing = Standing::new(1, false, false).after(SCORE_MAX);
+        let seen = |weights: Weights| {
+            (
+                count(standing, [Contact { weights, common: 2, standing }].into_iter()),
+                standing.is_notable(weights.total()),
+            )
+        };
+        let calls = [0, 1, 2, 3, 4, 7, 8, 127, 128, 300, u32::MAX];
+        let all: Vec<_> = calls.iter().flat_map(|&made| calls.map(|received| Weights { made, received })).collect();
+        for (before, after) in all[1..].iter().flat_map(|&before| all[1..].iter().map(move |&after| (before, after))) {
+            assert_eq!(distinguishes(before, after), seen(before) != seen(after), "{before:?} and {after:?}");
+        }
+    }
 
     #[test]
     fn the_largest_subscriber_that_is_scored_overflows_nothing() {

@@ -2,7 +2,7 @@
 //!
 //! In each of a few rounds, a subscriber counts features of its contacts and passes them through that round's trees.
 //! The trees are a [`Model`], which [`train`] fits to networks whose fraud is known. Scoring uses whole numbers only,
-//! so a score is a pure function of the graph, the marks and the model.
+//! so a score is a pure function of the graph, the marks and the model. [`Suspicion`] computes it on a cluster.
 //!
 //! ```
 //! use tidewater_model::Edge;
@@ -25,10 +25,12 @@ mod features;
 mod forest;
 mod model;
 mod network;
+mod program;
 mod standing;
 mod training;
 
 pub use model::{MODEL_BYTES_MAX, Model, ModelError};
 pub use network::Network;
+pub use program::Suspicion;
 pub use standing::ALERT_SCORE;
 pub use training::{Labelled, Quality, Recall, Size, train};

@@ -1,5 +1,7 @@
 //! A model, and its file.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -68,7 +70,10 @@ struct WrittenTree {
 impl Model {
     /// The model that ships. `examples/default_model.rs` makes it.
     pub fn built_in() -> Self {
-        Self::decode(include_bytes!("../default-model.json")).expect("the built-in model is well formed")
+        static MODEL: LazyLock<Model> = LazyLock::new(|| {
+            Model::decode(include_bytes!("../default-model.json")).expect("the built-in model is well formed")
+        });
+        MODEL.clone()
     }
 
     pub(crate) fn new(rounds: Vec<Vec<Tree>>) -> Result<Self, ModelError> {

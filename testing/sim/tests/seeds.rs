@@ -20,6 +20,12 @@ fn without_faults_every_superstep_equals_the_reference() {
 }
 
 #[test]
+fn the_learned_score_equals_its_reference_with_faults_and_without() {
+    passes(Scenario::CalmSuspicion, 100, &["moves", "hubs promoted", "hubs demoted"]);
+    passes(Scenario::StormSuspicion, 40, &["moves"]);
+}
+
+#[test]
 fn margins_hold_while_hubs_come_and_go() {
     passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }

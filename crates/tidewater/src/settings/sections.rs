@@ -37,7 +37,7 @@ pub struct Cluster {
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
 pub struct Engine {
-    /// What to compute: fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: fraud]
+    /// What to compute: fraud, suspicion, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: fraud]
     #[arg(long, env = "TIDEWATER_PROGRAMS", value_name = "NAME,...", value_delimiter = ',')]
     pub programs: Option<Vec<String>>,
     /// Forget calls older than this, as in 7d or 600s. It is fixed for the life of a cluster

@@ -96,6 +96,10 @@ pub enum Scenario {
     ReplicatedStorm,
     /// Faults in one replica delay no read, pin or update
     LostReplica,
+    /// Like `calm`, with the learned score
+    CalmSuspicion,
+    /// Like `storm`, with the learned score
+    StormSuspicion,
 }
 
 impl Scenario {
@@ -114,9 +118,9 @@ impl Scenario {
         let cluster = Cluster::start(world, self.setup(&mut world.rng()));
         let load = &Load::new(&cluster);
         let outcome = match self {
-            Self::Calm => calm::run(load, Vec::new()).await,
+            Self::Calm | Self::CalmSuspicion => calm::run(load, Vec::new()).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
-            Self::Storm | Self::ReplicatedStorm => storm::run(load).await,
+            Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion => storm::run(load).await,
             Self::LostReplica => replicas::lost_replica(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
@@ -169,7 +173,7 @@ impl Scenario {
             (setup.settings.programs, setup.settings.window) = (vec![Poll::NAME.into()], None);
             return setup;
         }
-        let shape = match rng.u8(..if self == Self::Calm { 6 } else { 60 }) {
+        let shape = match rng.u8(..if matches!(self, Self::Calm | Self::CalmSuspicion) { 6 } else { 60 }) {
             0 => Shape::Hubs,
             1 | 2 => Shape::Busy,
             _ => Shape::Circles(pick(rng, [4, 24, 24, 100])),
@@ -182,6 +186,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
+            Self::CalmSuspicion | Self::StormSuspicion => settings.programs[0] = "suspicion".into(),
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}
