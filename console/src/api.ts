@@ -76,8 +76,8 @@ export async function read<T>(path: string, query: Query = {}, body?: object): P
   return decode(await (await send(path, { ...query, ...wanted }, body)).text());
 }
 
-/** Flags or unflags a subscriber, and returns once that is durable. */
-export async function mark(op: "flag" | "unflag", id: Id) {
+/** Flags, clears or unflags a subscriber, and returns once that is durable. */
+export async function mark(op: "flag" | "clear" | "unflag", id: Id) {
   const reserved = await send("sources/reserve", {}, { count: 1 });
   const { source, first_seq: seq } = parse(await reserved.text()) as Record<string, unknown>;
   const response = await send("updates", {}, { updates: [{ source, seq, op, src: BigInt(id) }] });

@@ -97,7 +97,7 @@ test("the top ring opens by itself, drawn with its flagged members marked and it
   await shows(card(page, "Rankings").getByRole("row").nth(1), GANG[2]!);
 });
 
-test("flagging and unflagging show in the graph, the score and the alerts", async () => {
+test("flagging, clearing and unflagging show in the graph, the score and the alerts", async () => {
   const [id, page] = [GANG[6]!, await visit(`#/subscriber/${GANG[6]}`)];
   const score = await resultOf(id, "score");
   await card(page, "Alerts").getByRole("spinbutton").fill("1000");
@@ -113,6 +113,12 @@ test("flagging and unflagging show in the graph, the score and the alerts", asyn
   await page.getByRole("button", { name: "Remove flag" }).click();
   await shows(card(page, "Alerts"), `${id}1000 → ${score}`);
   await shows(card(page, "Subscriber").getByLabel("Score"), score);
+  await page.getByRole("button", { name: "Flag as fraud" }).click();
+  await shows(card(page, "Subscriber").getByLabel("Score"), "1000");
+  await page.getByRole("button", { name: "Clear as honest" }).click();
+  await shows(card(page, "Subscriber").getByLabel("Score"), score);
+  await page.getByRole("button", { name: "Remove clearance" }).click();
+  await page.getByRole("button", { name: "Clear as honest" }).waitFor();
   // A source for each page would in time use up the token's budget of them.
   const { sources } = JSON.parse(await cluster.request("sources"));
   const kinds = sources.map(({ source, gaps }: { source: string; gaps: number }) => `${source.split(":")[0]} ${gaps}`);

@@ -36,6 +36,8 @@ def test_every_question_is_answered(client: Client) -> None:
 
     client.unflag(1)
     assert client.rings().rings[0].label == 5
+    client.clear(6, 8)
+    assert all(ring.label != 5 for ring in client.rings().rings) and client.subscriber(8) is None
 
 
 def test_a_gateway_that_is_behind_is_never_believed(start: Callable[..., Cluster]) -> None:

@@ -78,11 +78,15 @@ function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total
 function Flag({ id, flagged }: { id: Id; flagged: boolean }) {
   const [outcome, setOutcome] = useState("");
   const [isBusy, setBusy] = useState(false);
-  const act = async () => {
+  // Results need not say who is cleared, so only a clearance that was made here can be offered for removal.
+  const [clearedId, setClearedId] = useState<Id>();
+  const isCleared = clearedId === id && !flagged;
+  const act = async (op: Parameters<typeof mark>[0]) => {
     const began = performance.now();
     setBusy(true);
     try {
-      await mark(flagged ? "unflag" : "flag", id);
+      await mark(op, id);
+      setClearedId(op === "clear" ? id : undefined);
       const shown = await read("status").catch(() => null);
       const delay = duration(performance.now() - began);
       setOutcome(shown ? `In every score ${delay} later.` : "Saved. Scores will follow.");
@@ -93,8 +97,15 @@ function Flag({ id, flagged }: { id: Id; flagged: boolean }) {
   };
   return (
     <footer>
-      <button class={flagged ? "plain" : "primary danger"} disabled={isBusy} onClick={act}>
+      <button
+        class={flagged ? "plain" : "primary danger"}
+        disabled={isBusy}
+        onClick={() => act(flagged ? "unflag" : "flag")}
+      >
         {flagged ? "Remove flag" : "Flag as fraud"}
+      </button>
+      <button class="plain" disabled={isBusy} onClick={() => act(isCleared ? "unflag" : "clear")}>
+        {isCleared ? "Remove clearance" : "Clear as honest"}
       </button>
       <span class="faint" role="status">
         {outcome}

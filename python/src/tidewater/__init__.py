@@ -25,11 +25,12 @@ from .answers import (
 )
 from .client import Client
 from .errors import Refused, RepeatsWarning, TidewaterError, Unreachable
-from .updates import Expire, Flag, Insert, Unflag, Update
+from .updates import Clear, Expire, Flag, Insert, Unflag, Update
 
 __all__ = [
     "Alert",
     "Alerts",
+    "Clear",
     "Client",
     "ColumnEvent",
     "Community",

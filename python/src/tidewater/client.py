@@ -28,7 +28,7 @@ from .answers import (
     Written,
 )
 from .errors import RepeatsWarning
-from .updates import Flag, Unflag, Update
+from .updates import Clear, Flag, Unflag, Update
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -120,8 +120,12 @@ class Client:
         """Marks subscribers as known fraud."""
         return self.write(map(Flag, ids))
 
+    def clear(self, *ids: int) -> Written:
+        """Marks subscribers as known to be honest, in place of any flag."""
+        return self.write(map(Clear, ids))
+
     def unflag(self, *ids: int) -> Written:
-        """Takes that mark away."""
+        """Takes either mark away."""
         return self.write(map(Unflag, ids))
 
     def close_source(self, source: str, *, below: int) -> int:

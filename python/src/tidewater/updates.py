@@ -25,10 +25,16 @@ class Flag(Struct, frozen=True, tag_field="op", tag="flag", rename={"id": "src"}
     id: int
 
 
-class Unflag(Struct, frozen=True, tag_field="op", tag="unflag", rename={"id": "src"}):
-    """Takes that mark away."""
+class Clear(Struct, frozen=True, tag_field="op", tag="clear", rename={"id": "src"}):
+    """Marks a subscriber as known to be honest, in place of any flag."""
 
     id: int
 
 
-Update = Insert | Expire | Flag | Unflag
+class Unflag(Struct, frozen=True, tag_field="op", tag="unflag", rename={"id": "src"}):
+    """Takes either mark away."""
+
+    id: int
+
+
+Update = Insert | Expire | Flag | Clear | Unflag

@@ -46,6 +46,36 @@ pub const BUGS: &[Bug] = &[
         replace: "is_later && epoch <= self",
     },
     Bug {
+        name: "Two changed sides of a triangle both tell the third of a common neighbour",
+        file: "crates/engine/src/compute/common/intersect.rs",
+        find: "end.id < third.id",
+        replace: "end.id != third.id",
+    },
+    Bug {
+        name: "A vertex with too many neighbours still counts as a common neighbour",
+        file: "crates/engine/src/compute/common/eligibility.rs",
+        find: "self.0.insert(id, Presence::Never)",
+        replace: "self.0.insert(id, Presence::Kept)",
+    },
+    Bug {
+        name: "An edge pair that goes and comes back loses its common neighbours",
+        file: "crates/engine/src/compute/common/mod.rs",
+        find: "shard.restore_common();",
+        replace: "",
+    },
+    Bug {
+        name: "A compacted copy misses changes to common neighbours",
+        file: "crates/graph/src/partition/compaction.rs",
+        find: "self.copy.set_common(slot, other, count);",
+        replace: "",
+    },
+    Bug {
+        name: "A migrating vertex leaves its clearance behind",
+        file: "crates/graph/src/graph.rs",
+        find: "mark: self.mark(slot),",
+        replace: "mark: self.mark(slot).filter(|_| !self.is_cleared(slot) || !self.exists(slot)),",
+    },
+    Bug {
         name: "A stale epoch's frame is accepted",
         file: "crates/engine/src/peers/mailbox.rs",
         find: "let reached = if",

@@ -92,7 +92,11 @@ async fn an_analyst_flags_looks_and_exports() {
     let flagged = digests();
     assert_eq!(flagged["incremental_digest"], flagged["full_run_digest"]);
     await_position(&cluster, json(&cluster, &["unflag", "6"])["position"].as_u64().unwrap()).await;
-    assert_ne!(digests()["full_run_digest"], flagged["full_run_digest"]);
+    let unflagged = digests();
+    assert_ne!(unflagged["full_run_digest"], flagged["full_run_digest"]);
+    json(&cluster, &["flag", "6", "8"]);
+    await_position(&cluster, json(&cluster, &["clear", "6", "8"])["position"].as_u64().unwrap()).await;
+    assert_eq!(digests()["incremental_digest"], unflagged["incremental_digest"], "`fraud` sees no clearance");
 
     run(&cluster, &["verify", "--cutoff", &cutoff, "--out", "past.csv"]).unwrap();
     let past = fs::read_to_string(cluster.dir().join("past.csv")).unwrap();

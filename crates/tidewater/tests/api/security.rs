@@ -154,7 +154,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     };
     let number = SUBSCRIBER.to_string();
     assert!(command(reader, &["flag", &number]).unwrap_err().contains("needs the role analyst"));
-    for words in [["flag", &number], ["get", &number], ["unflag", &number]] {
+    for words in [["flag", &number], ["get", &number], ["clear", &number], ["unflag", &number]] {
         command(writer, &words).unwrap();
     }
     command(reader, &["export", "edges"]).unwrap();
@@ -164,7 +164,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     let audit = cluster.dir().join("data/gateway-0.audit");
     let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| line["action"] != "request"));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
-    assert_eq!(actions, [["Wil", "flag"], ["Wil", "unflag"], ["Rae", "export"]]);
+    assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Rae", "export"]]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
 
     let metrics = Reply::to(guarded.http().get(format!("{}/metrics", cluster.gateways()[0]))).await;

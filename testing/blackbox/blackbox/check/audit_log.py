@@ -1,4 +1,4 @@
-"""A gateway's audit log has a line of JSON for every flag, unflag and export that it let through."""
+"""A gateway's audit log has a line of JSON for every flag, clear, unflag and export that it let through."""
 
 import json
 from collections import Counter
@@ -6,6 +6,7 @@ from contextlib import suppress
 
 PARTICULARS = {
     "flag": ("subscriber", "source", "seq"),
+    "clear": ("subscriber", "source", "seq"),
     "unflag": ("subscriber", "source", "seq"),
     "export": ("table",),
     "export_log": ("cutoff",),
@@ -34,7 +35,7 @@ def _actions(history):
     rows = {batch["name"]: batch["rows"] for batch in history.events["batch"]}
     for write in history.acknowledged:
         for source, seq, op, src, *_ in rows[write["batch"]]:
-            if op in ("flag", "unflag"):
+            if op in ("flag", "clear", "unflag"):
                 yield write, (op, src, source, seq)
     for read in history.answered:
         if read["what"] == "export":

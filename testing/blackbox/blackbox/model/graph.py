@@ -28,7 +28,7 @@ class Graph:
                 self._insert(src, dst, weight or 1, time)
             elif op == "expire":
                 self._set_calls((src, dst), {})
-            else:
+            else:  # `fraud` cannot tell a cleared subscriber from an unflagged one
                 self._set_flag(src, op == "flag")
 
     @contextmanager

@@ -127,7 +127,7 @@ class Substream:
         if roll < 0.003:
             return self._flag()
         if roll < 0.006 and self._flagged:
-            return "unflag", rng.choice(self._flagged)
+            return "clear" if roll < 0.0045 else "unflag", rng.choice(self._flagged)
         if roll < 0.04:
             star, degree = rng.choice(population.stars(self.substream))
             edge = star, population.ray(self.substream, rng.randrange(2 * degree))

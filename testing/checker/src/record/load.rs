@@ -79,7 +79,11 @@ impl Load {
         let caller = rng.u64(..self.subscribers);
         let src = self.id(caller);
         if rng.u8(..100) == 0 {
-            let change = if rng.u8(..12) == 0 { Change::Flag(src) } else { Change::Unflag(src) };
+            let change = match rng.u8(..12) {
+                0 => Change::Flag(src),
+                1..4 => Change::Clear(src),
+                _ => Change::Unflag(src),
+            };
             return matches!(self.right(scope, scramble(src)), Right::Anything).then_some(change);
         }
         let is_expiry = rng.u8(..100) < 35;
