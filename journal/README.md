@@ -38,6 +38,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
+| [common-neighbours](common-neighbours.md) | Counting the triangles at each edge pair in a byte, and remembering cleared numbers |
 | [suspicion](suspicion.md) | A learned score: its quality against its cost, and where it fails |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
 | [build-time](build-time.md) | Where the first build's CPU went, and what it costs to save more |
