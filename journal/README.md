@@ -1,7 +1,8 @@
 # Journal
 
 One file for each decision that shaped Tidewater: the problem, the options with their numbers, what failed, and why.
-The words are those of [the architecture](../ARCHITECTURE.md#words). A hash names a commit on `main`: `git show HASH` has the change, and
+The words are those of [the architecture](../ARCHITECTURE.md#words), but older entries keep the older ones, which
+[structure](structure.md#the-words) translates. A hash names a commit on `main`: `git show HASH` has the change, and
 its parent has what it replaced. Where a losing option has no hash, it was never built, or was a trial that was not kept.
 
 | | |
@@ -41,6 +42,8 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [common-neighbours](common-neighbours.md) | Counting the triangles at each edge pair in a byte, and remembering cleared numbers |
 | [suspicion](suspicion.md) | A learned score: its quality against its cost, and where it fails |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
+| [blind-spots](blind-spots.md) | Why two audits and 100,000 storms missed 35 defects, and what mending them broke |
+| [structure](structure.md) | One owner for each piece of state, and the field's own words |
 | [build-time](build-time.md) | Where the first build's CPU went, and what it costs to save more |
 
 ## The baseline

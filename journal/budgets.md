@@ -81,3 +81,24 @@ In every run, no write was refused and no other client's read was missed. Point 
 Where cores are short, lower `token_request_rate`. The 393 ms came with a median of 12 ms, so it was a brief stall. Suspecting the reader's opening burst
 of connections, we lengthened the gateway's queue of unaccepted ones to 4,096 for the last three runs of `all` and the last two of `reads`. The machine was by then too busy to say whether that helped.
 TLS handshakes are charged to nobody, since they come before the token.
+
+## On a quiet machine
+
+`tidewater bench --workers 8 --subscribers 1000000 --bulk --rate 100000 --reads 5000 --duration 15 --settle 10 --verify sampled --greedy ABUSE` at `fedf9ed`,
+on 32 cores with nothing else running. Each run followed one with the same seed and no abuse. All were verified, and none refused a write or another's read.
+
+| Abuse | Freshness p50 / p99 without, ms | With |
+|---|---|---|
+| `all` | 31 / 132 | 52 / 146 |
+| `all` | 29 / 123 | 60 / 150 |
+| `all` | 36 / 88 | 61 / **435** |
+| `reads` | 30 / 102 | 38 / 82 |
+| `pins` | 31 / 91 | 24 / 129 |
+| `exports` | 45 / 319 | 69 / 173 |
+| `inquiries` | 39 / 316 | 55 / 120 |
+| `abandoned` | 17 / 94 | 39 / 108 |
+| `unread` | 33 / 114 | 23 / 115 |
+| Callers without a token | 20 / 104 | 24 / 144 |
+
+The p99 less than doubled in nine pairs of ten. In the tenth, acknowledgements stalled too, with a p99 of 196 ms. They did the same in two of the runs
+without any abuse (197 and 154 ms), so the likely cause is the local log's disk, but that was not shown. The median about doubles under `all`.
