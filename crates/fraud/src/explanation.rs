@@ -76,7 +76,7 @@ async fn walk(inquiry: &Inquiry, origin: VertexId) -> Result<Subgraph, InquiryEr
     for _ in 0..rounds {
         contacts_read += frontier.iter().map(|id| subgraph.0[id].degree).sum::<usize>();
         if contacts_read > CONTACTS_MAX {
-            let why = format!("this score rests on over {CONTACTS_MAX} ties; ask for its ring or contacts");
+            let why = format!("this score rests on over {CONTACTS_MAX} contacts; ask for its ring or contacts");
             return Err(InquiryError::TooLarge(why));
         }
         let results = Vec::from_iter(frontier.iter().map(|id| &subgraph.0[id].result));

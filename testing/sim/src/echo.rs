@@ -74,7 +74,7 @@ impl Program for Echo {
         self.step(ROUNDS, vertex)
     }
 
-    /// A nudge that is lost, doubled or wrong shows in the result.
+    /// A neighbour change that is lost, doubled or wrong shows in the result.
     fn update_outcome(&self, sum: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
         let [before, after] = change.map_with_common(echo);
         *sum = sum.wrapping_sub(before).wrapping_add(after);
