@@ -15,7 +15,7 @@ use crate::fatal::fatal;
 use crate::settings::{Endpoint, Security, Settings, required};
 
 /// How long a starting node waits for Kafka to answer.
-const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
+pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A node's world, on the current tokio runtime. Only workers have a `disk` of their own.
 pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
@@ -23,7 +23,7 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
     let log = required(&settings.cluster.log, "cluster", "log")?;
     // A thousand workers need not all ask Kafka the same thing. They do nothing until a coordinator has.
     if disk.is_none() {
-        prepare(log)?;
+        prepare(log, KAFKA_PATIENCE)?;
     }
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
@@ -37,9 +37,9 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
 }
 
 /// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.
-pub fn prepare(log: &LogSpec) -> Result<()> {
+pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
     let LogSpec::Kafka(kafka) = log else { return Ok(()) };
-    kafka.prepare(KAFKA_PATIENCE).map_err(|error| match error {
+    kafka.prepare(patience).map_err(|error| match error {
         LogError::Unavailable(_) => error.into(),
         _ => fatal(error),
     })

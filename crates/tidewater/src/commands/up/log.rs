@@ -1,6 +1,7 @@
 //! The log that a local cluster runs on.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_kafka::{Jars, LocalKafka};
@@ -11,6 +12,9 @@ use super::folder::Folder;
 use super::kafka;
 use crate::node;
 use crate::settings::Written;
+
+/// A Kafka that was started here cannot have a wrong address or password. If it is silent, the machine is busy.
+const OWN_KAFKA_PATIENCE: Duration = Duration::from_secs(300);
 
 /// What `--log` may say.
 #[derive(Clone, Debug)]
@@ -62,6 +66,7 @@ impl LogChoice {
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
         };
-        spawn_blocking(move || node::prepare(&log).map(|()| log)).await?
+        let patience = if started.is_some() { OWN_KAFKA_PATIENCE } else { node::KAFKA_PATIENCE };
+        spawn_blocking(move || node::prepare(&log, patience).map(|()| log)).await?
     }
 }
