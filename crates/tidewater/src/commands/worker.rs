@@ -12,6 +12,9 @@ use crate::node;
 use crate::settings::{self, Settings, required};
 use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 
+/// A worker with no edges at all takes up to 40 MiB, and the window cannot free any of that.
+const MEMORY_LIMIT_MIN: u64 = 128 << 20;
+
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -79,6 +82,9 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         catalog,
         policy: None,
     };
+    if config.memory_limit.is_some_and(|limit| limit < MEMORY_LIMIT_MIN) {
+        tracing::warn!("with a memory limit under 128MiB, even an empty graph may leave no room for inserts");
+    }
     let worker = Worker::new(node::host(settings, Some(&dir))?, config);
     tracing::info!("{name} is listening on {}", server.address());
 
