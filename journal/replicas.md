@@ -27,6 +27,12 @@ pass each other's numbers unasked, but two would then take turns without end. So
 A coordinator judges a worker against its peers, and counts the first blame of each epoch. Teaching all of that about replicas would have
 touched every rule. Instead each replica has a pool and a `Membership` of its own, which know almost nothing of the others, and spares are heard by every pool.
 
+## Taking turns
+
+Growth or a retirement must not end the epoch of the last replica in step, and two replicas must not each make way on the strength of the other.
+That looked like a new rule for the control log, but one was there already: epoch numbers are counted over all replicas, and the first claim of a number wins.
+The loser decides again, and then sees that the other is recovering.
+
 ## Skipping
 
 One replica may read an import's object just before it is lost, and another halt on it. Skipping that position would give the two different

@@ -22,6 +22,16 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--workers", "5", "--window", "200000", "--sliding"],
     &["sliding", "--workers", "5"],
     &[CALLS, "--workers", "4", "--faults", "crash"],
+    &[
+        CALLS,
+        "--replicas",
+        "2",
+        "--heal",
+        "--speed",
+        "0.5",
+        "--faults",
+        "kill:worker,freeze:worker,slow:worker,kill:replica",
+    ],
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];
 

@@ -57,7 +57,12 @@ fn storms_on_several_replicas_break_no_promise_and_are_recovered_from() {
 
 #[test]
 fn no_client_notices_faults_in_one_replica() {
-    passes(Scenario::LostReplica, 100, &["reads from a further replica"]);
+    passes(Scenario::LostReplica, 100, &["reads from a further replica", "feeds that changed replica"]);
+}
+
+#[test]
+fn a_change_of_workers_never_takes_down_the_last_replica_in_step() {
+    passes(Scenario::LastReplica, 20, &["fault: worker added", "fault: worker retired"]);
 }
 
 #[test]

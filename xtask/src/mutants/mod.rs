@@ -17,7 +17,7 @@ const COPIES: &str = "target/mutants";
 const CORES_PER_BUG: usize = 8;
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 12] = [
+const SCENARIOS: [(&str, u64); 13] = [
     ("calm", 400),
     ("hubs", 100),
     ("lost-machine", 100),
@@ -29,6 +29,7 @@ const SCENARIOS: [(&str, u64); 12] = [
     ("store-outage", 100),
     ("storm", 1000),
     ("lost-replica", 100),
+    ("last-replica", 20),
     ("replicated-storm", 300),
 ];
 

@@ -54,6 +54,8 @@ pub struct ReplicaState {
     pub declared: Declaration,
     /// How many supersteps its epochs have declared.
     pub declarations: u64,
+    /// How many of those came before its newest epoch.
+    pub earlier_declarations: u64,
     /// Newest first. Some may have been borrowed from another replica.
     pub checkpoints: Vec<Checkpoint>,
     /// Why the newest epoch has stopped for good, if it has.
@@ -66,6 +68,7 @@ impl ReplicaState {
         epoch: None,
         declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0 },
         declarations: 0,
+        earlier_declarations: 0,
         checkpoints: Vec::new(),
         halted: None,
     };
@@ -84,6 +87,11 @@ impl ReplicaState {
         self.members().iter().any(|member| member.name == name)
     }
 
+    /// Whether its newest epoch has declared a second superstep, and so has completed its first.
+    pub(crate) fn has_recovered(&self) -> bool {
+        self.declarations >= self.earlier_declarations + 2
+    }
+
     /// The cutoff of its newest checkpoint.
     pub fn saved_cutoff(&self) -> Option<Position> {
         self.checkpoints.first().map(|newest| newest.cutoff)
@@ -92,6 +100,7 @@ impl ReplicaState {
     /// The epoch goes on from the cluster's `highest` declaration, so that its first superstep passes every floor.
     pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration) {
         (self.epoch, self.declared, self.halted) = (Some(epoch), highest, None);
+        self.earlier_declarations = self.declarations;
     }
 
     pub(super) fn declare(&mut self, epoch: u64, declaration: Declaration) {

@@ -61,7 +61,16 @@ impl Membership {
     }
 
     /// The active coordinator calls this often, and a standby never does.
-    pub(super) fn decide(&mut self, pool: &mut WorkerPool, state: &ControlState, now: Duration) -> Decision {
+    ///
+    /// The last replica in step gives up its epoch only for a fault. Two cannot both make way on the strength of the
+    /// other, since their claims would have the same number, and the second would be refused.
+    pub(super) fn decide(
+        &mut self,
+        pool: &mut WorkerPool,
+        state: &ControlState,
+        is_last_in_step: bool,
+        now: Duration,
+    ) -> Decision {
         pool.note_running(now);
         // It waits for the claim that changes the number of replicas.
         if self.replica > 0 && !state.replicas.is_empty() && state.replicas.len() != self.replicas {
@@ -87,11 +96,12 @@ impl Membership {
 
         let is_held = state.halt_of(self.replica).is_some()
             && !replica.members().iter().any(|member| pool.detector().has_restarted(member));
-        let fault = self.fault(pool, state, now);
+        let fault = self.fault(pool, state, is_last_in_step, now);
         pool.excuse_shared_restart(now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let members = self.choose(pool, state, fault.is_some() || replica.epoch.is_none(), now);
-        let reason = fault.or_else(|| self.improvement(pool, state, &members, is_recovering)).filter(|_| !is_held);
+        let improvement = || self.improvement(pool, state, &members, is_recovering).filter(|_| !is_last_in_step);
+        let reason = fault.or_else(improvement).filter(|_| !is_held);
         if reason.is_some() && self.should_wait(pool, state, &members, now) {
             return Decision::Wait;
         }
@@ -129,7 +139,13 @@ impl Membership {
     }
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
-    fn fault(&self, pool: &mut WorkerPool, state: &ControlState, now: Duration) -> Option<String> {
+    fn fault(
+        &self,
+        pool: &mut WorkerPool,
+        state: &ControlState,
+        is_last_in_step: bool,
+        now: Duration,
+    ) -> Option<String> {
         let (members, detector) = (state.replica(self.replica).members(), pool.detector());
         let restarted =
             members.iter().find(|member| detector.has_restarted(member)).map(|member| (member, "has restarted"));
@@ -139,7 +155,9 @@ impl Membership {
             pool.blame(state.replica(self.replica).epoch_number(), name, Failure::Absence, now);
             return Some(format!("{name} {what}"));
         }
-        if let Some(member) = members.iter().find(|member| state.orders.retired.contains(&member.name)) {
+        if let Some(member) =
+            members.iter().find(|member| !is_last_in_step && state.orders.retired.contains(&member.name))
+        {
             return Some(format!("{} is retired", member.name));
         }
         if !members.is_empty() && state.replicas.len() != self.replicas {

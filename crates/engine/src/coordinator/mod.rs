@@ -151,7 +151,8 @@ impl Coordinator {
                 continue;
             }
             let (newest, epoch, decision) = control.read(|state| {
-                let decision = self.state.with_pool(replica, |pool, now| membership.decide(pool, state, now));
+                let is_last = self.state.is_last_in_step(replica, state);
+                let decision = self.state.with_pool(replica, |pool, now| membership.decide(pool, state, is_last, now));
                 (state.epoch_number(), state.replica(replica).epoch_number(), decision)
             });
             match decision {

@@ -52,6 +52,12 @@ impl CoordinatorState {
         use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
     }
 
+    /// Whether this is the only one of several replicas that is in step.
+    pub(super) fn is_last_in_step(&self, replica: usize, state: &ControlState) -> bool {
+        let is_in_step = |&other: &usize| self.with_pool(other, |pool, now| pool.is_in_step(state.replica(other), now));
+        self.pools.len() > 1 && (0..self.pools.len()).filter(is_in_step).eq([replica])
+    }
+
     /// What to tell operators. Of a spare, the replica that has it at work knows best.
     pub(super) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
         let mut all = WorkerStatuses::new();

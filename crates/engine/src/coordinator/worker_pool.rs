@@ -126,6 +126,17 @@ impl WorkerPool {
         })
     }
 
+    /// Whether a replica has recovered, and nothing is known that would stop its supersteps.
+    pub(super) fn is_in_step(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let is_at_work = |member: &Member| {
+            self.detector.is_responsive(&member.name, now)
+                && !self.detector.has_restarted(member)
+                && !self.sickness(member).is_some_and(Sickness::stops_supersteps)
+        };
+        let is_untroubled = replica.halted.is_none() && self.troubles(replica).next().is_none();
+        replica.has_recovered() && is_untroubled && replica.members().iter().all(is_at_work)
+    }
+
     /// What to tell operators. `None` until this coordinator has listened for long enough to know.
     pub(super) fn statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
         let at_work: BTreeSet<&str> = state.members().map(|member| &*member.name).collect();

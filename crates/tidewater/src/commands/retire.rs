@@ -9,6 +9,7 @@ use crate::connection::Connection;
 use crate::output::Output;
 
 const HANDOVER_LIMIT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -39,9 +40,13 @@ async fn departure(client: Client, worker: &str) -> Result<usize, Error> {
     let mut wanted = Wanted::LATEST;
     loop {
         let status = client.status_by_worker(wanted).await?;
-        if status.value.workers.iter().all(|working| working.name != worker) {
+        // The answer may be of another replica than the worker's, whose epoch shows only in who is left out.
+        if status.value.replicas.len() > 1 && !status.value.left_out.contains_key(worker) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        } else if status.value.workers.iter().all(|working| working.name != worker) {
             return Ok(status.value.worker_count);
+        } else {
+            wanted = Wanted::after(status.superstep);
         }
-        wanted = Wanted::after(status.superstep);
     }
 }

@@ -100,6 +100,8 @@ pub enum Scenario {
     CalmSuspicion,
     /// Like `storm`, with the learned score
     StormSuspicion,
+    /// No change of workers ends the epoch of the last replica in step
+    LastReplica,
 }
 
 impl Scenario {
@@ -122,6 +124,7 @@ impl Scenario {
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion => storm::run(load).await,
             Self::LostReplica => replicas::lost_replica(load).await,
+            Self::LastReplica => replicas::last_replica(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
@@ -163,7 +166,7 @@ impl Scenario {
             Self::Calm if rng.u8(..8) == 0 => rng.usize(9..=30),
             Self::Calm => rng.usize(1..=8),
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
-            Self::ReplicatedStorm | Self::LostReplica => rng.usize(1..=3),
+            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::SickWorker | Self::NobodySick => rng.usize(4..=7),
             _ => rng.usize(2..=6),
@@ -183,7 +186,7 @@ impl Scenario {
         match self {
             Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
-            Self::ReplicatedStorm | Self::LostReplica => {
+            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
             Self::CalmSuspicion | Self::StormSuspicion => settings.programs[0] = "suspicion".into(),

@@ -69,7 +69,7 @@ impl Scene {
             self.pool.hear(heartbeat, self.now);
         }
         let epoch = self.state.epoch_number();
-        match self.membership.decide(&mut self.pool, &self.state, self.now) {
+        match self.membership.decide(&mut self.pool, &self.state, false, self.now) {
             Decision::Wait => return None,
             Decision::Halt(halt) => self.state.apply(0, ControlRecord::Halt { epoch, halt }),
             Decision::Claim { members, .. } => {
