@@ -41,4 +41,12 @@ graphs at one cutoff. So a position is skipped only when every replica has halte
 ## The feed of alerts
 
 Replicas end supersteps at different cutoffs, so a feed that simply went on with another would repeat some crossings and miss others. It stays
-with the replica of its cursor, and tells a gap when it has to leave. Carrying on without a gap is not built.
+with the replica of its cursor, and tells a gap when it has to leave. The first rule left a replica only when another had a later
+cutoff than it. In the simulator, 5 seeds of 100 then stalled a feed. That rule cannot leave a replica which completes a superstep and is lost before the feed has asked, since with no further
+update nobody gets ahead of it. The comparison is now with the feed's own cutoff. Carrying on without a gap is not built.
+
+## Measured
+
+One run of the acceptance check, with 20,000 subscribers, 1,000 updates a second and two replicas, in a development build on a very busy machine (a load
+average over 200 on 32 cores). A worker was killed, frozen and slowed, and then a whole replica killed. Freshness was 26 ms at the median, 83 ms at p99 and
+297 ms at worst, and no read was refused. Nothing has been measured at a realistic size yet.

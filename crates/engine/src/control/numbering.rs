@@ -43,6 +43,14 @@ impl Numbering {
         superstep.checked_sub(1).and_then(|last| self.next(last, cutoff, replica)) == Some(superstep)
     }
 
+    /// The cutoff that a number has, or 0 if the number does not say.
+    pub(crate) fn cutoff_of(self, superstep: Superstep) -> Position {
+        match self {
+            Self::Counted => 0,
+            Self::ByCutoff { origin } => superstep.saturating_sub(origin) / PER_CUTOFF,
+        }
+    }
+
     /// The replica whose number this is, in a cluster of so many.
     pub(crate) fn replica_of(superstep: Superstep, replicas: usize) -> usize {
         if replicas > 1 { (superstep % PER_TURN) as usize } else { 0 }

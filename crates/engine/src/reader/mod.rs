@@ -44,7 +44,7 @@ const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A replica that has not answered by now may have lost a machine, so the others are asked too.
 const SWITCH_DELAY: Duration = Duration::from_millis(50);
-/// A feed of alerts leaves its replica once that is this far behind another.
+/// A feed of alerts leaves its replica once that has told nothing for this long, though another has a later cutoff.
 const FEED_LAG_MAX: Duration = Duration::from_secs(1);
 /// Requests for pins that one leader has yet to answer, whether or not anyone still wants them.
 const PIN_REQUESTS_MAX: usize = 16;
@@ -195,7 +195,7 @@ impl Reader {
     /// This needs every home, so it fails in a recovery.
     ///
     /// Replicas end their supersteps at different cutoffs, so one's crossings do not follow on from another's. They
-    /// come from the replica that `after` is of. If that falls behind, the answer is a gap that ends in another.
+    /// come from the replica that `after` is of. If that falls silent, the answer is a gap that ends in another.
     ///
     /// The threshold is chosen by layout, since a program's number can change with the epoch.
     pub async fn crossings(
@@ -214,27 +214,19 @@ impl Reader {
             let replica = runtime.within(wanted.wait, view.reached(own, wanted)).await.ok_or(ReadError::NotYet)?;
             let outcome = self.crossings_in(replica, after, threshold).await;
             if outcome == Err(ReadError::Unavailable) {
-                // Long enough to find out whether it has been left behind.
+                // Long enough to leave it, if another has gone further.
                 runtime.sleep(FEED_LAG_MAX * 3 / 2).await;
             }
             outcome
         };
         let leaving = async {
-            self.left_behind(own).await;
-            let through = view.recent(wanted).await.stamp().superstep;
+            let cutoff = self.0.control.read(|state| state.numbering.cutoff_of(after));
+            view.another_past(own, cutoff).await;
+            runtime.sleep(FEED_LAG_MAX).await;
+            let through = view.another_past(own, cutoff).await;
             Ok(Crossings { after: through, through, crossings: Vec::new() })
         };
         race(following, leaving).await
-    }
-
-    /// Waits until a replica has lacked another's cutoff for longer than a feed will wait.
-    async fn left_behind(&self, replica: usize) {
-        loop {
-            let wanted = Wanted { min_cutoff: self.0.view.cutoff_ahead_of(replica).await, ..Wanted::default() };
-            if self.0.host.runtime.within(FEED_LAG_MAX, self.0.view.reached(replica, wanted)).await.is_none() {
-                return;
-            }
-        }
     }
 
     async fn crossings_in(

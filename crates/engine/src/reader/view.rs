@@ -114,13 +114,13 @@ impl View {
         self.0.until(|known| known.replicas[epoch.replica].as_ref().filter(is_later).map(drop)).await;
     }
 
-    /// Waits until another replica has a later cutoff than this one, and returns that.
-    pub(super) async fn cutoff_ahead_of(&self, replica: usize) -> Position {
-        let ahead = |known: &mut Known| {
-            let own = known.replicas[replica].as_ref().map(|it| it.stamp.cutoff);
-            known.views().map(|it| it.stamp.cutoff).max().filter(|&cutoff| Some(cutoff) > own)
+    /// Waits until any replica but this one has passed a cutoff, and returns the highest superstep of theirs.
+    pub(super) async fn another_past(&self, replica: usize, cutoff: Position) -> Superstep {
+        let past = |known: &mut Known| {
+            let others = known.views().filter(|it| it.number() != replica && it.stamp.cutoff > cutoff);
+            others.map(|it| it.stamp.superstep).max()
         };
-        self.0.until(ahead).await
+        self.0.until(past).await
     }
 
     /// Notes that a request is waiting for a superstep that some replica has declared.

@@ -104,7 +104,7 @@ async fn unaware(load: &Load, gateway: usize) -> Result<Infallible, Violation> {
 
 /// Follows the crossings of a threshold for ever. They keep up with writes, and never change replica without a gap.
 async fn feed(load: &Load) -> Result<Infallible, Violation> {
-    let (cluster, world, reader) = (&load.cluster, &load.cluster.world, load.cluster.reader(GATEWAYS[0]).await);
+    let (world, reader) = (&load.cluster.world, load.cluster.reader(GATEWAYS[0]).await);
     let (wanted, mut told) = (Wanted { wait: LATENESS_MAX * 2, ..Wanted::default() }, 0);
     let threshold = |layout: &Layout| {
         let column = layout.schemas[0].columns.iter().position(|column| column.meaning != Meaning::Id);
