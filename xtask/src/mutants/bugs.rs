@@ -244,4 +244,34 @@ pub const BUGS: &[Bug] = &[
         find: "items.next().map(",
         replace: "items.nth(1).map(",
     },
+    Bug {
+        name: "The log is trimmed behind the fastest replica",
+        file: "crates/engine/src/coordinator/garbage_collector.rs",
+        find: "points.min()",
+        replace: "points.max()",
+    },
+    Bug {
+        name: "Only the cluster's newest epoch may yet commit a checkpoint",
+        file: "crates/engine/src/checkpoint/mod.rs",
+        find: " && state.epochs().all(|epoch| epoch.number != self.epoch)",
+        replace: "",
+    },
+    Bug {
+        name: "No replica is asked to pass another's number",
+        file: "crates/engine/src/worker/service.rs",
+        find: "leader_requests.ask_to_pass(superstep);",
+        replace: "",
+    },
+    Bug {
+        name: "The last replica in step makes way for a change of workers",
+        file: "crates/engine/src/coordinator/service.rs",
+        find: "self.pools.len() > 1 &&",
+        replace: "false &&",
+    },
+    Bug {
+        name: "A feed simply goes on with another replica",
+        file: "crates/engine/src/reader/mod.rs",
+        find: "Crossings { after: through, through,",
+        replace: "Crossings { after, through,",
+    },
 ];
