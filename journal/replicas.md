@@ -45,6 +45,12 @@ with the replica of its cursor, and tells a gap when it has to leave. The first 
 cutoff than it. In the simulator, 5 seeds of 100 then stalled a feed. That rule cannot leave a replica which completes a superstep and is lost before the feed has asked, since with no further
 update nobody gets ahead of it. The comparison is now with the feed's own cutoff. Carrying on without a gap is not built.
 
+## Planted bugs
+
+Five are caught: trimming behind the fastest replica and collecting another replica's unfinished checkpoint (`kept`), never asking a replica to pass a number (`masked`),
+a feed that goes on with no gap (`told`), and the last replica making way (`gated`). Two more were tried and not caught, so they are not in the list: a first floor taken from
+replica 0 alone, in 300 storms, and a pin accepted below the floor, in 100 losses of a replica. Both need a replica that lags at just the wrong moment, which no scenario yet arranges.
+
 ## Measured
 
 One run of the acceptance check, with 20,000 subscribers, 1,000 updates a second and two replicas, in a development build on a very busy machine (a load

@@ -278,7 +278,8 @@ impl ControlState {
     fn may_claim(&self, epoch: &Epoch) -> bool {
         epoch.number == self.epoch_number() + 1
             && !epoch.members.is_empty()
-            && (epoch.replica + 1..=REPLICAS_MAX).contains(&epoch.replicas)
+            && epoch.replica < epoch.replicas
+            && epoch.replicas <= REPLICAS_MAX
             && (epoch.replica == 0 || self.replicas.is_empty() || epoch.replicas == self.replicas.len())
     }
 
