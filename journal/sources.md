@@ -65,6 +65,9 @@ across the restore noticed nothing, and closed everything that it had read. A co
 can be met by accident, when a missing call lies next to a gap or a twin has closed some. So the feed now names the runs that hold no call,
 which is right in any cluster. What the backup lacks stays open, and the next check finds it.
 Closing gives up a convenience: what a wrong mapping turned away must be fed from the dead letters.
+A record can be there twice, and a mended feed can read it again while its id is open. So `--recover` reads the letters from their start, skips repeats,
+and closes the original ids. Having every feed search the dead letters as it resumes would need no order of steps, but a cluster rebuilt
+with the mended mapping would then skip sound calls.
 
 It claims every partition's source when it starts. Owning a whole prefix would cover future partitions too, but is a second kind of
 ownership, and an admin can already hand over a source that does not exist yet.

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
-use crate::dead_letters::DeadLetters;
+use crate::dead_letters::{DeadLetters, Originals};
 use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lasting};
 use crate::mapping::Flaw;
 use crate::progress::Progress;
@@ -47,6 +47,8 @@ pub struct CallFeed {
     pub group: String,
     /// The topic for bad records. It is made if need be.
     pub dead_letters: String,
+    /// Whether `topic` holds another feed's dead letters, of which each is to count once.
+    pub is_recovery: bool,
     /// How to read a record.
     pub mapping: Mapping,
 }
@@ -68,6 +70,7 @@ impl CallFeed {
         let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
         let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
         let (mut resumed, mut deadline) = (Some(Partitions::new()), Instant::now() + CLOSE_EVERY);
+        let mut originals = Originals::default();
         loop {
             let (mut records, mut is_rebalanced) = (Vec::new(), false);
             tokio::select! {
@@ -80,11 +83,11 @@ impl CallFeed {
             is_rebalanced |= rebalances.borrow_and_update().has_changed();
             let Some(partitions) = resumed.as_mut().filter(|_| !is_rebalanced) else {
                 // Whatever has arrived came from the group's offsets, and will come again if it is needed.
-                resumed = self.resume(client, &consumer).await?;
+                (resumed, originals) = (self.resume(client, &consumer).await?, Originals::default());
                 deadline = Instant::now() + SEEK_PAUSE;
                 continue;
             };
-            self.apply(client, &records, &mut dead_letters, partitions).await?;
+            self.apply(client, &records, &mut dead_letters, &mut originals, partitions).await?;
             if let Err(error) = self.commit(&consumer, &records) {
                 tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
             }
@@ -106,7 +109,8 @@ impl CallFeed {
         for (partition, lowest_open) in self.lowest_open(client, assigned).await? {
             let (first, end) = insist(|| consumer.fetch_watermarks(topic, partition, QUESTION_LIMIT)).await?;
             let wanted = i64::try_from(lowest_open).unwrap_or(i64::MAX);
-            let start = Offset::Offset(wanted.min(end).max(first));
+            // Only the letters before it show whether one is a repeat.
+            let start = Offset::Offset(if self.is_recovery { first } else { wanted.min(end).max(first) });
             if let Err(error) = block_in_place(|| consumer.seek(topic, partition, start, QUESTION_LIMIT)) {
                 tracing::debug!("cannot yet move in partition {partition}: {error}");
                 return Ok(None);
@@ -157,22 +161,30 @@ impl CallFeed {
         client: &Client,
         records: &[OwnedMessage],
         dead_letters: &mut DeadLetters,
+        originals: &mut Originals,
         partitions: &mut Partitions,
     ) -> Result<(), Error> {
-        let (mut calls, mut flawed) = (Vec::new(), Vec::new());
+        let id = |record: &OwnedMessage| (record.partition(), record.offset().cast_unsigned());
+        let (mut calls, mut flawed, mut unwritten) = (Vec::new(), Vec::new(), BTreeSet::new());
         for record in records {
+            let (partition, offset) = id(record);
+            if self.is_recovery && (originals.is_repeat(record) || partitions[&partition].has_read(offset)) {
+                unwritten.insert((partition, offset));
+                continue;
+            }
             match self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
                 Ok(call) => calls.push((record, call)),
                 Err(flaw) => flawed.push((record, flaw)),
             }
         }
+        close(client, originals.take_unclosed()).await?;
         flawed.extend(self.write(client, calls).await?.into_iter().map(|record| (record, Flaw::Early)));
-        dead_letters.send(&flawed).await;
-        let id = |record: &OwnedMessage| (record.partition(), record.offset().cast_unsigned());
-        let set_aside = BTreeSet::from_iter(flawed.iter().map(|(record, _)| id(record)));
+        unwritten.extend(flawed.iter().map(|(record, _)| id(record)));
+        let letters = flawed.into_iter().map(|(record, flaw)| Ok((record, self.source_of(id(record).0)?, flaw)));
+        dead_letters.send(&letters.collect::<Result<Vec<_>, Error>>()?).await;
         for (partition, offset) in records.iter().map(id) {
             let progress = partitions.get_mut(&partition).expect("records come only from assigned partitions");
-            progress.note(offset, !set_aside.contains(&(partition, offset)));
+            progress.note(offset, !unwritten.contains(&(partition, offset)));
         }
         Ok(())
     }
@@ -187,7 +199,12 @@ impl CallFeed {
             return Err(Error::Setup("dead letters need a topic of their own".into()));
         }
         let missing = || Error::Setup(format!("{} has no topic {}", self.kafka.0.brokers, self.topic));
-        self.kafka.partitions(&self.topic)?.ok_or_else(missing)
+        match self.kafka.partitions(&self.topic)?.ok_or_else(missing)? {
+            2.. if self.is_recovery => {
+                Err(Error::Setup("dead letters can be recovered only from one partition".into()))
+            }
+            count => Ok(count),
+        }
     }
 
     fn source_of(&self, partition: impl Display) -> Result<Source, Error> {

@@ -31,6 +31,10 @@ impl Progress {
         }
     }
 
+    pub(crate) fn has_read(&self, offset: u64) -> bool {
+        offset < self.read_below
+    }
+
     pub(crate) fn has_many_gaps(&self) -> bool {
         self.gaps.len() >= GAPS_MAX
     }

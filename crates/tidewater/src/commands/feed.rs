@@ -26,6 +26,9 @@ pub struct Calls {
     /// The name in the records' ids. Give a new one for a topic that was made anew under an old name [default: TOPIC]
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
+    /// The topic holds another feed's dead letters. Count each once, however often it was set aside
+    #[arg(long)]
+    recover: bool,
     /// Each record is a line of CSV with these columns, and not a JSON object
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', help_heading = "Fields")]
     csv: Option<Vec<String>>,
@@ -101,7 +104,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn follow_calls(calls: Calls) -> Result<()> {
-    let Calls { ends, dead_letters, source, csv, src, dst, weight, time, milliseconds } = calls;
+    let Calls { ends, dead_letters, source, recover, csv, src, dst, weight, time, milliseconds } = calls;
     let time_unit = if milliseconds { TimeUnit::Milliseconds } else { TimeUnit::Seconds };
     let feed = CallFeed {
         kafka: ends.kafka(),
@@ -110,6 +113,7 @@ async fn follow_calls(calls: Calls) -> Result<()> {
         dead_letters: dead_letters.unwrap_or_else(|| format!("{}-dead-letters", ends.topic)),
         mapping: Mapping { encoding: csv.map_or(Encoding::Json, Encoding::Csv), src, dst, weight, time, time_unit },
         topic: ends.topic,
+        is_recovery: recover,
     };
     match feed.run(&ends.connection.client()?).await? {}
 }

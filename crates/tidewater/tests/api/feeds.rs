@@ -99,7 +99,7 @@ impl Kafka {
     fn progress(&self, group: &str, topic: &str) -> impl Fn() -> u64 + use<> {
         let consumer: StreamConsumer = self.config().set("group.id", group).create().unwrap();
         let mut partitions = TopicPartitionList::new();
-        partitions.add_partition_range(topic, 0, PARTITIONS - 1);
+        partitions.add_partition_range(topic, 0, if topic.ends_with("-dead-letters") { 0 } else { PARTITIONS - 1 });
         move || {
             let committed = consumer.committed_offsets(partitions.clone(), PATIENCE).unwrap();
             let offsets = committed.elements().into_iter().filter_map(|partition| partition.offset().to_raw());
@@ -155,13 +155,14 @@ async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn feeds_carry_calls_in_and_alerts_out() {
     let kafka = Kafka::start();
-    for topic in ["calls", "lines", "gappy", "restored"] {
+    for topic in ["calls", "lines", "gappy", "restored", "misread"] {
         kafka.create(topic, PARTITIONS).await;
     }
     kafka.create("alerts", 1).await;
     tokio::join!(
         each_call_applies_once(&kafka),
         bad_records_are_set_aside(&kafka),
+        recovered_letters_count_once(&kafka),
         gaps_are_closed(&kafka),
         what_a_backup_lacks_is_read_again(&kafka),
         no_alert_is_missed(&kafka)
@@ -238,13 +239,41 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
     }
     let early = "its time is too far ahead of the cluster's clock";
     let expected = [
-        format!("lines|1|0|`dst` is not a whole number from 0 to 2^64-1|{}", bad[0]),
-        "lines|2|0|it is not one line of CSV|".into(),
-        format!("lines|0|1|{early}|{}", bad[2]),
-        format!("lines|1|1|{early}|{}", bad[3]),
+        format!("lines|1|0|kafka:lines:1|`dst` is not a whole number from 0 to 2^64-1|{}", bad[0]),
+        "lines|2|0|kafka:lines:2|it is not one line of CSV|".into(),
+        format!("lines|0|1|kafka:lines:0|{early}|{}", bad[2]),
+        format!("lines|1|1|kafka:lines:1|{early}|{}", bad[3]),
     ];
     assert_eq!(letters, expected.into());
     assert!(!feed.output().contains("447700900123"));
+}
+
+async fn recovered_letters_count_once(kafka: &Kafka) {
+    kafka.create("misread-dead-letters", 1).await;
+    kafka.send("misread", "none", calls(0..30)).await;
+    // Feeds of other clusters set each record aside twice and leave its id open in this one, as two crashes would.
+    let next = kafka.reader("misread-dead-letters");
+    for group in ["one", "two"] {
+        let other = start(&["--workers", "1"]).await;
+        let _feed = kafka.feed(&other, &format!("calls --topic misread --group {group}"));
+        for _ in 0..30 {
+            next().await;
+        }
+    }
+
+    let cluster = start(&["--workers", "1"]).await;
+    let mended = |topic| kafka.feed(&cluster, &format!("calls --topic {topic} --src from.number --dst to"));
+    let _recovery = mended("misread-dead-letters --recover");
+    await_calls(&cluster, 30).await;
+    let _feed = mended("misread");
+    let has_read = ["misread-dead-letters", "misread"].map(|it| kafka.progress(&format!("tidewater-feed-{it}"), it));
+    kafka.send("misread", "none", calls(30..60)).await;
+    let began = Instant::now();
+    while has_read.iter().any(|offsets| offsets() < 60) {
+        assert!(began.elapsed() < PATIENCE, "the feeds have not read every record");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(await_calls(&cluster, 60).await, 60);
 }
 
 /// Each round leaves 1,100 gaps in every partition, and the last finds those of a feed that was killed.
