@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const SLOW_CHECK: Duration = Duration::from_millis(80);
 /// What a check counts as having taken if it failed outright.
 pub(crate) const FAILED: Duration = Duration::MAX;
+/// Likewise if the store answered, but refused a write. It compares as a failure, but a checkpoint can still be loaded.
+pub(crate) const WRITE_REFUSED: Duration = Duration::from_secs(u64::MAX / 2);
 
 /// The newest result of each check, as the time that it took. `None` until the check has first been made.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +22,9 @@ pub(crate) struct CheckResults {
     pub processor: Option<Duration>,
     /// How long it took to call a peer and be called back, for the quickest of several peers.
     pub network: Option<Duration>,
-    /// Zero or [`FAILED`], since supersteps do not wait for a slow store.
+    /// Zero, [`WRITE_REFUSED`] or [`FAILED`], since supersteps do not wait for a slow store.
     pub store: Option<Duration>,
-    /// Likewise. Only a leader needs the logs, so other workers pass without asking them.
+    /// Zero or [`FAILED`]. Only a leader needs the logs, so other workers pass without asking them.
     pub logs: Option<Duration>,
     /// How much of its memory limit it uses; 0 if it has none.
     pub memory_percent: u64,
@@ -37,7 +39,7 @@ pub enum Sickness {
     SlowNetwork,
     /// It cannot call its peers, or they cannot call it at the address that it advertises.
     Unreachable,
-    /// It cannot reach the store.
+    /// It cannot reach the store, or cannot write to it.
     NoStore,
     /// It could not reach the logs when it was the leader, and still cannot.
     NoLogs,

@@ -93,6 +93,11 @@ fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
 }
 
 #[test]
+fn a_worker_that_alone_cannot_write_to_the_store_is_replaced() {
+    passes(Scenario::ReadOnlyStore, 20, &["checkpoint writes retried"]);
+}
+
+#[test]
 fn a_sick_newcomer_is_never_let_in() {
     passes(Scenario::SickNewcomer, 100, &[]);
 }

@@ -37,6 +37,7 @@ enum Kind {
     Base(Rank, usize),
     Delta(Rank),
     Sequencer,
+    Probe,
 }
 
 /// An object's name. No name is ever written with two different contents.
@@ -46,8 +47,14 @@ fn key(epoch: &Epoch, barrier: u64, kind: Kind) -> String {
         Kind::Base(rank, part) => format!("base-{rank}.{part}"),
         Kind::Delta(rank) => format!("delta-{rank}"),
         Kind::Sequencer => "sequencer".into(),
+        Kind::Probe => "probe".into(),
     };
     format!("{FOLDER}/{}-{:016x}/{barrier}.{name}", epoch.number, epoch.nonce)
+}
+
+/// Where workers try writing an empty object: among the checkpoints, so that it needs the same rights and is collected.
+pub(crate) fn probe_key(epoch: &Epoch) -> String {
+    key(epoch, 0, Kind::Probe)
 }
 
 /// Objects by which to tell that a store holds a checkpoint: the leader's last delta, if there is one, and its base.

@@ -95,6 +95,11 @@ impl ResultVersions {
         self.0.with(|state| state.completed.as_ref().map(|newest| newest.summary.stamp.cutoff))
     }
 
+    /// Whether the store was refusing any worker's checkpoint, as of the newest completed superstep.
+    pub(crate) fn are_checkpoints_failing(&self) -> bool {
+        self.0.with(|state| state.completed.as_ref().is_some_and(|newest| newest.summary.are_checkpoints_failing))
+    }
+
     /// Waits for a completed superstep after this one.
     pub async fn after(&self, superstep: Superstep) -> Arc<Published> {
         self.0.until(|state| state.completed.clone().filter(|newest| newest.proof().superstep > superstep)).await

@@ -80,6 +80,11 @@ impl SharedStore {
         self.mismatch.lock().is_some()
     }
 
+    /// Whether this node's store takes an empty object. Nothing depends on it, so no other node is asked.
+    pub(crate) async fn takes_write(&self, key: &str) -> bool {
+        self.host.store.put(key, Bytes::new()).await.is_ok()
+    }
+
     /// Succeeds if the cluster's store holds an object that this node's does.
     pub async fn confirm(&self, key: &str) -> Result<(), StoreError> {
         let verifiers = self.verifiers.lock().clone();

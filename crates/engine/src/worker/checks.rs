@@ -14,10 +14,11 @@ use tidewater_model::hash::{below, checksum};
 use super::WorkerState;
 use super::status::EpochStatus;
 use crate::calls::{ask, ask_all};
+use crate::checkpoint::probe_key;
 use crate::protocol::ToWorker;
 use crate::publish::ResultVersions;
-use crate::sickness::{CheckResults, FAILED, SLOW_CHECK};
-use crate::{Epoch, Member};
+use crate::sickness::{CheckResults, FAILED, SLOW_CHECK, WRITE_REFUSED};
+use crate::{Epoch, Member, SharedStore};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// Longer, because a store may charge for each request.
@@ -39,6 +40,7 @@ const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 pub(super) struct SelfChecks {
     host: Host,
+    store: Arc<SharedStore>,
     member: Member,
     memory_limit: Option<u64>,
     status: Arc<EpochStatus>,
@@ -50,6 +52,7 @@ impl SelfChecks {
     pub(super) fn new(worker: &WorkerState) -> Self {
         Self {
             host: worker.host.clone(),
+            store: Arc::clone(&worker.store),
             member: worker.config.member.clone(),
             memory_limit: worker.config.memory_limit,
             status: Arc::clone(&worker.status),
@@ -129,12 +132,21 @@ impl SelfChecks {
         Some(mean)
     }
 
+    /// Writes cost more, so they are tried only while checkpoints fail. Then every member tries, so that they can be
+    /// compared, and one that is refused goes on until it is not.
     async fn check_store(&self) -> Infallible {
+        let (runtime, mut was_refused) = (&self.host.runtime, false);
         loop {
-            let answer = self.host.runtime.within(LIMIT * 2, self.host.store.contains(STORE_PROBE)).await;
+            let answer = runtime.within(LIMIT * 2, self.host.store.contains(STORE_PROBE)).await;
             let has_failed = !matches!(answer, Some(Ok(_)));
-            self.note_check(|checks| checks.store = Some(result(has_failed)));
-            self.host.runtime.sleep(STORE_PAUSE).await;
+            if let Some(epoch) = self.status.epoch().filter(|_| !has_failed)
+                && (was_refused || (self.versions.are_checkpoints_failing() && epoch.members.contains(&self.member)))
+            {
+                was_refused = runtime.within(LIMIT * 2, self.store.takes_write(&probe_key(&epoch))).await != Some(true);
+            }
+            let outcome = if was_refused && !has_failed { WRITE_REFUSED } else { result(has_failed) };
+            self.note_check(|checks| checks.store = Some(outcome));
+            runtime.sleep(STORE_PAUSE).await;
         }
     }
 

@@ -102,6 +102,8 @@ pub enum Scenario {
     StormSuspicion,
     /// No change of workers ends the epoch of the last replica in step
     LastReplica,
+    /// A worker whose writes the store refuses is replaced, unless it refuses everyone's
+    ReadOnlyStore,
 }
 
 impl Scenario {
@@ -154,6 +156,7 @@ impl Scenario {
             Self::WrongClock => time::wrong_clock(load).await,
             Self::FullWindow => time::full_window(load).await,
             Self::TrimClock => time::trim_clock(load).await,
+            Self::ReadOnlyStore => sickness::read_only_store(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.

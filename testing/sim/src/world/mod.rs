@@ -55,6 +55,8 @@ pub(crate) struct World {
     pub store: Arc<Bucket>,
     /// What some nodes have instead of the store, without knowing it.
     private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
+    /// The nodes whose writes the store refuses.
+    pub read_only: Mutex<Option<Parties>>,
     pub observer: Arc<Observer>,
     /// Notified by every frame, append and put, so that a fault can be aimed between any two of them.
     activity: Event,
@@ -74,6 +76,7 @@ impl World {
             control: Arc::new(SimLog::new(Parties::CONTROL)),
             store: Arc::default(),
             private_store: Mutex::default(),
+            read_only: Mutex::default(),
             observer: Arc::new(Observer::new(scheduler.clone(), is_traced)),
             activity: Event::new(),
             scheduler,

@@ -96,6 +96,9 @@ impl StoreClient {
 #[async_trait]
 impl Store for StoreClient {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        if self.world.read_only.lock().zip(self.remote_for).is_some_and(|(refused, node)| refused.meets(node)) {
+            return self.request(|_| Err(StoreError::Unavailable("access denied".into()))).await?;
+        }
         let (key, world) = (key.to_owned(), Arc::clone(&self.world));
         let object = copy_for_record(&object);
         let put = move |bucket: &Bucket| {

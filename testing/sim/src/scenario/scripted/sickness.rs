@@ -114,6 +114,27 @@ pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
     undisturbed(load, epoch).await
 }
 
+/// The store refuses every worker's writes, which costs no epoch, and then only one's, which is left out for it.
+pub(crate) async fn read_only_store(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (epoch, worker) = (warm_up(load).await?.layout.epoch.number, any(&cluster.workers(), &mut world.rng()));
+    *world.read_only.lock() = Some(Parties::nodes(all_workers(cluster)));
+    load.during(world.sleep(A_WHILE * 4)).await;
+    undisturbed(load, epoch).await?;
+
+    *world.read_only.lock() = Some(Parties::node(worker));
+    let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
+    load.during(world.sleep(A_WHILE * 6)).await;
+    let control = cluster.control();
+    let saved = control.replica(0).checkpoints.first().map(|newest| newest.cutoff);
+    require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
+    let status = control.worker_statuses.get(&name(worker)).copied();
+    require!("status", status == Some(WorkerStatus::Sick(Sickness::NoStore)), "it says {status:?}");
+    undisturbed(load, epoch + 1).await?;
+    *world.read_only.lock() = None;
+    recovery(load).await
+}
+
 fn all_workers(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare))
 }
