@@ -33,6 +33,8 @@ pub(crate) enum ToCoordinator {
     Voters,
     /// The `Finding` in its store, or `None`.
     Search(Search),
+    /// `()`. The worker of this name sends no heartbeats, because its store is not the cluster's.
+    ForeignStore(String),
 }
 
 /// A worker's word that it is alive.

@@ -87,6 +87,8 @@ pub enum WorkerStatus {
     Quarantined,
     /// It is well, and waits until it is needed: a spare, or a worker whose place a spare has taken.
     Standby,
+    /// It stays away, because its store is not the cluster's.
+    ForeignStore,
 }
 
 impl WorkerStatus {
@@ -98,6 +100,7 @@ impl WorkerStatus {
             Self::Sick(sickness) => sickness.name(),
             Self::Quarantined => "quarantined",
             Self::Standby => "standby",
+            Self::ForeignStore => "foreign_store",
         }
     }
 }

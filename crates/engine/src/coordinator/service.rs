@@ -1,5 +1,6 @@
 //! What a coordinator answers, whether or not it is the active one.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -13,10 +14,12 @@ use crate::calls::{respond, serve};
 use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
 use crate::shared_store::Voters;
-use crate::{Control, ControlState, SharedStore, WorkerStatuses};
+use crate::{Control, ControlState, SharedStore, WorkerStatus, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
+/// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
+const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
 
 /// What a coordinator's own loops share with the network's threads.
 pub(super) struct CoordinatorState {
@@ -24,6 +27,8 @@ pub(super) struct CoordinatorState {
     heartbeat_hold: Duration,
     /// By replica. Spares are in all of them.
     pools: Vec<Mutex<WorkerPool>>,
+    /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
+    foreign_stores: Mutex<BTreeMap<String, Duration>>,
     /// Set once it has caught up with the control log.
     connected: OnceLock<(Control, SharedStore)>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
@@ -36,6 +41,7 @@ impl CoordinatorState {
             host: host.clone(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
             pools: (0..replicas).map(|_| Mutex::new(WorkerPool::new(failure_timeout, host.runtime.now()))).collect(),
+            foreign_stores: Mutex::default(),
             connected: OnceLock::new(),
             assignment: Mutex::default(),
         }
@@ -66,6 +72,10 @@ impl CoordinatorState {
             let is_elsewhere = |name: &str| !state.replica(replica).has_member(name) && state.has_member(name);
             all.extend(statuses.into_iter().filter(|(name, _)| !is_elsewhere(name)));
         }
+        let mut foreign_stores = self.foreign_stores.lock();
+        foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
+        let foreign = foreign_stores.keys().filter(|name| !state.orders.retired.contains(*name));
+        all.extend(foreign.map(|name| (name.clone(), WorkerStatus::ForeignStore)));
         Some(all)
     }
 
@@ -87,6 +97,7 @@ impl CoordinatorState {
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
         let Heartbeat { member, is_spare, replica: last, epoch: known, .. } = &heartbeat;
+        self.foreign_stores.lock().remove(&member.name);
         for replica in (0..self.pools.len()).filter(|replica| *is_spare || replica == last) {
             self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
         }
@@ -121,6 +132,10 @@ impl Service for CoordinatorState {
         serve(request, |request| async move {
             match request {
                 ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
+                ToCoordinator::ForeignStore(name) => {
+                    self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
+                    respond(&())
+                }
                 ToCoordinator::WorkersHeard => respond(&self.workers_heard()),
                 ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
                 ToCoordinator::Voters => respond(&self.control().map(|control| control.read(Voters::of))),

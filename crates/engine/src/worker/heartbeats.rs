@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use tidewater_host::{Address, Host};
 
 use super::WorkerState;
@@ -19,6 +20,7 @@ const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
 pub(super) struct Heartbeats {
     host: Host,
     store: Arc<SharedStore>,
+    name: String,
     is_spare: bool,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
@@ -29,6 +31,7 @@ impl Heartbeats {
         Self {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
+            name: worker.config.member.name.clone(),
             is_spare: worker.config.is_spare,
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
@@ -38,9 +41,14 @@ impl Heartbeats {
     /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
     pub(super) async fn send_to(self, coordinator: Address) {
         loop {
-            // A worker with a foreign store falls silent, so that the cluster goes on without it.
+            // A worker with a foreign store falls silent, so that the cluster goes on without it, but says why.
             while self.store.is_foreign() && self.store.check().await.is_err() {
-                self.host.runtime.sleep(STORE_RECHECK_PAUSE).await;
+                let why = ToCoordinator::ForeignStore(self.name.clone());
+                join(
+                    ask::<()>(&self.host, &coordinator, &why, STORE_RECHECK_PAUSE),
+                    self.host.runtime.sleep(STORE_RECHECK_PAUSE),
+                )
+                .await;
             }
             let request = ToCoordinator::Heartbeat(self.status.heartbeat(self.is_spare, self.checks.results()));
             let reply = ask::<HeartbeatReply>(&self.host, &coordinator, &request, LIMIT).await;

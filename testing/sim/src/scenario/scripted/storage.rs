@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewater_engine::{ControlRecord, SkipError, Wanted};
+use tidewater_engine::{ControlRecord, SkipError, Wanted, WorkerStatus};
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 
@@ -55,6 +55,9 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         require!("left out", !is_in, "node {node} still takes part");
         let says_so = world.observer.has_warned(FOREIGN_STORE);
         require!("left out", says_so, "nobody said that a {FOREIGN_STORE}");
+        let status = control.worker_statuses.get(&name(node)).copied();
+        let is_told = ![worker, newcomer].contains(&node) || status == Some(WorkerStatus::ForeignStore);
+        require!("status", is_told, "of node {node} it says {status:?}");
         Ok(())
     };
     Fault::PrivateStore { nodes: vec![node], is_copy: rng.bool() }.during(cluster, going_on).await?;
