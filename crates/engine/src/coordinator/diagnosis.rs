@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::sickness::{CheckResults, SLOW_CHECK, Sickness};
+use crate::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness};
 
 /// A result is bad if it is more than this many times what most of the members have.
 const TIMES_SLOWER: u32 = 4;
@@ -52,7 +52,9 @@ impl Diagnoses {
         let mut proven = Vec::new();
         for report in reports.iter().filter(|report| report.checks.is_complete()) {
             let peers = if report.is_member && is_lone { &everyone } else { &members };
-            let symptom = peers.symptom(&report.checks, report.is_member);
+            // A lone member has no peer to time, so there is nothing to compare a link with unless it fails.
+            let network = report.checks.network.filter(|&time| !is_lone || time == FAILED);
+            let symptom = peers.symptom(&CheckResults { network, ..report.checks }, report.is_member);
             let diagnosis = self.0.entry(report.name.into()).or_default();
             if diagnosis.incarnation.replace(report.incarnation) != Some(report.incarnation) {
                 // To keep a newcomer out costs nothing, so one bad result is enough.

@@ -291,6 +291,17 @@ fn the_workers_of_a_slow_machine_leave_in_one_epoch() {
 }
 
 #[test]
+fn a_lone_worker_is_joined_by_a_distant_one_but_not_by_an_unreachable_one() {
+    let mut scene = Scene::running(1, "a");
+    for (name, network) in [('a', Some(Duration::ZERO)), ('b', SLOW), ('c', Some(FAILED))] {
+        scene.worker(name).checks.network = network;
+    }
+    assert_eq!(scene.run("abc", 3), ["ab"]);
+    scene.worker('a').checks.network = SLOW;
+    assert!(scene.run("abc", 60).is_empty());
+}
+
+#[test]
 fn a_newcomer_is_let_in_only_once_it_has_passed_its_checks() {
     let mut scene = Scene::running(3, "abc");
     for network in [None, Some(FAILED)] {
