@@ -67,8 +67,25 @@ pub struct Orders {
     pub revision: u64,
     /// The names of workers that are to be left out.
     pub retired: BTreeSet<String>,
+    /// Those of them that were not at work when they were retired, and so do not make the cluster smaller.
+    pub retired_idle: BTreeSet<String>,
     /// About how many bytes a second each worker may spend on migration. 0 pauses it.
     pub migration_bytes_per_s: Option<u64>,
+}
+
+impl Orders {
+    /// Leaves a worker out. To say so again changes nothing.
+    pub fn retire(&mut self, name: &str, is_at_work: bool) {
+        if self.retired.insert(name.into()) && !is_at_work {
+            self.retired_idle.insert(name.into());
+        }
+    }
+
+    /// Lets a retired worker back in.
+    pub fn reinstate(&mut self, name: &str) {
+        self.retired.remove(name);
+        self.retired_idle.remove(name);
+    }
 }
 
 /// By name, every worker that a coordinator knows, but for those that are well and at work.

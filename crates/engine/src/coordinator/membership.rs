@@ -254,6 +254,7 @@ impl Membership {
 
     fn wanted(&self, pool: &WorkerPool, state: &ControlState) -> usize {
         let is_own = |name: &&String| self.replicas == 1 || pool.detector().latest(name).is_some();
-        self.expected_workers.saturating_sub(state.orders.retired.iter().filter(is_own).count())
+        let retired_at_work = state.orders.retired.difference(&state.orders.retired_idle);
+        self.expected_workers.saturating_sub(retired_at_work.filter(is_own).count())
     }
 }

@@ -38,33 +38,33 @@ pub async fn retire(
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let Retirement { worker, retired } = body.json(&headers).await?;
-    if retired {
-        cluster.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
-    }
+    let is_at_work =
+        retired && cluster.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
     security.audit().record(&caller, vec![Action::Retire { worker: &worker, retired }]).await?;
     change_orders(&cluster, |orders| {
         if retired {
-            orders.retired.insert(worker.clone());
+            orders.retire(&worker, is_at_work);
         } else {
-            orders.retired.remove(&worker);
+            orders.reinstate(&worker);
         }
     })
     .await
 }
 
-fn may_retire(worker: &str, state: &ControlState) -> Result<(), Refusal> {
+/// Returns whether the worker is at work.
+fn may_retire(worker: &str, state: &ControlState) -> Result<bool, Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     let own = state.epochs().find(|epoch| epoch.members.iter().any(|member| member.name == worker));
     let names = own.into_iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
     let working: Vec<_> = names.filter(|name| !state.orders.retired.contains(*name)).collect();
     if state.orders.retired.contains(worker) || state.left_out().any(|(name, _)| name == worker) {
-        Ok(())
+        Ok(false)
     } else if !working.contains(&worker) {
         refuse(format!("no worker called {worker} is known; `tidewater status --workers` lists those that are"))
     } else if working.len() == 1 {
         refuse(format!("{worker} is the last worker; add another first"))
     } else {
-        Ok(())
+        Ok(true)
     }
 }
 

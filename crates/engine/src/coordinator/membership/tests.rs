@@ -232,6 +232,13 @@ fn a_retired_worker_is_not_replaced() {
 }
 
 #[test]
+fn retiring_a_worker_that_is_not_at_work_leaves_the_spares_their_places() {
+    let mut scene = Scene::running(3, "abcS");
+    scene.state.orders.retire("d", false);
+    assert_eq!(scene.run("abdS", 5), ["Sab"]);
+}
+
+#[test]
 fn a_halted_cluster_waits_for_a_restart() {
     let mut scene = Scene::running(2, "ab");
     scene.give_up('a', None, true);
