@@ -52,12 +52,21 @@ pub(crate) struct Loader<'a> {
     /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
     down_since: Mutex<Option<Duration>>,
     awaited: Mutex<Option<String>>,
+    /// Retries take turns. A store that fails under many requests, but answers one, must not be given up for down: the
+    /// replay's one probe would find it back, and every new epoch would fail in the same way.
+    retry_turn: futures::lock::Mutex<()>,
 }
 
 impl<'a> Loader<'a> {
     pub(crate) fn new(host: &'a Host, checkpoints: &[Checkpoint]) -> Self {
         let may_be_trimmed = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-        Self { host, may_be_trimmed, down_since: Mutex::default(), awaited: Mutex::default() }
+        Self {
+            host,
+            may_be_trimmed,
+            down_since: Mutex::default(),
+            awaited: Mutex::default(),
+            retry_turn: Default::default(),
+        }
     }
 
     pub(crate) async fn partition(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
@@ -90,8 +99,11 @@ impl<'a> Loader<'a> {
         if let Some(contents) = self.host.cache.get(&key).await.ok().and_then(|object| open(&key, &object).ok()) {
             return Ok(contents);
         }
+        let mut turn = None;
         loop {
-            match self.host.store.get(&key).await {
+            let outcome = self.host.store.get(&key).await;
+            drop(turn);
+            match outcome {
                 Err(error @ StoreError::Unavailable(_)) => {
                     if self.is_out_of_patience().await {
                         *self.awaited.lock() = Some(key);
@@ -104,6 +116,7 @@ impl<'a> Loader<'a> {
                 }
             }
             self.host.runtime.sleep(RETRY_PAUSE).await;
+            turn = Some(self.retry_turn.lock().await);
         }
     }
 
@@ -125,5 +138,65 @@ impl<'a> Loader<'a> {
     /// The object for which it last gave up waiting, if it has since this was last called.
     pub(crate) fn take_awaited(&self) -> Option<String> {
         self.awaited.lock().take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use bytes::Bytes;
+    use tidewater_host::{MemoryCluster, Store};
+
+    use super::super::seal;
+    use super::*;
+
+    /// It fails every read that overlaps another.
+    struct Overloaded {
+        host: Host,
+        begun: AtomicUsize,
+        ended: AtomicUsize,
+    }
+
+    #[async_trait::async_trait]
+    impl Store for Overloaded {
+        async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+            let ended = self.ended.load(Ordering::Relaxed);
+            self.begun.fetch_add(1, Ordering::Relaxed);
+            self.host.runtime.sleep(Duration::from_millis(5)).await;
+            self.ended.fetch_add(1, Ordering::Relaxed);
+            if self.begun.load(Ordering::Relaxed) > ended + 1 {
+                return Err(StoreError::Unavailable("overloaded".into()));
+            }
+            self.host.store.get(key).await
+        }
+
+        async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+            self.host.store.put(key, object).await
+        }
+
+        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+            self.host.store.contains(key).await
+        }
+
+        async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+            self.host.store.list(folder).await
+        }
+
+        async fn delete(&self, key: &str) -> Result<(), StoreError> {
+            self.host.store.delete(key).await
+        }
+    }
+
+    #[test]
+    fn a_store_that_answers_only_one_read_at_a_time_is_not_given_up() {
+        let cluster = MemoryCluster::default();
+        let store = Overloaded { host: cluster.host(), begun: 0.into(), ended: 0.into() };
+        let (host, keys) = (Host { store: Arc::new(store), ..cluster.host() }, (0..40).map(|it| format!("part/{it}")));
+        for key in keys.clone() {
+            cluster.block_on(host.store.put(&key, seal(&key, vec![vec![7]]))).unwrap();
+        }
+        assert_eq!(cluster.block_on(Loader::new(&host, &[]).fetch_all(keys)).unwrap(), [[7]; 40]);
     }
 }
