@@ -149,9 +149,19 @@ impl Node {
         self.signal(Signal::KILL);
     }
 
-    /// Stops it in its tracks, with its sockets open.
+    /// Stops it in its tracks, with its sockets open, and waits until its disk no longer changes.
+    ///
+    /// It is never left with the local log's lock. Others would wait for that, and the supervisor would kill it.
     pub fn freeze(&self) {
-        self.signal(Signal::STOP);
+        wait_for("a node to freeze without the log's lock", || {
+            self.signal(Signal::STOP);
+            wait_for("a node to stop", || self.has_stopped().then_some(()));
+            if !self.holds_log_lock() {
+                return Some(());
+            }
+            self.thaw();
+            None
+        });
     }
 
     /// Lets a frozen node go on.
@@ -166,8 +176,57 @@ impl Node {
         self.kill();
     }
 
+    /// Whether every thread has stopped or ended.
+    fn has_stopped(&self) -> bool {
+        let is_running = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
+        !self.proc_entries("task").any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_running))
+    }
+
+    fn holds_log_lock(&self) -> bool {
+        let is_segment = |file: PathBuf| file.extension().is_some_and(|extension| extension == "log");
+        self.proc_entries("fd").filter(|fd| fs::read_link(fd.path()).is_ok_and(is_segment)).any(|fd| {
+            let info = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.pid, fd.file_name().display()));
+            info.is_ok_and(|info| info.contains("\nlock:"))
+        })
+    }
+
+    fn proc_entries(&self, folder: &str) -> impl Iterator<Item = fs::DirEntry> {
+        fs::read_dir(format!("/proc/{}/{folder}", self.pid)).into_iter().flatten().flatten()
+    }
+
     fn signal(&self, signal: Signal) {
         let pid = Pid::from_raw(self.pid).expect("a process id is positive");
         kill_process(pid, signal).unwrap_or_else(|error| panic!("cannot signal {}: {error}", self.name));
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+
+    const LOCKER: &str = "
+import fcntl, sys, time
+segment = open(sys.argv[1])
+print('ready', flush=True)
+while True:
+    for operation in fcntl.LOCK_EX, fcntl.LOCK_UN:
+        fcntl.flock(segment, operation)
+        time.sleep(0.001)
+";
+
+    #[test]
+    fn a_node_is_never_left_frozen_with_the_lock_of_a_segment() {
+        let segment = tempfile::NamedTempFile::with_suffix(".log").unwrap();
+        let locker = Process::spawn(Command::new("python3").args(["-c", LOCKER]).arg(segment.path()));
+        wait_for("the locker", || locker.output().contains("ready").then_some(()));
+        let pid = locker.pid().as_raw_nonzero().get();
+        let node = Node { name: "locker".into(), role: "worker".into(), pid, dir: PathBuf::new() };
+        for _ in 0..10 {
+            wait_for("the lock to be held", || segment.reopen().unwrap().try_lock().err());
+            node.freeze();
+            segment.reopen().unwrap().try_lock().unwrap();
+            node.thaw();
+        }
     }
 }

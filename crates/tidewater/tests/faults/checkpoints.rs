@@ -8,7 +8,7 @@ use tidewater_checker::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
 use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get};
-use crate::site::{hold_still, with_credentials};
+use crate::site::with_credentials;
 
 /// What becomes of a file's bytes, given those of another. Nothing means that it is deleted.
 type Rot = fn(Vec<u8>, &[u8]) -> Option<Vec<u8>>;
@@ -34,7 +34,7 @@ fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
             fixture.endure(100);
             wait_for("checkpoints", || (files(&store).len() > 5).then_some(()));
             let workers: Vec<_> = fixture.named("worker").iter().map(|name| fixture.node(name)).collect();
-            workers.iter().for_each(hold_still);
+            workers.iter().for_each(Node::freeze);
             // The same objects rot in the store and in every worker's cache.
             for folder in workers.iter().map(|worker| &worker.dir).chain([&store]) {
                 let files = files(folder);
@@ -70,7 +70,7 @@ fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
     fixture.carry_on("all workers are back");
 
     let workers: Vec<_> = fixture.named("worker").iter().map(|name| fixture.node(name)).collect();
-    workers.iter().for_each(hold_still);
+    workers.iter().for_each(Node::freeze);
     files(&fixture.cluster.dir().join("data/store")).into_iter().for_each(|file| drop(fs::remove_file(file)));
     workers.iter().for_each(Node::wipe);
     let unreached = format!("{}/v1/status?min_cutoff={}&wait_ms=0", fixture.cluster.gateways()[0], u64::MAX);

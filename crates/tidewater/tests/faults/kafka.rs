@@ -3,7 +3,7 @@
 use tidewater_harness::Node;
 
 use crate::fixture::{Fixture, WINDOW};
-use crate::site::{copy_folder, hold_still};
+use crate::site::copy_folder;
 
 #[test]
 fn each_broker_and_controller_freezes_and_dies() {
@@ -27,7 +27,7 @@ fn brokers_and_a_controller_come_back_with_empty_or_old_disks() {
     let mut fixture = Fixture::start(&["--workers=3"]);
     let (brokers, old_disk) = (fixture.named("broker"), tempfile::tempdir().unwrap());
     let restored = fixture.node(&brokers[0]);
-    hold_still(&restored);
+    restored.freeze();
     copy_folder(&restored.dir, old_disk.path());
     restored.thaw();
 
@@ -38,14 +38,14 @@ fn brokers_and_a_controller_come_back_with_empty_or_old_disks() {
     fixture.carry_on("wiping a controller");
     fixture.endure(1500);
 
-    hold_still(&restored);
+    restored.freeze();
     copy_folder(old_disk.path(), &restored.dir);
     restored.kill();
     fixture.carry_on("restoring a broker");
     fixture.endure(1500);
 
     let lost = fixture.node(&brokers[2]);
-    hold_still(&lost);
+    lost.freeze();
     std::fs::remove_dir_all(&lost.dir).unwrap();
     fixture.crash(&["--workers=3"]);
     fixture.carry_on("a crash of everything that took a broker's disk");

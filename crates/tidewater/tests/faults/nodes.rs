@@ -3,7 +3,7 @@
 use tidewater_harness::{Node, wait_for};
 
 use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, get};
-use crate::site::{copy_folder, hold_still};
+use crate::site::copy_folder;
 
 #[test]
 fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
@@ -11,12 +11,12 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
     let old_disks = tempfile::tempdir().unwrap();
     for name in fixture.named("worker") {
         let node = fixture.node(&name);
-        hold_still(&node);
+        node.freeze();
         copy_folder(&node.dir, &old_disks.path().join(name));
         node.thaw();
     }
     let restore = |node: &Node| {
-        hold_still(node);
+        node.freeze();
         copy_folder(&old_disks.path().join(&node.name), &node.dir);
         node.kill();
     };

@@ -3,9 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Condvar, Mutex};
-use std::{env, fs, thread};
-
-use tidewater_harness::{Node, wait_for};
+use std::{env, thread};
 
 use crate::BINARY;
 
@@ -82,14 +80,4 @@ pub fn shell(script: &str) {
 pub fn copy_folder(from: &Path, to: &Path) {
     let (from, to) = (from.display(), to.display());
     shell(&format!("mkdir -p '{to}'; find '{to}' -mindepth 1 -delete; cp -a '{from}/.' '{to}'"));
-}
-
-/// Freezes a node, and waits until every thread has stopped, so that its disk no longer changes.
-pub fn hold_still(node: &Node) {
-    node.freeze();
-    wait_for("a node to stop", || {
-        let mut threads = fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap().flatten();
-        let is_stopped = |stat: String| stat.contains(") T ");
-        threads.all(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_stopped)).then_some(())
-    });
 }
