@@ -102,3 +102,11 @@ on 32 cores with nothing else running. Each run followed one with the same seed 
 
 The p99 less than doubled in nine pairs of ten. In the tenth, acknowledgements stalled too, with a p99 of 196 ms. They did the same in two of the runs
 without any abuse (197 and 154 ms), so the likely cause is the local log's disk, but that was not shown. The median about doubles under `all`.
+
+## What the gateways pay for each request
+
+At 200,000 updates and 20,000 reads a second, the gateways' CPU rose from 2.5 to 3.2 cores while these checks were added. In a profile of a development
+build at about that load, on a very busy machine, the checks' own code was small: budgets and connections 3.3% of the samples, parameters 1.4%, the audit
+log 0.3%, and sources and the clock 0.1% each. Axum's layers took 16%. Each check is a layer, and each layer clones all those within it for every request, with
+their states. Making the state one pointer instead of seven took 96,000 reads from 8.1 to 7.6 CPU seconds, in one pair of runs side by side.
+Merging the layers would save more, and has not been tried.

@@ -19,8 +19,11 @@ use crate::writes::Writes;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// One pointer, because each layer of a route clones those within it, and their states, for every request.
 #[derive(Clone)]
-pub struct GatewayState {
+pub struct GatewayState(Arc<Owners>);
+
+struct Owners {
     cluster: Arc<Cluster>,
     writes: Arc<Writes>,
     pins: Arc<Pins>,
@@ -34,7 +37,7 @@ macro_rules! extractable {
     ($($field:ident: $owner:ty),*) => {$(
         impl FromRef<GatewayState> for Arc<$owner> {
             fn from_ref(state: &GatewayState) -> Self {
-                Arc::clone(&state.$field)
+                Arc::clone(&state.0.$field)
             }
         }
     )*};
@@ -47,7 +50,7 @@ impl GatewayState {
     pub fn new(host: Host, security: Security, scorers: Scorers) -> Self {
         let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
-        Self {
+        Self(Arc::new(Owners {
             writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone())),
             pins: Arc::new(Pins::new(cluster.clone())),
             security: Arc::new(security),
@@ -55,21 +58,21 @@ impl GatewayState {
             cluster,
             metrics,
             timeline,
-        }
+        }))
     }
 
     pub fn security(&self) -> &Arc<Security> {
-        &self.security
+        &self.0.security
     }
 
     /// Joins the cluster, and stays with it for as long as the control log can be followed.
     pub async fn follow_cluster(&self) -> ControlError {
-        let reader = match self.cluster.connect().await {
+        let reader = match self.0.cluster.connect().await {
             Ok(reader) => reader,
             Err(error) => return error,
         };
         tokio::select! {
-            failure = self.timeline.follow(&reader) => failure,
+            failure = self.0.timeline.follow(&reader) => failure,
             never = self.clean_up(&reader) => match never {},
         }
     }
@@ -77,10 +80,10 @@ impl GatewayState {
     async fn clean_up(&self, reader: &Reader) -> Infallible {
         loop {
             sleep(CLEANUP_INTERVAL).await;
-            self.pins.named().release_idle(Instant::now());
-            self.security.forget_idle_accounts();
-            self.writes.forget_applied();
-            reader.control().read(|state| self.metrics.note_checkpoints(state));
+            self.0.pins.named().release_idle(Instant::now());
+            self.0.security.forget_idle_accounts();
+            self.0.writes.forget_applied();
+            reader.control().read(|state| self.0.metrics.note_checkpoints(state));
         }
     }
 }
