@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::{Consumer, StreamConsumer};
+use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Headers, OwnedMessage};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::util::Timeout;
@@ -73,7 +74,9 @@ impl Kafka {
         let admin: AdminClient<_> = self.config().create().unwrap();
         let options = AdminOptions::new().request_timeout(Some(PATIENCE));
         let new = NewTopic::new(topic, partitions, TopicReplication::Fixed(1));
-        admin.create_topics([&new], &options).await.unwrap().remove(0).unwrap();
+        // A starved Kafka can time out, try again, and find what it made the first time.
+        let made = admin.create_topics([&new], &options).await.unwrap().remove(0);
+        assert!(matches!(made, Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists))), "{made:?}");
     }
 
     async fn send(&self, topic: &str, compression: &str, records: impl IntoIterator<Item = String>) {
