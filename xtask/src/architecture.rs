@@ -5,7 +5,8 @@ use xshell::Shell;
 
 pub fn check(shell: &Shell) -> Result<()> {
     let page = shell.read_file("ARCHITECTURE.md")?;
-    let listed: Vec<_> = page.lines().filter_map(|line| Some(line.strip_prefix("| `")?.split_once('`')?.0)).collect();
+    let table = page.lines().skip_while(|line| !line.starts_with("| Crate")).take_while(|line| line.starts_with('|'));
+    let listed: Vec<_> = table.filter_map(|line| Some(line.strip_prefix("| `")?.split_once('`')?.0)).collect();
     let mut folders = [shell.read_dir("crates")?, shell.read_dir("testing")?].concat();
     folders.retain(|folder| folder.join("Cargo.toml").exists());
     ensure!(folders.len() == listed.len(), "ARCHITECTURE.md lists {} crates of {}", listed.len(), folders.len());
