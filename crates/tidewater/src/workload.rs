@@ -1,7 +1,7 @@
 //! The options that describe a synthetic workload, for every command that makes one.
 
 use anyhow::Result;
-use tidewater_workload::{Episode, Model, Traffic, World};
+use tidewater_workload::{Drift, Episode, Model, Traffic, World};
 
 const MODEL: Model = Model::new(100_000, 1);
 const TRAFFIC: Traffic = Traffic::new(2_000.0);
@@ -31,6 +31,15 @@ pub struct Options {
     /// The share of people who move town while the graph is replaced once
     #[arg(long, value_name = "SHARE", default_value_t = MODEL.movers)]
     movers: f64,
+    /// The share of districts, of 400 people each, that move town while the graph is replaced once
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.drift.districts)]
+    districts: f64,
+    /// The share of towns that merge with a distant one, or split from it, while the graph is replaced once
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.drift.mergers)]
+    mergers: f64,
+    /// The share of people who are missing at first, and arrive in one region while the graph is replaced once
+    #[arg(long, value_name = "SHARE", default_value_t = MODEL.drift.growth)]
+    growth: f64,
     /// The share of people who are replaced by newcomers while the graph is replaced once
     #[arg(long, value_name = "SHARE", default_value_t = MODEL.joiners)]
     joiners: f64,
@@ -61,6 +70,7 @@ impl Options {
     /// With a window, edges leave by that and not by expiries.
     pub fn world(&self, window: Option<u32>) -> Result<World> {
         let Self { subscribers, seed, sparse, varied, repeats, movers, joiners, ring_life, .. } = *self;
+        let drift = Drift { districts: self.districts, mergers: self.mergers, growth: self.growth };
         Ok(World::new(Model {
             subscribers,
             seed,
@@ -68,6 +78,7 @@ impl Options {
             varied,
             repeats,
             movers,
+            drift,
             joiners,
             ring_weeks: ring_life,
             window,

@@ -10,7 +10,8 @@
 use tidewater_model::VertexId;
 
 use crate::Model;
-use crate::geography::{Address, Geography};
+use crate::drift::DriftSchedule;
+use crate::geography::{Address, Geography, Location};
 use crate::habits::Habits;
 use crate::people::{Day, Moment, People, Person, Special, WEEK};
 use crate::rng::{Purpose, Rng};
@@ -71,6 +72,7 @@ pub(crate) struct Contacts {
     pub geography: Geography,
     pub people: People,
     pub habits: Habits,
+    drift: DriftSchedule,
     density: Density,
     /// Numbers of slots, in order.
     slots: Vec<f32>,
@@ -90,8 +92,10 @@ pub(crate) struct Caller {
     slots: u32,
     first_weekday: Day,
     rng: Rng,
-    /// The last host and address looked up, which are nearly always the next wanted.
-    address: Option<(Person, Address)>,
+    /// The last host looked up, and its first location, which are nearly always the next wanted.
+    host: Option<(Person, Location)>,
+    /// The same for an address.
+    address: Option<(Location, Address)>,
 }
 
 impl Caller {
@@ -113,8 +117,10 @@ impl Contacts {
         let largest_hub_share = LARGEST_HUB_REACH / (HUB_SHARE * USUAL.slots_mean);
         let robocallers = model.subscribers.div_ceil(SUBSCRIBERS_PER_ROBOCALLER);
         let robocall_chance = ROBOCALLS_EACH * f64::from(robocallers) / f64::from(model.subscribers);
+        let geography = Geography::new(model.subscribers, habits.circle_sizes, model.seed);
         Self {
-            geography: Geography::new(model.subscribers, habits.circle_sizes, model.seed),
+            drift: DriftSchedule::new(model, geography.towns()),
+            geography,
             people: People::new(model),
             habits,
             slots: lognormal_quantiles(density.slots_mean, habits.slots_sigma),
@@ -153,7 +159,7 @@ impl Contacts {
     pub fn caller(&self, person: Person) -> Caller {
         let mut rng = self.rng.of(person.into());
         let slots = rng.round(self.slots[(self.activity(person) * self.slots.len() as f64) as usize].into());
-        Caller { person, slots, first_weekday: rng.below(WEEK), rng, address: None }
+        Caller { person, slots, first_weekday: rng.below(WEEK), rng, host: None, address: None }
     }
 
     /// Replaces `contacts` with the caller's, each with a different party. Yesterday's, if they are at hand, save work.
@@ -173,6 +179,10 @@ impl Contacts {
     }
 
     fn fill(&self, caller: &mut Caller, slot: u32, then: Moment, earlier: &[Contact]) -> Option<Contact> {
+        let location = self.location(caller, then);
+        if self.drift.is_vacant(location, then.day) {
+            return None;
+        }
         let mut rng = caller.rng.of(u64::from(slot) << 32 | u64::from(then.day));
         let calls = rng.of(0);
         let contact =
@@ -188,10 +198,9 @@ impl Contacts {
             return is_new(hub, earlier).then(|| contact(hub, None, false));
         };
 
-        let (person, host) = (caller.person, self.people.host(caller.person, then));
-        caller.address.take_if(|(last_host, _)| *last_host != host);
-        let (_, address) =
-            caller.address.get_or_insert_with(|| (host, self.geography.address(self.people.first_location(host))));
+        let person = caller.person;
+        caller.address.take_if(|(last, _)| *last != location);
+        let (_, address) = caller.address.get_or_insert_with(|| (location, self.geography.address(location)));
         let mut is_contested = false;
         for &kind in &KINDS[first..] {
             // By then, earlier slots have nearly always taken the half of the circle that may be drawn.
@@ -199,8 +208,9 @@ impl Contacts {
                 continue;
             }
             for _ in 0..DRAWS_MAX {
-                let other = self.acquaintance(address, kind, then, &mut rng);
-                if self.may_draw(person, other) {
+                let there = self.destination(address, kind, then.day, &mut rng);
+                let other = self.occupant(there, then);
+                if self.may_draw(person, other) && !self.drift.is_vacant(there, then.day) {
                     if is_new(Party::Person(other), earlier) {
                         return Some(contact(Party::Person(other), Some(kind), is_contested));
                     }
@@ -213,14 +223,37 @@ impl Contacts {
 
     #[inline]
     pub fn acquaintance(&self, address: &Address, kind: Kind, then: Moment, rng: &mut Rng) -> Person {
-        let location = match kind {
+        self.occupant(self.destination(address, kind, then.day, rng), then)
+    }
+
+    fn location(&self, caller: &mut Caller, then: Moment) -> Location {
+        let host = self.people.host(caller.person, then);
+        caller.host.take_if(|(last, _)| *last != host);
+        let (_, first) = *caller.host.get_or_insert_with(|| (host, self.people.first_location(host)));
+        self.drift.exchange(first, then.day)
+    }
+
+    #[inline]
+    fn occupant(&self, location: Location, then: Moment) -> Person {
+        self.people.occupant(self.drift.exchange(location, then.day), then)
+    }
+
+    /// Where a contact of some kind lives. Half of those in or near a town are in the one that it has merged with.
+    #[inline]
+    fn destination(&self, address: &Address, kind: Kind, day: Day, rng: &mut Rng) -> Location {
+        if matches!(kind, Kind::Town | Kind::OutOfTown)
+            && let Some(town) = self.drift.merged_with(address.town_number(), day)
+            && rng.chance(0.5)
+        {
+            return self.geography.in_town(town, rng);
+        }
+        match kind {
             Kind::Home => address.at_home(rng),
             Kind::Work => address.at_work(rng),
             Kind::Town => address.in_town(rng),
             Kind::OutOfTown => address.out_of_town(rng),
             Kind::Anyone => address.anywhere(rng),
-        };
-        self.people.occupant(location, then)
+        }
     }
 
     fn may_draw(&self, person: Person, other: Person) -> bool {

@@ -42,12 +42,21 @@ impl Geography {
         }
     }
 
+    pub fn towns(&self) -> u32 {
+        self.borders.len() as u32 - 1
+    }
+
+    pub fn in_town(&self, town: u32, rng: &mut Rng) -> Location {
+        pick(&(self.borders[town as usize]..self.borders[town as usize + 1]), rng)
+    }
+
     pub fn address(&self, location: Location) -> Address {
         let town = self.borders.partition_point(|&border| border <= location);
         let (first, size) = (self.borders[town - 1], self.borders[town] - self.borders[town - 1]);
         let rng = self.rng.of(town as u64);
         let desks = Shuffle::new(size.into(), rng);
         Address {
+            town_number: town as u32 - 1,
             town: first..first + size,
             home: self.homes.around(location - first, size, rng.of(0)),
             work: self.works.around(desks.forward((location - first).into()) as u32, size, rng.of(1)),
@@ -59,6 +68,7 @@ impl Geography {
 
 /// The town and circles of one location.
 pub(crate) struct Address {
+    town_number: u32,
     town: Range<Location>,
     /// Counted from the town's first location.
     home: Range<u32>,
@@ -69,6 +79,10 @@ pub(crate) struct Address {
 }
 
 impl Address {
+    pub fn town_number(&self) -> u32 {
+        self.town_number
+    }
+
     /// How many locations the home and the work circle have.
     pub fn circle_sizes(&self) -> [usize; 2] {
         [self.home.len(), self.work.len()]

@@ -3,7 +3,8 @@
 //! Nothing here holds the graph. It is divided into *cells*, one a person, and a cell's edges on any *day* are a pure
 //! function of the seed. No two cells can hold the same edge. So the base graph is every cell on the first day, in any
 //! order and on any number of machines, and the stream is the difference between one day and the next, cell by cell.
-//! A contact lasts seven days, and the first day is no different from any other, so the graph's statistics never drift.
+//! A contact lasts seven days, and the first day is no different from any other, so the graph's statistics stay as they are,
+//! unless the model has a [`Drift`].
 //!
 //! A day is a unit of churn and not of time: it lasts as long as the stream takes to visit every cell.
 //! For a cluster with a [window](Model::window), the stream has each day's calls instead, and no expiries.
@@ -23,6 +24,7 @@
 mod cell;
 mod changes;
 mod contacts;
+mod drift;
 mod folder;
 mod geography;
 mod groups;
@@ -37,6 +39,7 @@ mod timetable;
 mod world;
 
 pub use changes::Changes;
+pub use drift::Drift;
 pub use folder::{Written, write_folder};
 pub use model::{InvalidWorkload, Model, START_TIME, Share};
 pub use stream::{Episode, Sent, Stream, Traffic};

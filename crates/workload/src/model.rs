@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use tidewater_model::Time;
 
+use crate::Drift;
+
 /// When every stream starts: the beginning of 2025. It is fixed so that a seed always gives the same bytes, and past
 /// so that no cluster takes it for a bad clock.
 pub const START_TIME: Time = 1_735_689_600;
@@ -25,6 +27,8 @@ pub struct Model {
     pub repeats: f64,
     /// The share of people who move to another town in a week.
     pub movers: f64,
+    /// How the communities themselves change.
+    pub drift: Drift,
     /// The share of people who leave in a week, each replaced by a new number.
     pub joiners: f64,
     /// How many weeks a fraud ring lasts before another takes its place.
@@ -44,6 +48,7 @@ impl Model {
             varied: false,
             repeats: 0.0,
             movers: 0.035,
+            drift: Drift::NONE,
             joiners: 0.035,
             ring_weeks: 1.0,
             window: None,
@@ -54,6 +59,9 @@ impl Model {
         within("the number of subscribers", self.subscribers.into(), 100.0..=2e9)?;
         within("the share of repeat calls", self.repeats, 0.0..=0.99)?;
         within("the share of movers", self.movers, 0.0..=1.0)?;
+        within("the share of districts that move", self.drift.districts, 0.0..=1.0)?;
+        within("the share of towns that merge or split", self.drift.mergers, 0.0..=1.0)?;
+        within("the share of growth", self.drift.growth, 0.0..=0.5)?;
         within("the share of joiners", self.joiners, 0.0..=1.0)?;
         within("the window's seconds", self.window.unwrap_or(1).into(), 1.0..=1e8)?;
         within("a ring's lifetime in weeks", self.ring_weeks, 0.1..=1e6)

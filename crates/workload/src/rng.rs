@@ -27,6 +27,7 @@ pub(crate) enum Purpose {
     Reads,
     Calls,
     Habits,
+    Drift,
 }
 
 /// A SplitMix64 sequence.

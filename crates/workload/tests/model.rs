@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tidewater_model::{Change, Edge, VertexId};
-use tidewater_workload::{Episode, Model, START_TIME, Sent, Share, Traffic, World};
+use tidewater_workload::{Drift, Episode, Model, START_TIME, Sent, Share, Traffic, World};
 
 /// A graph that insists that every change changes something.
 struct Graph {
@@ -182,6 +182,25 @@ fn repeat_calls_fall_on_live_edges() {
     world.changes(Share::WHOLE).take(3_000_000).for_each(|change| graph.apply(change));
     assert_near(graph.repeats as f64, 0.9 * 3e6, 0.01);
     assert_near(graph.edges.len() as f64, edges as f64, 0.02);
+}
+
+#[test]
+fn every_kind_of_drift_changes_the_stream_and_keeps_it_consistent() {
+    let after_a_while = |drift| {
+        let world = world(Model { drift, ..Model::new(10_000, 11) });
+        let mut graph = Graph::base(&world);
+        let before = graph.edges.len() as f64;
+        world.changes(Share::WHOLE).take(300_000).for_each(|change| graph.apply(change));
+        assert_eq!(graph.repeats, 0);
+        (graph.edges.len() as f64 / before, graph.edges)
+    };
+    let (_, still) = after_a_while(Drift::NONE);
+    for drift in [Drift { districts: 0.5, ..Drift::NONE }, Drift { mergers: 0.5, ..Drift::NONE }] {
+        let (growth, edges) = after_a_while(drift);
+        assert_near(growth, 1.0, 0.05);
+        assert_ne!(edges, still);
+    }
+    assert_near(after_a_while(Drift { growth: 0.2, ..Drift::NONE }).0, 1.25, 0.05);
 }
 
 #[test]
