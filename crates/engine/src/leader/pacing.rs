@@ -6,8 +6,14 @@ use super::IDLE_TICK;
 
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// An update waits for up to two supersteps. While they are shorter than this it can be fresh within a second, and a
-/// larger migration step would only make the next superstep longer, and so the next step larger again.
+/// Under a stream a migration step may take as long as the superstep before it, up to this. A longer step makes the
+/// next superstep longer, so without a limit each would feed the other.
+const STEP_TIME_MAX: Duration = Duration::from_millis(200);
+/// Effort follows the time that steps take by at most these factors a step, since one step says little about the next.
+const EFFORT_CHANGE: (f32, f32) = (0.8, 1.1);
+/// Steps with little to do are quick at any effort, and the first with much to do must not hold updates up for long.
+const STEADY_EFFORT_MAX: f32 = 1.5;
+/// An update waits for up to two supersteps. If they are longer than this it cannot be fresh within a second anyway.
 const SHORT_SUPERSTEP: Duration = Duration::from_millis(500);
 /// A superstep that is longer by this much earns an effort of 1: a migration step of a tenth to a third of a second.
 const EFFORT_UNIT: Duration = Duration::from_secs(1);
@@ -26,7 +32,7 @@ const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 #[allow(missing_docs)]
 pub enum Placing {
     /// The policy was asked, and there was a migration step if it wanted one.
-    Asked { is_at_work: bool, has_moved: bool },
+    Asked { is_at_work: bool, has_moved: bool, took: Duration },
     /// It was not asked, for want of allowance.
     PutOff,
     /// It was not asked, because the workers are compacting their slots.
@@ -41,21 +47,35 @@ pub(super) struct Pacing {
     last_news_time: Duration,
     has_news: bool,
     first_unsaved_move_time: Option<Duration>,
+    /// The effort at which steps have lately taken their share of the time.
+    steady_effort: f32,
 }
 
 impl Pacing {
     pub(super) fn new(now: Duration) -> Self {
-        let last = Placing::Asked { is_at_work: false, has_moved: false };
-        Self { last, last_step_time: now, last_news_time: now, has_news: false, first_unsaved_move_time: None }
+        Self {
+            last: Placing::Asked { is_at_work: false, has_moved: false, took: Duration::ZERO },
+            last_step_time: now,
+            last_news_time: now,
+            has_news: false,
+            first_unsaved_move_time: None,
+            steady_effort: EFFORT_MIN,
+        }
     }
 
     pub(super) fn note_news(&mut self, now: Duration) {
         (self.last_news_time, self.has_news) = (now, true);
     }
 
-    /// Returns whether there are moves that should now be checkpointed.
-    pub(super) fn note(&mut self, placing: Placing, now: Duration) -> bool {
+    /// Takes in what followed a superstep of some length. Returns whether there are moves that should now be
+    /// checkpointed.
+    pub(super) fn note(&mut self, placing: Placing, superstep: Duration, now: Duration) -> bool {
         self.last = placing;
+        match placing {
+            Placing::Asked { is_at_work: false, .. } => self.steady_effort = EFFORT_MIN,
+            Placing::Asked { took, .. } if self.has_news => self.steer(took, superstep.min(STEP_TIME_MAX)),
+            _ => {}
+        }
         // A full run takes long, and is not idle time.
         if std::mem::take(&mut self.has_news) {
             self.last_news_time = now;
@@ -66,6 +86,13 @@ impl Pacing {
         }
         let has_stopped = matches!(placing, Placing::Asked { is_at_work: false, .. } | Placing::PutOff);
         self.first_unsaved_move_time.take_if(|time| has_stopped || now >= *time + UNSAVED_MOVES_MAX).is_some()
+    }
+
+    /// What a unit of effort costs depends on the machines, the programs and the stage of a pass, so it is measured.
+    fn steer(&mut self, took: Duration, wanted: Duration) {
+        let factor = if took.is_zero() { 1.0 } else { wanted.div_duration_f32(took) };
+        let effort = self.steady_effort * factor.clamp(EFFORT_CHANGE.0, EFFORT_CHANGE.1);
+        self.steady_effort = effort.clamp(EFFORT_MIN, STEADY_EFFORT_MAX);
     }
 
     /// Whether a superstep is due at once, even with no updates.
@@ -89,14 +116,14 @@ impl Pacing {
         }
     }
 
-    /// Freshness pays for a migration step. So it is kept to a fraction of a superstep while updates come, and to a fraction of
-    /// the idle time when they do not.
+    /// Freshness pays for a migration step. So it is kept to a steady share of the time while updates come, and to a
+    /// fraction of the idle time when they do not.
     pub(super) fn effort(&self, superstep: Duration, now: Duration) -> f32 {
         superstep
             .saturating_sub(SHORT_SUPERSTEP)
             .max((now - self.last_news_time) / IDLE_DISCOUNT)
             .div_duration_f32(EFFORT_UNIT)
-            .clamp(EFFORT_MIN, EFFORT_MAX)
+            .clamp(self.steady_effort, EFFORT_MAX)
     }
 }
 
@@ -104,14 +131,47 @@ impl Pacing {
 mod tests {
     use super::*;
 
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Runs supersteps of one length under a stream, each followed by a step that takes `cost` for an effort of 1.
+    /// Returns the milliseconds that the last step took.
+    fn stream(pacing: &mut Pacing, superstep: Duration, cost: Duration) -> u128 {
+        let mut took = Duration::ZERO;
+        for _ in 0..50 {
+            pacing.note_news(Duration::ZERO);
+            took = cost.mul_f32(pacing.effort(superstep, Duration::ZERO));
+            pacing.note(Placing::Asked { is_at_work: true, has_moved: true, took }, superstep, Duration::ZERO);
+        }
+        (took + MILLISECOND / 2).as_millis()
+    }
+
+    #[test]
+    fn under_a_stream_a_step_takes_as_long_as_a_superstep_up_to_a_limit_whatever_effort_costs() {
+        let pacing = &mut Pacing::new(Duration::ZERO);
+        for (superstep, cost, step) in [(80, 200, 80), (80, 600, 80), (400, 200, 200), (400, 900, 200), (5, 200, 20)] {
+            assert_eq!(stream(pacing, superstep * MILLISECOND, cost * MILLISECOND), step, "{superstep}, {cost}");
+        }
+    }
+
+    #[test]
+    fn quick_steps_earn_only_so_much_effort_and_it_ends_with_the_work() {
+        let (pacing, superstep) = (&mut Pacing::new(Duration::ZERO), 100 * MILLISECOND);
+        stream(pacing, superstep, MILLISECOND);
+        assert_eq!(pacing.effort(superstep, Duration::ZERO), STEADY_EFFORT_MAX);
+
+        let settled = Placing::Asked { is_at_work: false, has_moved: false, took: Duration::ZERO };
+        pacing.note(settled, superstep, Duration::ZERO);
+        assert_eq!(pacing.effort(superstep, Duration::ZERO), EFFORT_MIN);
+    }
+
     #[test]
     fn idle_time_begins_when_a_long_superstep_ends() {
         let (mut pacing, ended) = (Pacing::new(Duration::ZERO), Duration::from_secs(60));
         pacing.note_news(Duration::ZERO);
-        pacing.note(Placing::PutOff, ended);
+        pacing.note(Placing::PutOff, ended, ended);
         assert_eq!(pacing.effort(Duration::ZERO, ended), EFFORT_MIN);
 
-        pacing.note(Placing::PutOff, 2 * ended);
+        pacing.note(Placing::PutOff, Duration::ZERO, 2 * ended);
         assert_eq!(pacing.effort(Duration::ZERO, 2 * ended), EFFORT_MAX);
     }
 }

@@ -122,7 +122,6 @@ impl Scheduler {
         let may_checkpoint = !is_behind || self.checkpoints.is_urgent() || (is_full_run && !self.is_first());
         let committed =
             control.replica(self.replica).checkpoints.first().filter(|newest| newest.epoch.number == self.epoch);
-        let last_duration = self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration);
         SuperstepPlan {
             superstep: self.declared.superstep,
             cutoff,
@@ -138,7 +137,7 @@ impl Scheduler {
             } else {
                 self.pacing.load_allowance(control.orders.migration_bytes_per_s, now)
             },
-            effort: self.pacing.effort(last_duration, now),
+            effort: self.pacing.effort(self.last_duration(), now),
         }
     }
 
@@ -155,9 +154,13 @@ impl Scheduler {
     }
 
     pub(super) fn note_placement(&mut self, placing: Placing, now: Duration) {
-        if self.pacing.note(placing, now) {
+        if self.pacing.note(placing, self.last_duration(), now) {
             self.checkpoints.note_moves();
         }
+    }
+
+    fn last_duration(&self) -> Duration {
+        self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration)
     }
 
     fn next_pins(&self) -> impl Iterator<Item = PinId> + use<> {

@@ -205,8 +205,10 @@ impl<'a> Driver<'a> {
         } else {
             let loads: Vec<_> = summary.workers.iter().map(|worker| worker.share).collect();
             let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
+            let timer = PhaseTimer::start(&self.worker.host.runtime);
             let migration = self.migrator.step(&mut self.peers, &mut self.shard, &mut self.programs, step).await?;
-            (Placing::Asked { is_at_work: migration.is_at_work, has_moved: migration.has_moved }, migration)
+            let Migration { is_at_work, has_moved, .. } = migration;
+            (Placing::Asked { is_at_work, has_moved, took: timer.elapsed() }, migration)
         };
         if let Some(leader) = &mut self.leader {
             leader.note_placement(placing);
