@@ -34,7 +34,7 @@ struct Options {
     placement: Strategy,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Of every step: from 0.1 while updates flow to 8 when none do.
+    /// Of every step: 0.1 to 1.5 while updates flow, and up to 8 when none do.
     #[arg(long, default_value_t = 1.0)]
     effort: f32,
     /// Report after every pass of building.
@@ -71,6 +71,7 @@ fn main() -> Result<()> {
             }
             cluster.superstep();
         }
+        println!("as the stream ends: cut {:.4}", cluster.cut());
         while cluster.superstep() {}
         report(&format!("{} updates", rows.len()), &mut cluster);
     }

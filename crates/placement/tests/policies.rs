@@ -209,6 +209,29 @@ fn people_who_move_town_are_followed_unless_frozen() {
     assert!(adaptive < 0.065 && frozen > 0.075, "{adaptive} and {frozen}");
 }
 
+/// No vertex gains by moving alone, and a whole town finds no room until others have made way.
+#[test]
+fn towns_that_gradually_merge_are_brought_together_and_then_left_in_peace() {
+    const TOWN: u64 = 250;
+    const PEOPLE: u64 = 80 * TOWN;
+    let mut edges = towns(&[TOWN; 80]);
+    let mut cluster = built(8, &edges);
+    let moves = cluster.moves;
+    for first in 0..32 {
+        for person in (first..PEOPLE).step_by(TOWN as usize) {
+            let twin_town = (person - person % TOWN + PEOPLE / 2) % PEOPLE;
+            let callee = pick(twin_town, TOWN, [person, 0, 4]);
+            edges.push((person, callee));
+            cluster.set_edge(person, callee, true);
+        }
+        settle(&mut cluster);
+    }
+    let (cut, afresh) = (cluster.cut(), built(8, &edges).cut());
+    assert!(cut < 1.1 * afresh && cluster.imbalance() <= 1.06, "{cut} against {afresh}");
+    assert!(cluster.moves - moves < 2 * PEOPLE, "{} moves", cluster.moves - moves);
+    assert!((0..50).all(|_| !cluster.superstep()));
+}
+
 #[test]
 fn a_cap_on_migration_only_slows_building() {
     let mut cluster = Cluster::new(Strategy::Adaptive, 4, 1, &towns(&[200; 30]));

@@ -2,7 +2,7 @@
 //! come to the same conclusions without a message or a leader.
 //!
 //! ```text
-//!                     the graph has shifted          there is much to gain
+//!                     the graph is resized           there is much to gain
 //!   ┌─▶ Maintaining ───────────────────▶ Estimating ────────────────▶ Partitioning ─▶ Refining ─▶ Tightening
 //!   │      │ a worker is overloaded          │ there is little                                        │
 //!   │      ▼                                 │                                                        │
@@ -11,6 +11,7 @@
 //! ```
 //!
 //! Partitioning, refining and tightening make up *building*. Each goes on, pass after pass, until it stops helping.
+//! When the cut has drifted, maintaining leads straight to refining.
 
 use super::cost_model::{Parameters, UNDERLOADED_SHARE};
 use super::progress::Progress;
@@ -30,8 +31,9 @@ const OVERLOADED_SHARE: f32 = 1.055;
 /// Mirrors come and go faster than load does, so they must add this much more before anything is done about them.
 const MIRROR_TOLERANCE: f32 = 0.04;
 
-/// An estimate is due when the cut has changed by this share of itself.
-const DRIFT: f32 = 0.08;
+/// Refining is due when the cut has changed, either way, by this share of what building left. An estimate cannot see
+/// what drift has cost: that is won back only over several passes, as one move makes room or a reason for the next.
+const DRIFT: f32 = 0.1;
 /// Building is due when an estimate finds that one pass might uncut this share of the cut.
 const GAIN_WORTH_BUILDING: f32 = 0.1;
 /// Partitioning goes on while a pass lowers the cut by this share.
@@ -205,8 +207,8 @@ impl Controller {
         match self.stage {
             Stage::Maintaining if is_resized && now.is_plainly_unbuilt() => Stage::Partitioning,
             Stage::Maintaining if is_resized => Stage::Estimating,
+            Stage::Maintaining if maintains && now.has_drifted_since(&self.known) => Stage::Refining,
             Stage::Maintaining if maintains && is_overloaded => Stage::Rebalancing,
-            Stage::Maintaining if maintains && now.has_drifted_since(&self.known) => Stage::Estimating,
             Stage::Estimating if expected_gain as f32 > GAIN_WORTH_BUILDING * now.cut_edges as f32 => {
                 Stage::Partitioning
             }
