@@ -34,7 +34,7 @@ struct Options {
     placement: Strategy,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Of every step: 0.1 to 1.5 while updates flow, and up to 8 when none do.
+    /// Of every step: 0.1 to 0.4 while updates flow, and up to 8 when none do.
     #[arg(long, default_value_t = 1.0)]
     effort: f32,
     /// Report after every pass of building.

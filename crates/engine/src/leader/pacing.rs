@@ -11,8 +11,8 @@ const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
 const STEP_TIME_MAX: Duration = Duration::from_millis(200);
 /// Effort follows the time that steps take by at most these factors a step, since one step says little about the next.
 const EFFORT_CHANGE: (f32, f32) = (0.8, 1.1);
-/// Steps with little to do are quick at any effort, and the first with much to do must not hold updates up for long.
-const STEADY_EFFORT_MAX: f32 = 1.5;
+/// Steps that only plan are quick at any effort, and the first to move vertices must not hold updates up for long.
+const STEADY_EFFORT_MAX: f32 = 0.4;
 /// An update waits for up to two supersteps. If they are longer than this it cannot be fresh within a second anyway.
 const SHORT_SUPERSTEP: Duration = Duration::from_millis(500);
 /// A superstep that is longer by this much earns an effort of 1: a migration step of a tenth to a third of a second.
@@ -148,7 +148,7 @@ mod tests {
     #[test]
     fn under_a_stream_a_step_takes_as_long_as_a_superstep_up_to_a_limit_whatever_effort_costs() {
         let pacing = &mut Pacing::new(Duration::ZERO);
-        for (superstep, cost, step) in [(80, 200, 80), (80, 600, 80), (400, 200, 200), (400, 900, 200), (5, 200, 20)] {
+        for (superstep, cost, step) in [(80, 250, 80), (80, 600, 80), (400, 600, 200), (400, 900, 200), (5, 200, 20)] {
             assert_eq!(stream(pacing, superstep * MILLISECOND, cost * MILLISECOND), step, "{superstep}, {cost}");
         }
     }
