@@ -26,6 +26,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [shared-store](shared-store.md) | Finding out a node whose store is not the cluster's |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
+| [drift](drift.md) | Following communities that change, and why building under a stream is slow |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
