@@ -28,7 +28,7 @@ have gone, so most of the gain takes several passes to appear. Each estimate als
 | A mixture | 1.27 | 0.98 | 1.01 | 1.01 | 0.97 | 1.03 | 0.17, 0.87 |
 | Sparse, 40% move | 0.92 | 0.92 | 0.91 | 0.91 | 0.91 | 0.92 | 4.79, 4.98 |
 
-(The two columns for 8% refined on a fall too, after an estimate that only had to be above zero.)
+(The two columns for 8% acted on a fall too, after an estimate that only had to be above zero.)
 
 Seed 2 on 48 workers, with 60% of the edges replaced, told the options apart. So did the moment at which a stream happens to end, since
 the cut rises and falls like a saw's teeth.
@@ -39,7 +39,14 @@ the cut rises and falls like a saw's teeth.
 | A rise of 12% | 1.11 | 1.14 | 0.96 | 1.27 | 1.12 | 1.13 | 1.24 | 1.09 | 0.93 |
 | A rise of 10% | 1.11 | 1.03 | 1.00 | 1.24 | 1.05 | 1.13 | 1.06 | 1.01 | 0.93 |
 | **10% either way** | 1.11 | 1.02 | 0.99 | 1.08 | 1.06 | 1.03 | 1.03 | 1.01 | 0.93 |
-@HELD@
+
+After choosing, I ran a new seed, with 150,000 subscribers on 8 workers and three quarters of the edges replaced. **Growth missed 1.10:**
+
+| | Still | Move | All | Relocate | Districts | Mergers | Growth | Mixture | Sparse |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 1.07 | 1.14 | 1.07 | 1.03 | 1.22 | 1.20 | 1.25 | 1.29 | 1.05 |
+| After | 1.07 | 1.00 | 0.96 | 1.02 | 1.01 | 1.07 | **1.11** | 1.01 | 0.93 |
+
 - **Watching only for a rise** failed on a relocation. Refining ran in the middle of it, and the cut then fell to a level that was still
   far too high. A fall also shows that the graph is no longer the one that was built for.
 - **A better estimate** was my first guess. With 14% of slack it found 3 to 8% under mergers, but 5 to 12% on still graphs, where it
@@ -51,7 +58,8 @@ recur until the cut has changed by a tenth again. A graph that stops changing st
 
 **The price.** Ordinary churn also wears a placement, since building fits the edges of the moment: by 4% with 6,000 vertices a worker
 here, and by 10% with 3,000 or 1,500. Where that reaches a tenth, a still graph is now refined too. At a threshold of 8%, over four replacements on
-32 workers, that took 0.84 moves a vertex instead of 0.17, for a cut of 0.254 instead of 0.260. @BIG@
+32 workers, that took 0.84 moves a vertex instead of 0.17, for a cut of 0.254 instead of 0.260. At 1M subscribers one replacement raised the cut
+by 2% on 16 workers and 9% on 64, and nothing was refined. On 600 workers it has risen by 15%, so expect a lower cut and more moves there.
 The threshold is therefore a compromise, and no guarantee: just before refining the cut is 1.10 times what building left, which may itself be
 above KaMinPar's. A graph that grows by a quarter is also still given an estimate, and a new reference, as is a new epoch.
 
@@ -71,8 +79,8 @@ setting while it ran. So the rows are from different moments of the first two pa
 | Up to 450 ms | about 0.55 | 195,000 | 1.6 s, at 83% |
 | With no updates, afterwards | 8 | about 400,000 | |
 
-After 480 s the cut was **51%**, and the freshness p99 of the whole run was **2.1 s**. The aim was 1.15 times the settled cut, of about 17%, within
-one second, so both are missed. @LATE@
+After 480 s the cut was **51%**, and the freshness p99 of the whole run was **2.1 s**. The aim was 1.15 times the settled cut, of 16.6%, within
+one second, so both are missed. I have no figure for freshness with the final limit on effort.
 
 - **I expected pacing to be the whole cause, and it is the smaller part.** It took 118M moves, or 2.9 a vertex, to reach 20%. That is five minutes'
   work on these machines with no updates at all, and a quarter of an hour at the rate that freshness allows. No share of the time can meet the aim.

@@ -31,7 +31,7 @@ const OVERLOADED_SHARE: f32 = 1.055;
 /// Mirrors come and go faster than load does, so they must add this much more before anything is done about them.
 const MIRROR_TOLERANCE: f32 = 0.04;
 
-/// Refining is due when the cut has changed, either way, by this share of what building left. An estimate cannot see
+/// Refining is due when the cut has changed, either way, by this share of what was last known. An estimate cannot see
 /// what drift has cost: that is won back only over several passes, as one move makes room or a reason for the next.
 const DRIFT: f32 = 0.1;
 /// Building is due when an estimate finds that one pass might uncut this share of the cut.
