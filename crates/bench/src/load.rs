@@ -24,7 +24,7 @@ pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: boo
 
 async fn load_part(client: &Client, world: &World, part: Share, bulk: bool) -> Result<Position, Error> {
     let source = |kind| {
-        let name = format!("bench-{}-{kind}-{}-of-{}", world.model().seed, part.index(), part.count());
+        let name = format!("import:bench-{}-{kind}-{}-of-{}", world.model().seed, part.index(), part.count());
         Source::new(name).expect("the name is short and plain")
     };
     let (sender, mut blocks) = tokio::sync::mpsc::channel::<Vec<Edge>>(1);

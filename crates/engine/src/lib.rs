@@ -25,6 +25,7 @@ mod health;
 mod in_memory;
 pub mod leader;
 pub mod migrate;
+pub mod partitioner;
 pub mod peers;
 mod protocol;
 pub mod publish;

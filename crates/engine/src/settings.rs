@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::Time;
+use tidewater_model::{BATCH_UPDATES_MAX, Time};
 use tidewater_placement::Strategy;
 
 use crate::{Route, SourceBudgets};
@@ -54,6 +54,10 @@ pub struct Limits {
     pub full_run_reads_max: usize,
     /// A backlog below this is always applied incrementally.
     pub full_run_updates_min: u64,
+    /// An import is read twice only if it begins with a record of this many rows,
+    pub previewed_rows_min: u64,
+    /// and placed before it is loaded only if it has this many in all. Migration places a smaller one in seconds.
+    pub placed_rows_min: u64,
     /// About the most that a worker puts into an exchange at once.
     pub instalment_bytes_max: usize,
     /// A journal may always grow to this size.
@@ -78,6 +82,8 @@ impl Default for Limits {
             wave_updates_max: 2_000_000,
             full_run_reads_max: 64,
             full_run_updates_min: 50_000,
+            previewed_rows_min: BATCH_UPDATES_MAX as u64,
+            placed_rows_min: 2_000_000,
             instalment_bytes_max: 8 << 20,
             journal_bytes_min: 32 << 20,
             base_part_bytes: 2 << 20,

@@ -132,11 +132,16 @@ pub const LAG_MAX: Duration = Duration::from_secs(30);
 /// or once this many updates are waiting.
 pub const LAG_UPDATES_MAX: u64 = 16_000_000;
 /// Chunks wait in the store, and are best applied all at once.
-/// They are refused only once this many rows for each worker are waiting,
+/// They are refused only once more rows are waiting than the graph has edges, and this many for each worker,
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
 /// or once those of all gateways would fill the workers' memory, if each took this much of it. That is what a row with
 /// two new vertices takes at the peak. A call graph's rows take a quarter of it, which the next superstep shows.
 pub const ROW_BYTES: u64 = 1024;
+/// An import into a graph with no more edges than this is a first import. It has no results to keep fresh, and is placed
+/// best as a whole. So its batches count as chunks do,
+pub const FIRST_IMPORT_EDGES_MAX: u64 = 50_000;
+/// and it may run ahead by as many rows as the largest worker would hold.
+pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 100_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);

@@ -50,6 +50,15 @@ impl Record {
         }
     }
 
+    /// Whether it is part of an import: a bulk chunk, or a batch that [says so](Batch::is_import).
+    pub fn is_import(&self) -> bool {
+        match self {
+            Self::Batch(batch) => batch.is_import(),
+            Self::Bulk(_) => true,
+            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) => false,
+        }
+    }
+
     /// Reads and checks a logged record.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match RECORD.decode(bytes)? {

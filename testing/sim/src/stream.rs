@@ -38,6 +38,7 @@ pub(crate) struct Write {
 
 pub(crate) struct Stream {
     pub has_imports: bool,
+    pub sources: [&'static str; 3],
     rng: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -53,7 +54,7 @@ impl Stream {
     pub(crate) fn new(mut rng: Rng, shape: Shape, window: Option<Time>) -> Self {
         let time = [0, 1_700_000_000, Time::MAX - 500][rng.usize(..3)];
         let (called, spokes, sent) = Default::default();
-        Self { has_imports: true, rng, shape, window, time, next_seq: 0, called, spokes, sent }
+        Self { has_imports: true, sources: SOURCES, rng, shape, window, time, next_seq: 0, called, spokes, sent }
     }
 
     pub(crate) fn next(&mut self) -> Write {
@@ -174,7 +175,7 @@ impl Stream {
         let may_repeat = changes.len() <= 40;
         let update = |change| Update { source: self.rng.u16(..3), seq: self.seq(may_repeat), change };
         let mut batch =
-            Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
+            Batch { updates: changes.into_iter().map(update).collect(), sources: self.sources.map(source).into() };
         if may_repeat && self.rng.u8(..4) == 0 {
             // Positions are not known here, so these ids are in and around what a recent record may have reserved.
             let position = (self.sent.len() as u64 + 2).saturating_sub(self.rng.u64(..8));
@@ -186,7 +187,7 @@ impl Stream {
     }
 
     fn source_change(&mut self) -> SourceChange {
-        let (source, token) = (source(SOURCES[self.rng.usize(..3)]), SOURCES[self.rng.usize(..2)].to_owned());
+        let (source, token) = (source(self.sources[self.rng.usize(..3)]), self.sources[self.rng.usize(..2)].to_owned());
         match self.rng.u8(..6) {
             0 => SourceChange::Claim { token: Some(token), sources: vec![source], sources_max: 2 },
             1 => SourceChange::HandOver { source, token },
@@ -205,7 +206,7 @@ impl Stream {
         let rows = edges.len() as u64;
         let first_seq = self.seq(true).min(u64::MAX - rows);
         self.next_seq += rows;
-        let (chunk, object) = BulkChunk::pack(source(SOURCES[0]), first_seq, &edges);
+        let (chunk, object) = BulkChunk::pack(source(self.sources[0]), first_seq, &edges);
         Write { object: Some((chunk.key(), object)), record: Record::Bulk(chunk) }
     }
 

@@ -66,6 +66,11 @@ fn a_change_of_workers_never_takes_down_the_last_replica_in_step() {
 }
 
 #[test]
+fn placing_imports_through_storms_breaks_no_promise() {
+    passes(Scenario::ImportStorm, 100, &["imports placed", "import reads retried", "epochs given up: superseded"]);
+}
+
+#[test]
 fn reads_are_answered_through_the_loss_of_any_one_machine() {
     passes(Scenario::LostMachine, 100, &[]);
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Change, Position, Record, Update};
+use tidewater_placement::Strategy;
 
 use super::full_run::{FullRun, is_large_backlog};
 use super::read_ahead::{Logged, ReadAhead};
-use super::{Sequencer, Wave};
+use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
@@ -40,6 +41,8 @@ pub(super) struct LogApplier {
     backlog_updates: u64,
     /// Set if the present superstep is a full run.
     full_run: Option<FullRun>,
+    /// The last record of the import that has been previewed. The superstep that begins it must reach as far.
+    previewed: Position,
 }
 
 /// Where the next wave is to come from.
@@ -81,6 +84,7 @@ impl LogApplier {
             backlog: VecDeque::new(),
             backlog_updates: 0,
             full_run: None,
+            previewed: 0,
         }
     }
 
@@ -139,6 +143,24 @@ impl LogApplier {
         self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
     }
 
+    /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
+    pub(super) fn preview(&self, control: &ControlState, edges: u64) -> Option<Preview> {
+        let (Self { host, epoch, sequencer, .. }, limits) = (self, self.epoch.settings.limits);
+        let is_large_import =
+            |logged: &Logged| logged.record.is_import() && logged.record.updates() >= limits.previewed_rows_min;
+        let is_placing = matches!(epoch.settings.placement, Strategy::Adaptive | Strategy::Frozen)
+            && epoch.members.len() > 1
+            && control.orders.migration_bytes_per_s != Some(0);
+        // Hints move no vertex that exists, so they are of use only while few do.
+        (is_placing && edges <= limits.full_run_updates_min && self.backlog.iter().any(is_large_import))
+            .then(|| Preview::new(host, epoch, ReadAhead::start(host, sequencer, control, limits.wave_updates_max)))
+    }
+
+    /// Makes the superstep a full run that takes in the import up to `position`, without waiting for it again.
+    pub(super) fn take_import(&mut self, position: Position, edges: u64) {
+        (self.previewed, self.full_run) = (position, Some(FullRun::new(edges, self.host.runtime.now())));
+    }
+
     /// Waits for more records, if this is a full run that has asked for them.
     pub(super) async fn gather(&mut self) {
         let (Phase::Gathering(until), runtime) = (self.phase, &self.host.runtime) else { return };
@@ -167,23 +189,25 @@ impl LogApplier {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
             }
             self.full_run.iter_mut().for_each(|full_run| full_run.note_updates(logged.record.updates()));
+            if let Some(full_run) = &mut self.full_run {
+                match &logged.record {
+                    record if logged.position <= self.previewed => full_run.note_previewed(record.updates()),
+                    Record::Bulk(chunk) => full_run.note_import(chunk.rows, self.host.runtime.now()),
+                    _ => {}
+                }
+            }
             match logged.record {
                 Record::Batch(batch) => {
                     self.sequencer.admit_batch(&batch, |update| address(update, updates, homes));
                 }
-                Record::Bulk(chunk) => {
-                    self.full_run
-                        .iter_mut()
-                        .for_each(|full_run| full_run.note_import(chunk.rows, self.host.runtime.now()));
-                    chunks.extend(self.sequencer.admit_chunk(chunk));
-                }
+                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(chunk)),
                 Record::Source(change) => self.sequencer.change_source(change),
                 Record::Advance(time) => self.sequencer.advance(time),
                 Record::Omitted(_) => {}
             }
         }
         let times = time_before..self.sequencer.stream_time();
-        Ok(Wave { is_full_run: self.full_run.is_some(), chunks, times, plan: None })
+        Ok(Wave { purpose: Purpose::Apply, is_full_run: self.full_run.is_some(), chunks, times, plan: None })
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.
@@ -193,6 +217,11 @@ impl LogApplier {
         }
         if self.sequencer.position() < self.cutoff_min {
             self.await_declared_records().await?;
+            self.fill_backlog();
+            return Ok(None);
+        }
+        if self.sequencer.position() < self.previewed {
+            self.await_record().await?;
             self.fill_backlog();
             return Ok(None);
         }

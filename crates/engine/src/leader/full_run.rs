@@ -17,7 +17,7 @@ const PAUSE_PER_EDGE: Duration = Duration::from_micros(1);
 /// The longest that results are held back for an import: less than the lag at which gateways refuse other writes.
 const HOLD_MAX: Duration = Duration::from_secs(15);
 /// The same for an import that outweighs the graph, whose results so far say little.
-const FIRST_HOLD_MAX: Duration = Duration::from_secs(300);
+pub(super) const FIRST_HOLD_MAX: Duration = Duration::from_secs(300);
 
 /// Whether so many updates to a graph of so many edges are quicker to compute from scratch than incrementally.
 pub(super) fn is_large_backlog(updates: u64, edges: u64, epoch: &Epoch) -> bool {
@@ -31,14 +31,15 @@ pub(super) struct FullRun {
     edges_before: u64,
     updates: u64,
     imported_rows: u64,
-    last_import_time: Duration,
+    /// When the last rows came that no preview has waited for.
+    last_import_time: Option<Duration>,
     /// How often it has gone back for more with no import to wait for.
     reads: usize,
 }
 
 impl FullRun {
     pub(super) fn new(edges_before: u64, now: Duration) -> Self {
-        Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: now, reads: 0 }
+        Self { began: now, edges_before, updates: 0, imported_rows: 0, last_import_time: None, reads: 0 }
     }
 
     pub(super) fn has_import(&self) -> bool {
@@ -55,7 +56,11 @@ impl FullRun {
     }
 
     pub(super) fn note_import(&mut self, rows: u64, now: Duration) {
-        (self.imported_rows, self.last_import_time) = (self.imported_rows + rows, now);
+        (self.imported_rows, self.last_import_time) = (self.imported_rows + rows, Some(now));
+    }
+
+    pub(super) fn note_previewed(&mut self, rows: u64) {
+        self.imported_rows += rows;
     }
 
     /// Having sequenced so many updates at once: `None` to compute, or else until when to wait for more.
@@ -63,9 +68,10 @@ impl FullRun {
         let limits = epoch.settings.limits;
         let held_until = self.began + if self.imported_rows > self.edges_before { FIRST_HOLD_MAX } else { HOLD_MAX };
         let edges_each = (self.edges_before + self.imported_rows) / epoch.members.len() as u64;
-        let over_at = held_until.min(self.last_import_time + PAUSE_PER_EDGE.mul_f64(edges_each as f64));
-        if self.has_import() && now < over_at {
-            return Some(over_at);
+        let over_at =
+            self.last_import_time.map(|last| held_until.min(last + PAUSE_PER_EDGE.mul_f64(edges_each as f64)));
+        if self.has_import() && Some(now) < over_at {
+            return over_at;
         }
         // Each read brings what arrived while the last was applied, so they dwindle unless the workers cannot keep up.
         self.reads += 1;

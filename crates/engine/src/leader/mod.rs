@@ -8,6 +8,7 @@ mod catch_up;
 mod full_run;
 mod pacing;
 mod plan;
+mod preview;
 mod read_ahead;
 mod requests;
 mod scheduler;
@@ -23,7 +24,8 @@ use tidewater_model::Position;
 pub(crate) use self::applier::address;
 use self::applier::{Applied, LogApplier};
 pub use self::pacing::Placing;
-pub(crate) use self::plan::{SuperstepPlan, Wave};
+pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
+use self::preview::Preview;
 pub use self::requests::LeaderRequests;
 use self::scheduler::Scheduler;
 pub(crate) use self::sequencer::AdmittedChunk;
@@ -69,6 +71,8 @@ pub struct Leader {
     control: Control,
     requests: Arc<LeaderRequests>,
     applier: LogApplier,
+    /// Set while an import is being read for the first time.
+    preview: Option<Preview>,
     scheduler: Scheduler,
     /// The tasks that are logging the last declaration and the last checkpoint.
     declaring: Option<Task>,
@@ -92,6 +96,7 @@ impl Leader {
             epoch: Arc::clone(epoch),
             requests: Arc::clone(requests),
             applier: LogApplier::start(host, epoch, &state, sequencer),
+            preview: None,
             scheduler: Scheduler::new(epoch, &state, edges, host.runtime.now()),
             control: Control::resume(host, state),
             declaring: None,
@@ -159,19 +164,39 @@ impl Leader {
             }
             let needs_full_run = self.scheduler.begin(self.requests.take());
             self.applier.begin(needs_full_run, self.scheduler.edges());
+            self.preview = self.control.read(|state| self.applier.preview(state, self.scheduler.edges()));
         } else {
             self.applier.gather().await;
         }
-        self.waited += self.now() - began;
 
         let mut updates = SendBuffers::default();
-        self.requests.withdraw_sources();
-        let mut wave = self.applier.wave(&mut updates)?;
-        self.requests.show_sources(self.position(), self.applier.sequencer().sources());
-        wave.plan = self.applier.finish().await?.map(|applied| self.declare(applied));
+        let previewed = self.preview_wave(&mut updates).await;
+        self.waited += self.now() - began;
+        let wave = match previewed {
+            Some(wave) => wave,
+            None => self.applied_wave(&mut updates).await?,
+        };
         let mut outbox = Outbox::of(Channel::Updates, updates);
         outbox.broadcast(Channel::Plan, &wave);
         Ok(outbox)
+    }
+
+    async fn preview_wave(&mut self, updates: &mut SendBuffers) -> Option<Wave> {
+        let preview = self.preview.as_mut()?;
+        let wave = preview.wave(updates).await;
+        if wave.purpose != Purpose::Preview {
+            self.applier.take_import(preview.position(), self.scheduler.edges());
+            self.preview = None;
+        }
+        Some(wave)
+    }
+
+    async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
+        self.requests.withdraw_sources();
+        let mut wave = self.applier.wave(updates)?;
+        self.requests.show_sources(self.position(), self.applier.sequencer().sources());
+        wave.plan = self.applier.finish().await?.map(|applied| self.declare(applied));
+        Ok(wave)
     }
 
     /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.

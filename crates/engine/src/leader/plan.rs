@@ -13,6 +13,7 @@ use crate::publish::{PinId, StreamTime};
 /// A superstep's updates come in waves of bounded size, each with one of these. Most supersteps have one wave.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Wave {
+    pub purpose: Purpose,
     /// Whether this superstep computes everything from scratch, as it must after a recovery and had better after an import.
     pub is_full_run: bool,
     /// By rank, the chunk that each worker is to read.
@@ -21,6 +22,17 @@ pub(crate) struct Wave {
     pub times: Range<Time>,
     /// Comes with the last wave.
     pub plan: Option<SuperstepPlan>,
+}
+
+/// What a wave is for. A superstep that brings a first import begins with a preview of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Its edges are for the partitioner, and will come again.
+    Preview,
+    /// It is empty, and the next is to be applied.
+    EndPreview { is_worth_placing: bool },
+    /// Its updates are to be applied.
+    Apply,
 }
 
 /// What to do once the updates are applied.

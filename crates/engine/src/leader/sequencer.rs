@@ -19,6 +19,11 @@ pub(crate) struct AdmittedChunk {
 }
 
 impl AdmittedChunk {
+    /// With every row, seen before or not.
+    pub(super) fn whole(chunk: BulkChunk, position: Position) -> Self {
+        Self { chunk, position, repeats: Vec::new() }
+    }
+
     /// The updates that are to be applied, given the chunk's rows.
     pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Change> {
         let rows = edges.into_iter().zip(self.chunk.seq..=u64::MAX);

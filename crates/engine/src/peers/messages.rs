@@ -62,6 +62,8 @@ pub enum Channel {
     Neighbours,
     /// Changes to counts of common neighbours.
     Common,
+    /// Whatever the partitioner sends, as it places an import.
+    Partitioning,
 }
 
 /// What bytes between workers were spent on.
@@ -102,7 +104,8 @@ impl Channel {
             | Self::Moves
             | Self::MigratedEdges
             | Self::MigratedValues(_)
-            | Self::MigratedState(_) => Traffic::Migration,
+            | Self::MigratedState(_)
+            | Self::Partitioning => Traffic::Migration,
             Self::Plan | Self::Reports => Traffic::Control,
         }
     }

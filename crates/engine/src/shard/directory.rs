@@ -6,6 +6,7 @@ use tidewater_placement::Strategy;
 
 use crate::epoch::Homes;
 use crate::error::EpochError;
+use crate::partitioner::Hints;
 use crate::peers::{Channel, Inbox};
 use crate::{Epoch, WorkerReport};
 
@@ -22,13 +23,15 @@ pub(super) struct Directory {
     checksum: u64,
     /// For each worker, how many new vertices this home may still send there in this superstep.
     vacancies: Vec<u64>,
+    /// Set while an import that has been placed is being applied.
+    hints: Option<Hints>,
 }
 
 impl Directory {
     pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
         let homes = epoch.homes();
         let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; homes.count()] };
-        Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies }
+        Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies, hints: None }
     }
 
     #[inline]
@@ -49,15 +52,22 @@ impl Directory {
         self.index.prefetch(ids, |slot| prefetch(&self.places[slot as usize]));
     }
 
-    /// A new vertex joins the other end of its edge, if that is known, no hub, and on a worker with room.
-    /// Otherwise it stays here.
+    pub(super) fn follow(&mut self, hints: Option<Hints>) {
+        self.hints = hints;
+    }
+
+    /// A new vertex goes where its hint says. Without one it joins the other end of its edge, if that is known, no hub,
+    /// and on a worker with room. Otherwise it stays here.
     pub(super) fn find_or_place(&mut self, id: VertexId, other_end: Option<Place>) -> Place {
         self.find(id).unwrap_or_else(|| {
-            let joined = other_end.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
-                let vacancies = self.vacancies.get_mut(owner).filter(|vacancies| **vacancies > 0);
-                vacancies.map(|vacancies| *vacancies -= 1).is_some()
-            });
-            let place = Place::new(joined.unwrap_or(self.rank), false);
+            let hinted = self.hints.as_ref().and_then(|hints| hints.owner(id));
+            let joined = || {
+                other_end.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
+                    let vacancies = self.vacancies.get_mut(owner).filter(|vacancies| **vacancies > 0);
+                    vacancies.map(|vacancies| *vacancies -= 1).is_some()
+                })
+            };
+            let place = Place::new(hinted.or_else(joined).unwrap_or(self.rank), false);
             self.set(id, Some(place));
             place
         })

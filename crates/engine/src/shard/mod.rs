@@ -15,7 +15,9 @@ pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::directory::Directory;
 pub use self::invariants::Checksums;
+pub(crate) use self::updates::read_chunk;
 use crate::leader::{AdmittedChunk, address};
+use crate::partitioner::Hints;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::{EpochError, WorkerReport};
 
@@ -112,7 +114,8 @@ impl Shard {
         let mut to_callers = SendBuffers::default();
         updates::place_callees(directory, inbox, &mut to_callers)?;
         if !chunks.is_empty() {
-            let imported = updates::read_chunk(peers.host(), chunks.get(peers.rank()), peers.homes()).await?;
+            let (mut imported, homes) = (SendBuffers::default(), peers.homes());
+            read_chunk(peers, chunks).await?.into_iter().for_each(|update| address(update, &mut imported, homes));
             let inbox = peers.exchange(Outbox::of(Channel::Updates, imported)).await?;
             updates::place_callees(directory, inbox, &mut to_callers)?;
         }
@@ -126,6 +129,11 @@ impl Shard {
 
         updates::apply_expiries(partition, &inbox)?;
         Ok(updates::apply_changes(partition, inbox)?)
+    }
+
+    /// Has new vertices go where these hints say, in place of any earlier ones.
+    pub fn follow(&mut self, hints: Option<Hints>) {
+        self.directory.follow(hints);
     }
 
     /// Has every vertex count as new in this superstep, for a full run.

@@ -10,23 +10,15 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Mark, Omission, VertexId};
 
 use super::Directory;
-use crate::leader::{AdmittedChunk, address};
-use crate::peers::{Channel, Inbox, SendBuffers};
+use crate::EpochError;
+use crate::leader::AdmittedChunk;
+use crate::peers::{Channel, Inbox, Peers, SendBuffers};
 use crate::tasks::RETRY_PAUSE;
-use crate::{EpochError, Homes};
 
-/// An imported chunk's updates, addressed as the leader addresses the log's.
-pub(super) async fn read_chunk(
-    host: &Host,
-    admitted: Option<&AdmittedChunk>,
-    homes: Homes,
-) -> Result<SendBuffers, EpochError> {
-    let mut updates = SendBuffers::default();
-    if let Some(admitted) = admitted {
-        let edges = fetch_chunk(host, admitted).await?;
-        admitted.sequence(edges).for_each(|update| address(update, &mut updates, homes));
-    }
-    Ok(updates)
+/// The updates of the imported chunk that this worker is to read, if any.
+pub(crate) async fn read_chunk(peers: &Peers, chunks: &[AdmittedChunk]) -> Result<Vec<Change>, EpochError> {
+    let Some(admitted) = chunks.get(peers.rank()) else { return Ok(Vec::new()) };
+    Ok(admitted.sequence(fetch_chunk(peers.host(), admitted).await?).collect())
 }
 
 pub(super) fn place_callees(

@@ -14,11 +14,12 @@ use super::report::{Reporter, summarise};
 use super::timing::{Pace, PhaseTimer};
 use crate::checkpoint::{Checkpointer, Fallback};
 use crate::compute::{Programs, Publication};
-use crate::leader::{Leader, Placing, SuperstepPlan, Wave};
+use crate::leader::{Leader, Placing, Purpose, SuperstepPlan, Wave};
 use crate::migrate::{Migration, Migrator};
+use crate::partitioner::Partitioner;
 use crate::peers::{Channel, Inbox, Outbox, Peers};
 use crate::publish::Publisher;
-use crate::shard::{Checksums, Shard};
+use crate::shard::{Checksums, Shard, read_chunk};
 use crate::{ControlState, EpochError, Summary};
 
 /// One worker's parts in one epoch. None of them survives a failure, and none needs to.
@@ -122,6 +123,10 @@ impl<'a> Driver<'a> {
         if wave.is_full_run {
             self.begin_full_run().await?;
         }
+        if wave.purpose != Purpose::Apply {
+            self.place_import((wave, inbox), fallback.as_ref()).await?;
+            (wave, inbox) = self.next_wave(fallback.as_ref()).await?;
+        }
         let plan = loop {
             if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
                 self.shard.apply(&mut self.peers, inbox, &wave.chunks, wave.times).await?;
@@ -131,10 +136,31 @@ impl<'a> Driver<'a> {
                 None => (wave, inbox) = self.next_wave(fallback.as_ref()).await?,
             }
         };
+        self.shard.follow(None);
         if wave.is_full_run {
             Programs::promote_hubs(&mut self.peers, &mut self.shard).await?;
         }
         Ok(plan)
+    }
+
+    /// Takes in the preview of an import, and decides where its vertices are to go when they come again.
+    async fn place_import(
+        &mut self,
+        (mut wave, mut inbox): (Wave, Inbox),
+        fallback: Option<&Fallback>,
+    ) -> Result<(), EpochError> {
+        let mut partitioner = Partitioner::new(self.worker.config.memory_limit);
+        while wave.purpose == Purpose::Preview {
+            let chunk = read_chunk(&self.peers, &wave.chunks).await?;
+            partitioner.add_inserts(&mut self.peers, inbox, chunk).await?;
+            (wave, inbox) = self.next_wave(fallback).await?;
+        }
+        if wave.purpose == (Purpose::EndPreview { is_worth_placing: true }) {
+            let began = self.worker.host.runtime.now();
+            self.shard.follow(Some(partitioner.finish(&mut self.peers).await?));
+            tracing::info!(name: "imports placed", took = ?self.worker.host.runtime.now() - began, "placed an import");
+        }
+        Ok(())
     }
 
     /// Forgets every result, so that this superstep computes all of them anew.

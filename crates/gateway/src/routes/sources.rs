@@ -114,7 +114,7 @@ async fn change_source(
     change: SourceChange,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     writes.admit(Kind::Batch, false, intent).await?;
-    Ok(Json(Acknowledgement { position: writes.append(Record::Source(change).encode(), 0).await? }))
+    Ok(Json(Acknowledgement { position: writes.append(Kind::Batch, Record::Source(change).encode(), 0).await? }))
 }
 
 /// Give a source to a token

@@ -53,11 +53,12 @@ pub async fn updates(
     let (record, intent, batch) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     caller.ensure_role(role_for(&batch))?;
-    writes.admit(Kind::Batch, has_inserts(&batch), intent).await?;
+    let kind = writes.kind_of(&batch);
+    writes.admit(kind, has_inserts(&batch), intent).await?;
     security.audit().record(&caller, flags(&batch)).await?;
     let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
     security.audit().count_expiries(&caller, expiries.count() as u64);
-    Ok(Json(Acknowledgement { position: writes.append(record, batch.updates.len() as u64).await? }))
+    Ok(Json(Acknowledgement { position: writes.append(kind, record, batch.updates.len() as u64).await? }))
 }
 
 fn role_for(batch: &Batch) -> Role {
@@ -148,8 +149,9 @@ pub async fn log_chunk(
     let clock = cluster.clock().await?;
     let chunk = offload(move || describe(&stored, &object, clock)).await??;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
-    writes.admit(Kind::Chunk, chunk.latest.is_some(), Intent::new(caller.name.as_deref(), seqs)).await?;
-    Ok(Json(Acknowledgement { position: writes.append_chunk(chunk).await? }))
+    writes.admit(Kind::Import, chunk.latest.is_some(), Intent::new(caller.name.as_deref(), seqs)).await?;
+    let rows = chunk.rows;
+    Ok(Json(Acknowledgement { position: writes.append(Kind::Import, Record::Bulk(chunk).encode(), rows).await? }))
 }
 
 /// Enough of a chunk's record to find its object and unpack it.

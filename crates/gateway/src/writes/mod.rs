@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::Intent;
-use tidewater_model::{BulkChunk, Position, Record};
+use tidewater_model::{Batch, Position};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use self::admission::Kind;
@@ -76,16 +76,18 @@ impl Writes {
         self.grants.ensure(intent, self.cluster.reader(START_WAIT).await?, self.cluster.update_log()).await
     }
 
-    /// Logs a record with so many updates. It is durable when this returns.
-    pub async fn append(&self, record: Bytes, updates: u64) -> Result<Position, Refusal> {
-        self.log(Kind::Batch, record, updates).await
+    /// What a batch counts as just now.
+    pub fn kind_of(&self, batch: &Batch) -> Kind {
+        if batch.is_import() && self.admission().is_graph_nearly_empty() { Kind::Import } else { Kind::Batch }
     }
 
-    /// The same for a chunk, provided that the workers have the memory for it.
-    pub async fn append_chunk(&self, chunk: BulkChunk) -> Result<Position, Refusal> {
-        let (mut unapplied, rows) = (self.unapplied.lock().await, chunk.rows);
-        unapplied.ensure_room(rows, self.cluster.update_log(), &*self.cluster.figures().await?).await?;
-        self.log(Kind::Chunk, Record::Bulk(chunk).encode(), rows).await
+    /// Logs a record with so many updates, and an import's only if the workers have the memory for it. It is durable
+    /// when this returns.
+    pub async fn append(&self, kind: Kind, record: Bytes, updates: u64) -> Result<Position, Refusal> {
+        let Kind::Import = kind else { return self.log(kind, record, updates).await };
+        let mut unapplied = self.unapplied.lock().await;
+        unapplied.ensure_room(updates, self.cluster.update_log(), &*self.cluster.figures().await?).await?;
+        self.log(kind, record, updates).await
     }
 
     /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.
@@ -114,7 +116,8 @@ impl Writes {
         let latest = self.cluster.latest();
         let mut admission = self.admission.lock();
         if let Some(latest) = latest {
-            admission.completed(latest.stamp.cutoff, latest.value.workers.len(), latest.value.is_memory_full);
+            let summary = &latest.value;
+            admission.completed(latest.stamp.cutoff, summary.workers.len(), summary.edges(), summary.is_memory_full);
         }
         admission
     }

@@ -104,6 +104,8 @@ pub enum Scenario {
     LastReplica,
     /// A worker whose writes the store refuses is replaced, unless it refuses everyone's
     ReadOnlyStore,
+    /// A storm in which even the smallest import is read twice, and placed before it is loaded
+    ImportStorm,
 }
 
 impl Scenario {
@@ -127,6 +129,7 @@ impl Scenario {
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion => storm::run(load).await,
             Self::LostReplica => replicas::lost_replica(load).await,
             Self::LastReplica => replicas::last_replica(load).await,
+            Self::ImportStorm => storm::with_imports(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
@@ -193,6 +196,13 @@ impl Scenario {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
             Self::CalmSuspicion | Self::StormSuspicion => settings.programs[0] = "suspicion".into(),
+            Self::ImportStorm => {
+                settings.limits.previewed_rows_min = pick(rng, [1, 30, 50]);
+                settings.limits.placed_rows_min = pick(rng, [0, 1, 50]);
+                if rng.u8(..4) == 0 {
+                    (setup.replicas, setup.is_replicated) = (2, true);
+                }
+            }
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}

@@ -42,6 +42,14 @@ pub(super) async fn run(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// In half of these storms the batches are imports too, and not only the chunks.
+pub(super) async fn with_imports(load: &Load) -> Verdict {
+    if load.cluster.world.rng().bool() {
+        load.stream.lock().sources = ["import:a", "import:b", "import:c"];
+    }
+    run(load).await
+}
+
 /// One node's clock jumps about throughout, and no gateway is ever misled. The storm's end leaves it as it then is.
 async fn keep_one_clock_wrong(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());

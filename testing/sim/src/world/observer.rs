@@ -43,6 +43,9 @@ pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
 /// How often each thing of interest happened.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
+/// The names of the events in nodes' logs that tell of something which nothing else shows.
+const COUNTED_EVENTS: [&str; 1] = ["imports placed"];
+
 pub(crate) struct Observer {
     scheduler: Scheduler,
     is_traced: bool,
@@ -86,10 +89,14 @@ impl Observer {
 
 impl Subscriber for Observer {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && *metadata.level() <= if self.is_traced { Level::INFO } else { Level::WARN }
+        let is_wanted = *metadata.level() <= if self.is_traced { Level::INFO } else { Level::WARN };
+        metadata.is_event() && (is_wanted || COUNTED_EVENTS.contains(&metadata.name()))
     }
 
     fn event(&self, event: &Event<'_>) {
+        if let Some(name) = COUNTED_EVENTS.into_iter().find(|&name| name == event.metadata().name()) {
+            attributing_to(None, || self.count(name, 1_u64));
+        }
         let mut line = String::new();
         event.record(&mut |field: &Field, value: &dyn Debug| {
             let label = if field.name() == "message" { String::new() } else { format!(" {field}=") };
