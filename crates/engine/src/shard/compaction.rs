@@ -106,7 +106,7 @@ impl Compactor {
 }
 
 /// Migration would soon undo the order, so while it goes on only a great deal of free space counts.
-fn is_needed(partition: &Partition, is_migrating: bool) -> bool {
+pub(super) fn is_needed(partition: &Partition, is_migrating: bool) -> bool {
     let (slots, load) = (partition.index().slot_count() as usize, partition.counts().load());
     let free = partition.free_slots().saturating_sub(TOLERATED);
     let unordered = partition.unordered_load().saturating_sub(TOLERATED as u64);

@@ -244,6 +244,21 @@ impl Shard {
         self.compactor.step(&mut self.partition, votes, may_stall).await
     }
 
+    /// Compacts a freshly loaded import between the applying and the computing of its full run, so that the loose graph
+    /// and its copy are never in memory beside the programs' values. Returns whether the slots have changed.
+    pub fn compact_before_full_run(&mut self) -> bool {
+        let partition = &mut self.partition;
+        // Compacting takes a commit, which would forget the vertices that have vanished before their homes are told.
+        let is_any_vanishing = partition.changes().touched.as_slice().iter().any(|&slot| !partition.exists(slot));
+        if is_any_vanishing || !compaction::is_needed(partition, false) {
+            return false;
+        }
+        partition.commit();
+        partition.compact();
+        partition.regard_all_as_created();
+        true
+    }
+
     /// Finishes a compaction that is under way, without a vote. Returns the same as [`Shard::compact`].
     pub async fn finish_compaction(&mut self) -> Result<Option<Vec<Slot>>, EpochError> {
         self.compactor.finish(&mut self.partition).await
@@ -297,6 +312,17 @@ pub(crate) mod tests {
             reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()
         });
         outcome.unwrap();
+    }
+
+    #[test]
+    fn an_import_is_compacted_before_its_full_run_unless_a_vertex_has_vanished() {
+        let outcome = in_memory(1, Settings::default(), async |mut peers| {
+            let (mut whole, mut broken) = (cycle(&mut peers, 100).await?, cycle(&mut peers, 100).await?);
+            broken.apply_changes(&mut peers, [0, 1].map(|src| Change::Expire { src, dst: src + 1 })).await?;
+            assert!(whole.compact_before_full_run() && !broken.compact_before_full_run());
+            Ok((whole.partition().unordered_load(), whole.partition().changes().created.as_slice().len()))
+        });
+        assert_eq!(outcome.unwrap(), [(0, 100)]);
     }
 
     #[test]

@@ -65,13 +65,22 @@ impl<'a> Driver<'a> {
     }
 
     /// A superstep publishes the `migration` that ended the one before, and returns its own.
-    async fn superstep(&mut self, migration: Migration, fallback: Option<Fallback>) -> Result<Migration, EpochError> {
+    async fn superstep(
+        &mut self,
+        mut migration: Migration,
+        fallback: Option<Fallback>,
+    ) -> Result<Migration, EpochError> {
         // On an idle cluster, this is where everyone waits.
         let first_wave = self.next_wave(fallback.as_ref()).await?;
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
         self.worker.status.note_pace(Pace::begin);
 
         let plan = self.apply(first_wave, fallback).await?;
+        if plan.has_import && self.shard.compact_before_full_run() {
+            self.migrator.forget_slots();
+            // These slots are stale, and a full run looks at every vertex anyway.
+            (migration.arrived, migration.neighbours_of_moved) = Default::default();
+        }
         timer.end("apply");
 
         let results =
