@@ -27,6 +27,7 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [drift](drift.md) | Following communities that change, and why building under a stream is slow |
+| [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |

@@ -1,7 +1,7 @@
 //! Placing an import before it is loaded: a multilevel graph partitioner that all workers run together.
 //!
 //! It sees only the ends of edges, which it keeps at their homes, so it needs less memory than the graph will. Label
-//! propagation clusters the vertices, the clusters are contracted to the nodes of a smaller [`Level`], and so on until
+//! propagation clusters the vertices, the clusters are contracted to the nodes of a smaller level, and so on until
 //! they stop merging. The leader packs those into parts. Each level then inherits the parts of the one above, and
 //! refines them.
 //!

@@ -87,15 +87,14 @@ impl Admission {
         (batch_age.max(chunk_age), updates + rows)
     }
 
-    /// Whether the last superstep had so few edges that an import would be the first.
-    pub fn is_graph_nearly_empty(&self) -> bool {
-        self.workers > 0 && self.edges <= FIRST_IMPORT_EDGES_MAX
+    /// Whether an import would be the first, and so be placed as a whole. A lone worker has nothing to place.
+    pub fn would_place_import(&self) -> bool {
+        self.workers > 1 && self.edges <= FIRST_IMPORT_EDGES_MAX
     }
 
     /// Each piece of an import costs a full run of the whole graph, so the pieces grow with it.
     fn rows_max(&self) -> u64 {
-        let each =
-            if self.is_graph_nearly_empty() { FIRST_IMPORT_ROWS_PER_WORKER_MAX } else { LAG_ROWS_PER_WORKER_MAX };
+        let each = if self.would_place_import() { FIRST_IMPORT_ROWS_PER_WORKER_MAX } else { LAG_ROWS_PER_WORKER_MAX };
         LAG_UPDATES_MAX.max(self.workers * each).max(self.edges)
     }
 }
@@ -155,11 +154,11 @@ mod tests {
     fn a_large_workers_import_is_not_cut_into_pieces() {
         let is_taken = |edges| {
             let (mut admission, now) = (Admission::default(), Instant::now());
-            admission.completed(0, 1, edges, false);
-            admission.acknowledged(Kind::Import, 1, 75_000_000, now);
+            admission.completed(0, 2, edges, false);
+            admission.acknowledged(Kind::Import, 1, 150_000_000, now);
             admission.admit(Kind::Import, true, now).is_ok()
         };
-        assert_eq!([0, 1_000_000, 75_000_000].map(is_taken), [true, false, true]);
+        assert_eq!([0, 1_000_000, 150_000_000].map(is_taken), [true, false, true]);
     }
 
     #[test]

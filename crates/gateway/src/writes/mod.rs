@@ -78,7 +78,7 @@ impl Writes {
 
     /// What a batch counts as just now.
     pub fn kind_of(&self, batch: &Batch) -> Kind {
-        if batch.is_import() && self.admission().is_graph_nearly_empty() { Kind::Import } else { Kind::Batch }
+        if batch.is_import() && self.admission().would_place_import() { Kind::Import } else { Kind::Batch }
     }
 
     /// Logs a record with so many updates, and an import's only if the workers have the memory for it. It is durable
