@@ -65,8 +65,9 @@ impl Program for Echo {
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
-        let echoes = vertex.neighbours_with_common().map(|(calls, value, common)| echo(calls, value, common));
-        echoes.fold(vertex.value(), u64::wrapping_add)
+        // Not through `echo`, or a neighbour that should have gone would count for nothing here.
+        let hear = |(calls, value, common): (_, _, u8)| heard(calls, mix_all([value, common.into()]));
+        vertex.neighbours_with_common().map(hear).fold(vertex.value(), u64::wrapping_add)
     }
 
     fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
