@@ -56,3 +56,8 @@ replica 0 alone, in 300 storms, and a pin accepted below the floor, in 100 losse
 One run of the acceptance check, with 20,000 subscribers, 1,000 updates a second and two replicas, in a development build on a very busy machine (a load
 average over 200 on 32 cores). A worker was killed, frozen and slowed, and then a whole replica killed. Freshness was 26 ms at the median, 83 ms at p99 and
 297 ms at worst, and no read was refused. Nothing has been measured at a realistic size yet.
+
+## Dropping a replica
+
+A review found that going from two replicas to one forgot the second's checkpoints at once, and they were then collected. Had the survivor's own been
+damaged, behind a trimmed log, that would have destroyed the only good copy. The survivor now keeps them until it has committed one of its own.

@@ -103,6 +103,13 @@ impl ReplicaState {
         self.earlier_declarations = self.declarations;
     }
 
+    /// This replica's own checkpoints may be damaged, so those of one that is dropped stay until it commits another.
+    pub(super) fn take_checkpoints_of(&mut self, mut dropped: Self) {
+        dropped.checkpoints.retain(|checkpoint| !self.checkpoints.contains(checkpoint));
+        self.checkpoints.extend(dropped.checkpoints);
+        self.checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
+    }
+
     pub(super) fn declare(&mut self, epoch: u64, declaration: Declaration) {
         let is_later = declaration.superstep > self.declared.superstep && declaration.cutoff >= self.declared.cutoff;
         if is_later && epoch == self.epoch_number() {

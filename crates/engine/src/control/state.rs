@@ -312,12 +312,14 @@ impl ControlState {
         let lender = lender.filter(|lender| may_borrow && lender.saved_cutoff() > own.saved_cutoff());
         let borrowed = lender.map(|lender| lender.checkpoints.clone());
 
+        let dropped = self.replicas.split_off(epoch.replicas.min(self.replicas.len()));
         self.replicas.resize_with(epoch.replicas, ReplicaState::default);
         self.numbering = self.numbering.for_replicas(epoch.replicas, self.declared.superstep);
         let replica = &mut self.replicas[epoch.replica];
         if let Some(borrowed) = borrowed {
             replica.checkpoints = borrowed;
         }
+        dropped.into_iter().for_each(|other| replica.take_checkpoints_of(other));
         replica.begin(epoch, self.declared);
     }
 
@@ -389,6 +391,16 @@ mod tests {
         let state =
             fold([claim_for(0, 2, 1), checkpoint(1), claim_for(1, 2, 2)].into_iter().chain((2..6).map(checkpoint)));
         assert_eq!(Vec::from_iter(state.checkpoints().map(|kept| kept.base)), [5, 4, 3, 1]);
+    }
+
+    #[test]
+    fn a_dropped_replicas_checkpoints_are_kept_until_the_survivor_has_new_ones() {
+        let saved = |epoch, base| ControlRecord::Checkpoint { epoch, base, head: base, cutoff: 5 };
+        let writers = |state: &ControlState| Vec::from_iter(state.checkpoints().map(|kept| kept.epoch.number));
+        let mut state = fold([claim_for(0, 2, 1), claim_for(1, 2, 2), saved(1, 1), saved(2, 1), claim_for(0, 1, 3)]);
+        assert_eq!(writers(&state), [1, 2]);
+        (1..=3).for_each(|base| state.apply(5 + base, saved(3, base)));
+        assert_eq!(writers(&state), [3, 3, 3]);
     }
 
     #[test]
