@@ -64,3 +64,14 @@ the wait itself has grown, from 104 s to 133.
 
 About a third of the `tidewater` crate's machine code is its commands and settings, much of it derived by clap, and it is optimised as hard as the
 superstep. Moving the settings and options to a crate of their own, unoptimised, is the next thing to try.
+
+## On a machine that ran nothing else
+
+Seconds of CPU, user and system, for `cargo build --release` on 32 cores. Each line is one machine.
+
+| Before | After | |
+|---|---|---|
+| `fedf9ed`: 1,971 | `afbad63`: 872 | 44% |
+| `1638789`: 1,999 | `e26cb5b`: 1,008 | 50.4%, once replicas, the learned score and the import's partitioner had been added |
+
+The wait itself grew on so many cores, from 111 s to 149, because the last crates compile on one.
