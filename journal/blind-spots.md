@@ -44,3 +44,11 @@ on a 32-core machine that ran nothing else, in turn, with the same seed for each
 | 130103 | 88 / 372 | 99 / 194 |
 
 The p99 is no worse, within wide noise. The median is higher in three pairs of four, and the gateways took 3.1 to 3.4 cores where they had taken 2.5 to 2.6.
+
+The same was run twice more at `e26cb5b`, which also places its import, with `--settle 25`. In the first three pairs the machine's host was busy with others'
+work, and acknowledgements stalled on both sides. The second three lasted 20 s each.
+
+| Seeds | `1638789`: p99, ms | `e26cb5b` |
+|---|---|---|
+| 150100 to 150102 | 274, 161, 1,016 | 533, 726, 784 |
+| 160100 to 160102 | 171, 155, 345 | 164, 154, 105 |

@@ -73,5 +73,6 @@ Seconds of CPU, user and system, for `cargo build --release` on 32 cores. Each l
 |---|---|---|
 | `fedf9ed`: 1,971 | `afbad63`: 872 | 44% |
 | `1638789`: 1,999 | `e26cb5b`: 1,008 | 50.4%, once replicas, the learned score and the import's partitioner had been added |
+| `1638789`: 1,981 | `e26cb5b`: 881 | 44%, the same two again |
 
 The wait itself grew on so many cores, from 111 s to 149, because the last crates compile on one.
