@@ -13,6 +13,10 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |
 | [memory](memory.md) | Where a worker's bytes go, and how 122 an edge became 90 |
+| [layout](layout.md) | A lean graph: ids, backups, turns, and where the peaks came from |
+| [update-cost](update-cost.md) | The CPU and bytes of an update: huge pages for filled memory, small exchanges through the leader, packing by words |
+| [flat-memory](flat-memory.md) | Why memory rose under churn: the gaps that a base leaves in the allocator's slabs |
+| [values](values.md) | Programs' values in the bits that differ, and a full run in slices |
 | [window](window.md) | Ending each call by itself, ties of eight bytes, and a benchmark without expiries |
 | [recomputation](recomputation.md) | Margins, which spare a vertex what cannot change it |
 | [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
@@ -20,29 +24,48 @@ its parent has what it replaced. Where a losing option has no hash, it was never
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement |
+| [meetings-and-shadows](meetings-and-shadows.md) | Being in step without a clock, replicas that differ, changing programs at one number, and upgrades |
+| [feeds-across-replicas](feeds-across-replicas.md) | How a feed of alerts changes replica with no gap, from any cutoff that both had |
 | [outages-and-imports](outages-and-imports.md) | A store that blinks during a recovery, and getting an import into a checkpoint |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker |
+| [healing](healing.md) | One recovery for a harm, stand-ins between replicas, and telling the store's trouble from a worker's |
+| [hiding-placement](hiding-placement.md) | Why the sound replica was late when the other was harmed, and what else makes the tail at 40M |
 | [sick-workers](sick-workers.md) | Replacing a worker that is slow or partly cut off, and nobody else |
 | [shared-store](shared-store.md) | Finding out a node whose store is not the cluster's |
+| [identity](identity.md) | Telling clusters apart, a lost control log, and one vote for each machine |
+| [backups](backups.md) | A checkpoint and the log since, restoring before anything runs, and collecting imports without a race |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [drift](drift.md) | Following communities that change, and why building under a stream is slow |
+| [files-and-imports](files-and-imports.md) | One reader of call records, knowing a file by its rows, and declaring an import |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
+| [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |
+| [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
+| [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
+| [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
+| [console](console.md) | Drawing a ring of 500, whose rules read a phone number, reasons for flags, evidence, and files that we did not design for |
 | [health](health.md), [halting](halting.md) | Why every report looked well, what `/readyz` should say in a recovery, and getting past a record that cannot be read |
 | [access](access.md) | Revoking tokens, what the audit trail holds, browsers, and private files |
 | [budgets](budgets.md) | Keeping one client from harming the rest, and what a greedy reader still costs |
+| [admission](admission.md) | One door for every write, and a memory limit that is a limit |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [common-neighbours](common-neighbours.md) | Counting the triangles at each edge pair in a byte, and remembering cleared numbers |
+| [converging](converging.md) | Programs that run until nothing changes, triangles at hubs, and both against differential dataflow's loops |
 | [suspicion](suspicion.md) | A learned score: its quality against its cost, and where it fails |
+| [score-cost](score-cost.md) | Why the learned score was late, who it need not score, and the shapes of calls that cost it most |
+| [training](training.md) | A learned score that travels: its generator, learning from flags, real labels, and dense rings |
+| [reasons](reasons.md) | Where a cluster keeps its model, and how a learned score is explained |
+| [failing-programs](failing-programs.md) | Switching off a program that panics, and telling its panic from the engine's |
+| [testing-programs](testing-programs.md) | A plain run of any program, and a randomised test that shows its author a small failing history |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
 | [blind-spots](blind-spots.md) | Why two audits and 100,000 storms missed 35 defects, and what mending them broke |
 | [structure](structure.md) | One owner for each piece of state, and the field's own words |

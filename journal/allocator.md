@@ -21,6 +21,8 @@ where shown (mimalloc 0.1.52, tikv-jemallocator 0.8.0, transparent huge pages on
 Only jemalloc's background thread (`bbed61c`) returns memory without making every large buffer fault its pages in again. It costs a
 sleeping thread in each process, and a C build.
 
+Workers now return large blocks at once and share an arena between threads: see [layout](layout.md).
+
 Huge pages are off, as they double an empty process. They may pay on large workers: a dependent random read in the array took
 150 ns against 218 in one run, and 228 against 270 in the other. `MALLOC_CONF=thp:always` turns them on.
 

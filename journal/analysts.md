@@ -57,4 +57,4 @@ a comparison of two whole tables, laid out over different workers. The feed says
 ## The console's bundle
 
 Building it from `build.rs` would make Node a requirement of `cargo run`, or leave some builds without a console. So
-`console/dist` is committed, at about 125 KB, and `cargo xtask test` rebuilds it and fails if a byte differs.
+`console/dist` is committed, at about 700 KB since it [draws with Cytoscape](console.md), and `cargo xtask test` rebuilds it and fails if a byte differs.

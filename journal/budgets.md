@@ -110,3 +110,8 @@ build at about that load, on a very busy machine, the checks' own code was small
 log 0.3%, and sources and the clock 0.1% each. Axum's layers took 16%. Each check is a layer, and each layer clones all those within it for every request, with
 their states. Making the state one pointer instead of seven took 96,000 reads from 8.1 to 7.6 CPU seconds, in one pair of runs side by side.
 Merging the layers would save more, and has not been tried.
+
+## Evidence
+
+Inquiries are budgeted by count, which assumed that each is small. Evidence holds every edge among a thousand members, and each member's contacts. Sixteen requests at once for a clique of 700 took
+a gateway to 1,276 MiB. Fetching the contacts in chunks did not help. A token now gathers one at a time, and a gateway two, and the same sixteen peak at 307 MiB with all answered.

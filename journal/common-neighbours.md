@@ -5,6 +5,9 @@ values have a fixed size, so the engine counts for any program that declares `RE
 `fraud`'s CPU and 1.15 times its memory in all, so counting had to take a small part of that. Only one design was built. The others
 below were set aside by reasoning, and have no figures.
 
+The limit of 1,024 neighbours that this entry speaks of is now 64. [Dense rings](training.md#dense-rings) says why. The list of all large vertices, the order of exchanges and how
+programs hear of counts have changed too, as [a later entry](score-cost.md) tells.
+
 ## Where the counts are kept
 
 | Option | Why not, or why |

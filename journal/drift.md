@@ -63,6 +63,16 @@ by 2% on 16 workers and 9% on 64, and nothing was refined. On 600 workers it has
 The threshold is therefore a compromise, and no guarantee: just before refining the cut is 1.10 times what building left, which may itself be
 above KaMinPar's. A graph that grows by a quarter is also still given an estimate, and a new reference, as is a new epoch.
 
+**Three more seeds,** with every edge replaced once and the policy unchanged. Growth passed each time, and the mixture missed once:
+
+| Subscribers, workers, seed | Still | Move | All | Relocate | Districts | Mergers | Growth | Mixture | Sparse |
+|---|---|---|---|---|---|---|---|---|---|
+| 150,000, 8, 8404 | 1.08 | 1.098 | 0.97 | 1.07 | 1.07 | 1.05 | 1.06 | 1.01 | 0.92 |
+| 200,000, 16, 8505 | 1.04 | 0.98 | 0.90 | 1.05 | 1.00 | 1.097 | 1.02 | 1.00 | 1.05 |
+| 150,000, 32, 8606 | 1.09 | 1.01 | 0.96 | 1.05 | 1.07 | 1.07 | 1.01 | **1.106** | 0.92 |
+
+The misses belong to no kind of drift, which fits a stream that ends just before refining is due. A lower threshold would cost still graphs five times the moves, as above, so it stays.
+
 ## Building under a stream
 
 A migration step had its least size, 12,800 units of load a worker, whenever supersteps took under half a second. So the longer they took, the less

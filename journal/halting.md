@@ -35,3 +35,25 @@ In the control log a stray record needs no operator. Its rules already ignore wh
 
 A value that does not fit could have been cut down, which is a wrong answer, or could have failed only that program's reads, which needs a way
 to run a superstep without one of its programs. For now it halts the cluster once, naming the program and the column but not the value, which may be a subscriber's number.
+It now [switches that program off](failing-programs.md) instead.
+
+## A stray transaction
+
+The skip did not help against a producer that used transactions. The marker that ends a transaction takes an offset which no consumer is shown, and
+the reader took the missing offset for a lost record, which cannot be skipped. In the control topic it kept every node from starting. Two more cases
+followed from reading only committed records: an aborted transaction hid its own records, and an open one hid all of ours for up to fifteen minutes.
+The reader now takes uncommitted records, so what it sees never depends on how a transaction ends. That left the markers.
+
+| Option | Why not, or why |
+|---|---|
+| Pass over any missing offset | Compaction, or a segment that was deleted by hand, would lose acknowledged updates in silence |
+| Pass over one missing offset after a stray record | A marker can come long after its records, and a reader that starts at a checkpoint has not seen them |
+| Number each writer's records | The loss of a writer's last record would not show |
+| Fetch the batch in Kafka's own protocol | Exact, but it would need TLS and SASL of its own |
+| **Watch where a second consumer stops** | The library moves its position past a marker. Given one batch at a time it stops just after one, and it never does after a lost record |
+
+The second consumer can miss a marker if two batches reach it in one poll, so it tries five times. That error would stop a sound log, and could never
+pass a damaged one. The test has Kafka compact a single record away, so that the gap is exactly as wide as a marker's.
+
+A marker is handed out as an empty record, which changes nothing and needs no skip. A transaction can hold thousands of records, and each used to need
+a skip and a recovery of its own, so one skip now covers every stray that is in the log at the time.

@@ -111,6 +111,28 @@ logs sends nothing more. Two idle clusters of four workers ran side by side on a
 The ten seconds of denials above had assumed that a deposed leader soon learns the truth. A reader that is denied now hears the
 other brokers first, and keeps the client that found the true leader.
 
+## A stall that is not explained
+
+`partitions::brokers_and_controllers_are_cut_off` failed once, on a machine whose disk took 100 ms for each append. The first broker was cut off six seconds after the first write, and
+neither log took another record in four minutes. No answer was wrong and nothing acknowledged was lost. Every Kafka process was still running, and their logs were deleted with the test's folder.
+
+| Guess | What became of it |
+|---|---|
+| Clients kept asking the deposed broker | Unlikely. The leader made forty new producers, and the library starts each at a random broker |
+| The cut broker shrank the in-sync set to itself before the cut was whole | Eligible leader replicas are on, and cover that. Writes also stopped within 200 ms |
+| A broker that could not register in time hung as it stopped | It exits in half a second |
+| A second broker was out of sync all along, or the controllers had stopped deciding | Possible. A run in which a second broker died by accident looked exactly the same from outside |
+
+The first cut alone was then repeated about 110 times on an overloaded machine: 59 times as it is, 26 times with Kafka's processes frozen at random for up to 3.5 s while they started, and 24 times with
+every sync slowed. Writes always resumed, but for that accident. So the cause is not known. The test is unchanged, except that it now keeps Kafka's logs when it fails, and a node that runs out of memory
+now ends instead of running on without a thread. A watchdog that restarts a broker which stays out of sync was not built: it could not be tested against the cause, and a broker that is killed loses its right to lead.
+
+## A broker that gave up too soon
+
+With a load average of 400 to 800 on 32 cores, a local Kafka that was started again served nothing for three minutes, and `nodes_go_on_when_they_cannot_print` failed. The controllers held one election
+after another, and the broker that Kafka was waiting for, as a partition's last leader, exited twice. Its logs of those exits were not kept, but its registrations were being refused, and it had only 15 s to register. Each new start then took 50 s.
+It now has 45 s. The elections' own time limits were left alone, because they decide how long the loss of a machine with a controller and a broker pauses writes. The test is unchanged, and was not run again under that load.
+
 ## A record in the log before its position
 
 Once, on an overloaded machine, the audit found a superstep with one batch more than its cutoff allowed. Idempotence was meant
@@ -120,6 +142,15 @@ try: the younger was at positions 3 and 4, and its writer was told 4. Its update
 
 `enable.gapless.guarantee` leaves out time-outs, by its own description. So the library now has no time limit at all (`2154a7a`). Ours ends
 the append after six seconds and discards the producer, whose other records go on under their old numbers. The writer is told 3.
+
+## A planned restart
+
+Every append is synced, so killing a broker loses nothing, and at first that was the only way in which `tidewater kafka node` stopped one. But the controllers then take three seconds to miss it,
+so each broker of a rolling upgrade cost as much as a failure. The command now passes SIGTERM on and waits, and the broker hands over what it leads before it ends.
+[Measured](../docs/benchmarks.md#kafkas-brokers-brokerssh) with `benchmarks/machine/brokers.sh`, the worst freshness was 0.26 to 0.78 s, against 3.1 to 5.0 s for a kill.
+
+The brokers' time limits were left alone. Three seconds of a loss are the session's, and with a shorter one a new controller has fenced healthy brokers. On an overloaded machine
+the other two seconds could not be told from waiting for a core, so nothing was tuned to them.
 
 ## Knowing that a disk is not what it was
 

@@ -1,5 +1,7 @@
 # Where a worker's bytes go
 
+This is the first pass. [layout](layout.md) has the present budget.
+
 ## The problem
 
 Workers took 133 bytes an edge where 100 were allowed, and twice that while placement was being built. The guess was that

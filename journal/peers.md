@@ -5,6 +5,20 @@ the CPU of a plain loop. `benchmarks/peers` has the command and says what each f
 
 ## Where it stands
 
+`8c285ae`, 1M subscribers, 7.5M edges, ten rounds, on eight cores of a quiet machine, with [seeds 61877 and 61899](../benchmarks/results/one-machine-8c285ae.txt). All labels were equal after every phase.
+These are Tidewater's shares of the better variant's figures. The aim for CPU has since been lowered to 0.15.
+
+| Changes | CPU | Latency | Memory |
+|---|---|---|---|
+| 500 | 0.236, 0.233 | **0.83, 0.66** | 0.45, 0.43 |
+| 5,000 | 0.147, 0.153 | 0.20, 0.25 | 0.35, 0.33 |
+| 50,000 | 0.189, 0.237 | 0.21, 0.27 | 0.29, 0.29 |
+
+A quarter is now met at every size, and 0.15 only once. Two things have got worse. A batch of 500 takes 30 to 34 ms where it took 17, because it is too small to end [the least interval](exchanges.md#a-least-interval) of 36 ms.
+And a restart takes 3.9 and 4.0 times the plain loop's CPU, and its rounds 2.6 and 2.7 times. That was not profiled.
+
+## Before replicas
+
 `e70023d`, 1M subscribers, 7.5M edges, ten rounds, on eight cores. All labels were equal after every phase. Tidewater's share of the
 better variant's figure, and its multiple of the plain loop's CPU, in each run:
 

@@ -63,6 +63,10 @@ arrivals, which the simulator's storms found at once.
 
 ## What is left
 
+[A later entry](planning.md) tells how the partitioner was made cheaper, and its cut steadier.
+
+The [import of the full size](full-size-import.md) has since dealt with the first three of these.
+
 - The peak is still above 1.25 times the settled size. It is no longer the import's: it is the full run's lists and messages, and then the pass by which
   placement estimates whether to build.
 - With a `memory_limit`, gateways assume a kilobyte for each waiting row, so they pause a large import early and only its first piece is placed. The preview

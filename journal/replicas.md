@@ -17,7 +17,7 @@ with a digit for the replica and two for the supersteps that share a cutoff. A l
 
 A lone replica still counts 1, 2, 3. Using the formula there too would have been one rule fewer, but an idle cluster that was still migrating would
 then write to its own update log, which nobody who runs one replica has asked for. The price is an origin, fixed when a cluster gains its second
-replica, and the rule that only a claim for replica 0 changes the number of replicas.
+replica, and a recovery whenever it goes from one replica to several or back.
 
 While no updates come, the sound replica can have the floor's cutoff under a lower number, and would stay there for ever. Leaders could
 pass each other's numbers unasked, but two would then take turns without end. So a reader asks, and only for a number that has been declared.
@@ -29,9 +29,7 @@ touched every rule. Instead each replica has a pool and a `Membership` of its ow
 
 ## Taking turns
 
-Growth or a retirement must not end the epoch of the last replica in step, and two replicas must not each make way on the strength of the other.
-That looked like a new rule for the control log, but one was there already: epoch numbers are counted over all replicas, and the first claim of a number wins.
-The loser decides again, and then sees that the other is recovering.
+[Meetings, digests and shadows](meetings-and-shadows.md) has how replicas take turns, check each other and change their programs.
 
 ## Skipping
 
@@ -40,16 +38,14 @@ graphs at one cutoff. So a position is skipped only when every replica has halte
 
 ## The feed of alerts
 
-Replicas end supersteps at different cutoffs, so a feed that simply went on with another would repeat some crossings and miss others. It stays
-with the replica of its cursor, and tells a gap when it has to leave. The first rule left a replica only when another had a later
-cutoff than it. In the simulator, 5 seeds of 100 then stalled a feed. That rule cannot leave a replica which completes a superstep and is lost before the feed has asked, since with no further
-update nobody gets ahead of it. The comparison is now with the feed's own cutoff. Carrying on without a gap is not built.
+It has [an entry of its own](feeds-across-replicas.md).
 
 ## Planted bugs
 
 Five are caught: trimming behind the fastest replica and collecting another replica's unfinished checkpoint (`kept`), never asking a replica to pass a number (`masked`),
-a feed that goes on with no gap (`told`), and the last replica making way (`gated`). Two more were tried and not caught, so they are not in the list: a first floor taken from
-replica 0 alone, in 300 storms, and a pin accepted below the floor, in 100 losses of a replica. Both need a replica that lags at just the wrong moment, which no scenario yet arranges.
+a feed that goes on with no gap (`told`), and the last replica making way (`gated`). Two more went uncaught at first: a first floor taken from
+replica 0 alone, in 300 storms, and a pin accepted below the floor, in 100 losses of a replica. Both need a replica that lags and is yet the quickest to answer. Chance
+seldom arranges that, so the scenario `lagging-replica` does.
 
 ## Measured
 
@@ -61,3 +57,10 @@ average over 200 on 32 cores). A worker was killed, frozen and slowed, and then 
 
 A review found that going from two replicas to one forgot the second's checkpoints at once, and they were then collected. Had the survivor's own been
 damaged, behind a trimmed log, that would have destroyed the only good copy. The survivor now keeps them until it has committed one of its own.
+
+## Backups of results stay
+
+For a while several replicas kept no backups of their results (`c2d66a1`), which saved 4.7 bytes an edge, on the grounds that the other replica has a copy. But that copy helps only if it can pass the
+readers' floor. On real processes, with three workers a replica and the coordinators frozen so that nothing recovered, a lone replica with a frozen worker answered 60 reads of 60. Two replicas with
+one frozen in each answered 32, and a serving replica beside a shadow answered 41. Nothing was wrong, but two replicas must never be worse than one, and a shadow can run for days. So the backups came back,
+and the scenario `fault-in-each` holds them there. Keeping them only during a trial would have raised memory by a tenth just when an operator is not expecting it.

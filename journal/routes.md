@@ -49,7 +49,7 @@ porters' 39 to 48 ms on 9. Their p99s overlapped.
 
 ## The choice
 
-Direct up to 16 workers. Above that porters, except that the grid serves up to 32 workers which do not share machines in crews.
+Direct up to 16 workers, though from 8 [small exchanges now go through the leader](update-cost.md#small-exchanges-go-through-the-leader). Above that porters, except that the grid serves up to 32 workers which do not share machines in crews.
 All three are lists of *legs* behind one loop (`exchange/route.rs`), and one property test shows for each that there is exactly
 one path between any two workers. `--route` picks any of them.
 

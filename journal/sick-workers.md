@@ -62,7 +62,7 @@ seconds, so processors were being tried throughout. That is ten minutes of evide
 
 The limits, 80 ms and four times, were chosen and not tuned. What the checks cannot find is in [operations](../docs/operations.md#sick-workers).
 A coordinator that takes over starts the backing off afresh. A worker under a CPU quota may look well once it is idle, and is then kept out only by that
-backing off. A worker whose store is not the cluster's still falls silent by itself, so the status calls it `silent`, if it was ever heard.
+backing off. A worker whose store is not the cluster's still falls silent by itself, and the status calls it `foreign_store`.
 
 ## A quarantine for what everyone did
 

@@ -2,7 +2,7 @@
 
 `fraud` spreads risk from flags, so it finds nothing in a ring without one. An earlier study showed that a few rounds of counted
 features and boosted trees do far better, at an estimated six times the CPU. The aim here was that quality at twice the CPU.
-[The definition](../docs/suspicion.md) is what came of it.
+This is how its first version came about. [A later entry](training.md) has the present model and its figures.
 
 ## What makes it cheap
 

@@ -110,10 +110,17 @@ These limits were set from those seeds, and sixteen new ones then passed. The co
 so they keep only their means. A planted leak of 2 bytes for each wave that the lead makes now fails the test, with 24 kB, which is half of what the mean allows.
 So does one of 32 bytes on each node for each epoch. One of 8 bytes for each epoch still passes.
 
+### Seed 100
+
+Later, memory's mean rose by 4.0% on one seed of 32. Counting live blocks by size, sample by sample, showed no slope but steps of 480 kB, and one set of
+fixed buffers with each step: a whole worker. The first month's crashes had put a worker in quarantine until five days into the second month, so that
+month's mean was partly of two workers, and the last month's of three. The engine was right and the comparison was not. The test now waits, when its crashes
+end, until every worker is back at work. No allowance changed.
+
 ### What still grows
 
 Under `up`, a node's output is copied and truncated at 16 MiB. A library that rotates is a writer, so the supervisor would have to read each node through a
 pipe, and a supervisor that stalled would stall them all. Audit files are the operator's to rotate, since none may be dropped unasked.
 
-Still growing, and listed in [operations](../docs/operations.md#trimming): bulk imports' objects and audit files. Deleting an
+Still growing, and listed in [operations](../docs/backups.md#trimming): bulk imports' objects and audit files. Deleting an
 import behind a trim needs a record of which objects those positions named, and a guard against the same object being logged again meanwhile.

@@ -9,7 +9,7 @@ are three checks, and they run while dozens of machines stand idle, so they must
 | A sample against the reference | Some communities and risks follow from the graph, by code that shares nothing with the engine | That the contacts which the cluster lists are those ties. Flags are the generator's |
 | `verify --afresh` | Every result, scores included, is what a run from scratch gives | The engine's run from scratch |
 
-Nothing compares a *score* with the reference at this size, since it depends on every member of a community.
+Nothing compares a score of `fraud` with the reference at this size, since it depends on every member of a community.
 
 ## The first way: ask the generator
 
@@ -39,3 +39,16 @@ On five cores of a busy machine:
 
 So the generator is not what limits loading. Summing slices on the loading machines was not built: it would be as quick, but
 needs a way to gather fifty answers, and a number made beforehand needs none.
+
+## The learned score
+
+The sample at first knew only `fraud`, and skipped any other program without a word, so a run of the default program passed on its checksum alone. Now the report has a line beginning `NOT VERIFIED` for whatever was left out, and a run that could sample nothing is refused before it starts.
+
+| Way | It shows | Why not alone |
+|---|---|---|
+| The reference on everything within six contacts | Every round | That is most of any graph |
+| **The last round again, from contacts' published levels** | Scores and counts of common contacts, for thousands of subscribers | An earlier round's mistake is taken on trust |
+| **Every round, reading only what a result depends on** | A subscriber's score, community and level, from contacts and flags alone | It takes a million contacts or more for each |
+
+The third works because most subscribers are not scored after round 1, and then depend only on their repeated contacts. The reference's `Vicinity` says which degrees and contacts it lacks, and is asked again once it has them. Its step is the one that the whole reference uses.
+On 2M subscribers, 16 took 13M contacts and 45 s on a busy machine, and gave the levels of 229 of their contacts too. The last round of 3,299 more took under a second. On 8M they took 31M contacts, and 43 s in the release profile. So the contacts needed still grow with the graph at that size, and a larger one was not tried. A subscriber that needs over 24M is given up, and the report says so.

@@ -7,6 +7,8 @@ TIDEWATER=${TIDEWATER:-$here/../../target/release/tidewater}
 RESULTS=${RESULTS:-$here/../../target/benchmarks}
 SEED=${SEED:-$RANDOM}
 PORT=${PORT:-7400}
+# Most targets are for `fraud`.
+export TIDEWATER_PROGRAMS=${TIDEWATER_PROGRAMS:-fraud}
 mkdir -p "$RESULTS"
 cluster=$RESULTS/cluster
 

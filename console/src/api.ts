@@ -2,13 +2,17 @@
 
 import { EventSourceParserStream } from "eventsource-parser/stream";
 import { isLosslessNumber, parse, stringify } from "lossless-json";
-import type { AlertEvent, Id, Stamp } from "./shapes";
+import { toId } from "./numbers";
+import type { AlertEvent, Evidence, Id, Stamp } from "./shapes";
 import { Signal } from "./signal";
 
 const ID_FIELDS = new Set(["id", "community", "label", "src", "dst", "next"]);
-const ID_MAX = 2n ** 64n - 1n;
+/** The only lists of bare numbers are lists of ids. */
+const IS_INDEX = /^\d+$/;
 const TOKEN_KEY = "tidewater-token";
 const ANSWER_LIMIT_MS = 15_000;
+/** A gateway may work for half a minute at explaining every member of a ring. */
+const EVIDENCE_LIMIT_MS = 45_000;
 
 /** Whether the gateway wants a token, and if so whether it has turned one down. */
 export const access = new Signal<"granted" | "wanted" | "refused">("granted");
@@ -16,6 +20,8 @@ export const access = new Signal<"granted" | "wanted" | "refused">("granted");
 export const written = new Signal(0);
 
 let latestSeen = 0;
+/** The cluster that answered first. This page's supersteps and positions mean nothing in any other. */
+let cluster: string | null = null;
 
 export class Refusal extends Error {
   constructor(
@@ -26,12 +32,6 @@ export class Refusal extends Error {
   }
 }
 
-/** The id that someone means, who may have typed it as a phone number. */
-export function toId(text: string): Id | null {
-  const digits = text.replace(/^\s*\+|[\s().-]/g, "");
-  return /^\d+$/.test(digits) && BigInt(digits) <= ID_MAX ? String(BigInt(digits)) : null;
-}
-
 /** The token is kept for this tab alone. */
 export function signIn(token: string) {
   sessionStorage.setItem(TOKEN_KEY, token);
@@ -40,7 +40,7 @@ export function signIn(token: string) {
 
 function decode<T>(text: string): T {
   const revive = (key: string, value: unknown) =>
-    isLosslessNumber(value) ? (ID_FIELDS.has(key) ? value.value : Number(value.value)) : value;
+    isLosslessNumber(value) ? (ID_FIELDS.has(key) || IS_INDEX.test(key) ? value.value : Number(value.value)) : value;
   return parse(text, revive) as T;
 }
 
@@ -49,17 +49,25 @@ type Query = Record<string, string | number>;
 async function send(path: string, query: Query, body?: object, signal = AbortSignal.timeout(ANSWER_LIMIT_MS)) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const search = new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]));
+  // A feed's place names its own cluster, so a feed goes on after a restore and tells a gap.
+  const expected = path === "alerts" ? null : cluster;
   const response = await fetch(`v1/${path}?${search}`, {
     method: body ? "POST" : "GET",
     headers: {
       ...(token && { authorization: `Bearer ${token}` }),
+      ...(expected && { "tidewater-cluster": expected }),
       ...(body && { "content-type": "application/json" }),
     },
     body: stringify(body),
     cache: "no-store",
     signal,
   }).catch(() => Promise.reject(new Refusal(0, "the gateway does not answer")));
-  latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
+  const found = response.headers.get("tidewater-cluster");
+  cluster ??= found;
+  if (path !== "alerts" && found && found !== cluster) {
+    throw new Refusal(409, "this is now another cluster, or one restored from a backup; reload the page");
+  }
+  if (found === cluster) latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
   if (response.ok) return response;
   if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) access.set(token ? "refused" : "wanted");
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
@@ -71,24 +79,45 @@ export async function get<T>(path: string, query: Query = {}): Promise<T> {
   return decode(await (await send(path, query)).text());
 }
 
+const wanted = () => ({ min_superstep: latestSeen, min_cutoff: written.value, wait_ms: 2000 });
+
 export async function read<T>(path: string, query: Query = {}, body?: object): Promise<T & Stamp> {
-  const wanted = { min_superstep: latestSeen, min_cutoff: written.value, wait_ms: 2000 };
-  return decode(await (await send(path, { ...query, ...wanted }, body)).text());
+  return decode(await (await send(path, { ...query, ...wanted() }, body)).text());
 }
 
+/** The evidence on a subscriber's community, and the very text in which the gateway gave it. */
+export async function evidenceOf(id: Id) {
+  const limit = AbortSignal.timeout(EVIDENCE_LIMIT_MS);
+  const text = await (await send(`subscribers/${id}/evidence`, wanted(), undefined, limit)).text();
+  return { text, evidence: decode<Evidence & Stamp>(text) };
+}
+
+/** The id that someone means by a number, or by an id that is no phone number. */
+export async function findNumber(text: string): Promise<Id> {
+  try {
+    return (await get<{ id: Id }>("numbers", { text })).id;
+  } catch (error) {
+    const id = toId(text.trim());
+    if (id === null || !(error instanceof Refusal && error.status === 422)) throw error;
+    return id;
+  }
+}
+
+export type Mark = "flag" | "clear" | "unflag";
+
 /** Flags, clears or unflags a subscriber, and returns once that is durable. */
-export async function mark(op: "flag" | "clear" | "unflag", id: Id) {
+export async function mark(op: Mark, id: Id, reason: string) {
   const reserved = await send("sources/reserve", {}, { count: 1 });
   const { source, first_seq: seq } = parse(await reserved.text()) as Record<string, unknown>;
-  const response = await send("updates", {}, { updates: [{ source, seq, op, src: BigInt(id) }] });
+  const response = await send("updates", { reason }, { updates: [{ source, seq, op, src: BigInt(id) }] });
   written.set(Math.max(written.value, (await response.json()).position));
 }
 
 /** The events of one connection to the feed. It is not an `EventSource`, which cannot send a token. */
-export async function* alerts(threshold: number, after: number | null, signal: AbortSignal) {
+export async function* alerts(threshold: number, after: string | null, signal: AbortSignal) {
   const { body } = await send("alerts", { threshold, ...(after !== null && { after }) }, undefined, signal);
   const events = body!.pipeThrough(new TextDecoderStream()).pipeThrough(new EventSourceParserStream()).getReader();
   for (let event = await events.read(); !event.done; event = await events.read()) {
-    yield decode<AlertEvent>(event.value.data);
+    yield { ...decode<AlertEvent>(event.value.data), place: event.value.id! };
   }
 }

@@ -4,6 +4,8 @@ const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const count = (value: number) => whole.format(value);
+export const counted = (value: number, thing: string) => `${count(value)} ${thing}${value === 1 ? "" : "s"}`;
+export const signed = (points: number) => (points > 0 ? `+${points}` : String(points || ""));
 export const compact = (value: number) => brief.format(value);
 export const percent = (share: number) => `${(100 * share).toFixed(1)}%`;
 export const clock = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");

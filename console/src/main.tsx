@@ -1,12 +1,13 @@
 // The frame around both pages: navigation, search, the cluster's health, and the request for a token.
 
 import { render } from "preact";
-import { useState } from "preact/hooks";
-import { access, read, signIn, toId } from "./api";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { access, findNumber, read, signIn } from "./api";
 import { Cluster } from "./cluster/page";
 import { count } from "./format";
 import { Investigate } from "./investigate/page";
 import { type Live, useLive } from "./live";
+import { setRegion } from "./region";
 import { linkTo, route } from "./route";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
@@ -20,6 +21,7 @@ function Pages() {
   const at = useSignal(route);
   const workers = String(at.page === "cluster");
   const status = useLive(`status ${workers}`, () => read<Status>("status", { workers }));
+  useEffect(() => status.value && setRegion(status.value.region), [status.value]);
   const health = status.value?.health;
   const trouble = status.error?.message ?? (health?.state === "running" ? undefined : health?.detail);
   return (
@@ -42,6 +44,19 @@ function Pages() {
           Results may be out of date: {trouble}.
         </p>
       )}
+      {status.value?.replicas_warning && (
+        <p class={`notice ${status.value.replicas.some(({ disputed }) => disputed) ? "grave" : ""}`} role="alert">
+          {status.value.replicas_warning}.
+        </p>
+      )}
+      {status.value?.programs.map(
+        ({ name, switched_off }) =>
+          switched_off && (
+            <p key={name} class="notice grave" role="alert">
+              The program {name} is switched off, since it {switched_off.reason}.
+            </p>
+          ),
+      )}
       {at.page === "cluster" ? <Cluster status={status} /> : <Investigate subscriber={at.subscriber} />}
     </>
   );
@@ -57,26 +72,27 @@ function Brand() {
 }
 
 function Search() {
-  const [text, setText] = useState("");
-  const id = toId(text);
-  const submit = (event: Event) => {
+  const field = useRef<HTMLInputElement>(null);
+  const [trouble, setTrouble] = useState<string>();
+  const submit = async (event: Event) => {
     event.preventDefault();
-    if (id !== null) location.hash = linkTo(id);
+    try {
+      location.hash = linkTo(await findNumber(field.current!.value));
+    } catch (error) {
+      setTrouble((error as Error).message);
+    }
   };
   return (
     <form role="search" onSubmit={submit}>
       <input
+        ref={field}
         type="search"
+        required
         placeholder="Find a subscriber by number"
         aria-label="Find a subscriber by number"
-        value={text}
-        onInput={({ currentTarget: input }) => {
-          setText(input.value);
-          input.setCustomValidity(
-            toId(input.value) === null ? "A subscriber's number has digits only, and is below 2^64." : "",
-          );
-        }}
+        onInput={() => setTrouble(undefined)}
       />
+      {trouble && <p class="notice">Not found: {trouble}.</p>}
     </form>
   );
 }
@@ -85,7 +101,7 @@ function HealthBadge({ status: { value, error } }: { status: Live<Status & Stamp
   const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
   return (
     <span
-      class={`health-badge ${value?.health.state === "running" && !error ? "good" : "raised"}`}
+      class={`health-badge ${value?.health.state === "running" && !value.replicas_warning && !error ? "good" : "raised"}`}
       title={error?.message}
     >
       {text}

@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import type { Live } from "./live";
+import { useWriter } from "./region";
 import { linkTo } from "./route";
 import type { Id, Profile } from "./shapes";
 
@@ -71,11 +72,16 @@ export function Score({ score }: { score: number }) {
   );
 }
 
+/** An id as people write it. */
+export function Written({ id }: { id: Id }) {
+  return <>{useWriter()(id)}</>;
+}
+
 export function Subscriber({ id, flagged }: Pick<Profile, "id" | "flagged">) {
   return (
     <span class="subscriber">
       <a class="id" href={linkTo(id)}>
-        {id}
+        <Written id={id} />
       </a>
       {flagged && <span class="badge">flagged</span>}
     </span>
@@ -93,12 +99,13 @@ export function Trouble({ live: { value, error } }: { live: Live<unknown> }) {
 }
 
 export function Profiles({ profiles, selected }: { profiles: Profile[]; selected: Id | null }) {
+  const hasRisk = profiles[0]?.risk !== undefined;
   return (
     <table>
       <thead>
         <tr>
           <th>Subscriber</th>
-          <th class="number">Risk</th>
+          {hasRisk && <th class="number">Risk</th>}
           <th class="number">Score</th>
         </tr>
       </thead>
@@ -108,7 +115,7 @@ export function Profiles({ profiles, selected }: { profiles: Profile[]; selected
             <td>
               <Subscriber {...profile} />
             </td>
-            <td class="number">{profile.risk}</td>
+            {hasRisk && <td class="number">{profile.risk}</td>}
             <td class="number">
               <Score score={profile.score} />
             </td>

@@ -1,6 +1,6 @@
 // Where in the console we are. It is all in the URL's fragment, so that no number reaches a proxy's log with the page.
 
-import { toId } from "./api";
+import { toId } from "./numbers";
 import type { Id } from "./shapes";
 import { Signal } from "./signal";
 

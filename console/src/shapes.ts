@@ -11,7 +11,10 @@ export interface Stamp {
 export interface Profile {
   id: Id;
   community: Id;
-  risk: number;
+  /** Only `fraud` has it. */
+  risk?: number;
+  /** Only `suspicion` says. */
+  cleared?: boolean;
   score: number;
   flagged: boolean;
 }
@@ -25,8 +28,9 @@ export interface Ring {
 
 export interface RingParts {
   score: number;
-  evidence: number;
-  cohesion: number;
+  /** Only `fraud` has these two. */
+  evidence?: number;
+  cohesion?: number;
   size: number;
   flagged: number;
 }
@@ -35,6 +39,7 @@ export interface Edge {
   src: Id;
   dst: Id;
   weight: number;
+  time: number;
 }
 
 export interface Community {
@@ -43,6 +48,16 @@ export interface Community {
   members: Profile[];
   truncated: boolean;
   edges: Edge[];
+}
+
+export interface Evidence extends Community {
+  cluster: string;
+  program: string;
+  model: string | null;
+  window_s: number | null;
+  exported_at: number;
+  exported_by: string | null;
+  members: (Profile & { explanation: { reasons: Reason[] } | null })[];
 }
 
 export interface Contact extends Profile {
@@ -56,13 +71,25 @@ export interface Contacts {
   next: Id | null;
 }
 
+export interface Reason {
+  text: string;
+  points: number;
+  contacts: Id[];
+}
+
+/** What every score's explanation has. */
 export interface Explanation extends Profile {
+  degree: number;
+  reasons: Reason[];
+}
+
+export interface FraudExplanation extends Explanation {
+  risk: number;
   exposure: number;
   ring_share: number;
   ring: RingParts | null;
   inside: number;
   total: number;
-  degree: number;
   live_ties: number;
   contributors: (Contact & { points: number })[];
 }
@@ -91,7 +118,31 @@ export interface Health {
   detail: string;
 }
 
+export interface Replica {
+  replica: number;
+  in_step: boolean;
+  shadow: boolean;
+  disputed: boolean;
+  agreed_cutoff: number | null;
+  health: Health;
+  epoch: number;
+  worker_count: number;
+  cutoff: number;
+  cut: number;
+  resident_bytes: number;
+  workers?: Worker[];
+}
+
+export interface Program {
+  name: string;
+  switched_off: { cause: string; reason: string } | null;
+}
+
 export interface Status {
+  programs: Program[];
+  region: string | null;
+  replicas: Replica[];
+  replicas_warning: string | null;
   health: Health;
   vertices: number;
   edges: number;
@@ -117,6 +168,7 @@ export interface Sample {
 
 export interface Epoch {
   epoch: number;
+  replica: number;
   reason: string;
   worker_count: number;
   claimed_ms: number;

@@ -20,7 +20,7 @@ export class Signal<T> {
 }
 
 export function useSignal<T>(signal: Signal<T>): T {
-  const [value, setValue] = useState(signal.value);
-  useEffect(() => signal.subscribe(setValue), [signal]);
+  const [value, setValue] = useState(() => signal.value);
+  useEffect(() => signal.subscribe((next) => setValue(() => next)), [signal]);
   return value;
 }

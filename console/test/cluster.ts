@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -40,12 +40,12 @@ export class Cluster {
 
   private constructor(
     readonly url: string,
-    readonly tokens: { reader: string; analyst: string; writer: string },
+    readonly tokens: { reader: string; analyst: string; writer: string; admin: string },
     private folder: string,
     private supervisor: ChildProcess,
   ) {}
 
-  static async start(): Promise<Cluster> {
+  static async start(size = ["--workers", "3"], programs = "fraud"): Promise<Cluster> {
     const folder = mkdtempSync(join(tmpdir(), "tidewater-console-"));
     const [file, settings, port] = [join(folder, "tokens"), join(folder, "settings"), await freePort()];
     const issue = (role: string) =>
@@ -53,9 +53,15 @@ export class Cluster {
         encoding: "utf8",
         stdio: "pipe",
       }).trim();
-    const tokens = { reader: issue("reader"), analyst: issue("analyst"), writer: issue("writer") };
+    const tokens = {
+      reader: issue("reader"),
+      analyst: issue("analyst"),
+      writer: issue("writer"),
+      admin: issue("admin"),
+    };
     writeFileSync(settings, `[gateway]\ntokens = ${JSON.stringify(file)}`);
-    const options = ["--dir", join(folder, "cluster"), "--port", String(port), "--workers", "3", "--config", settings];
+    const options = ["--dir", join(folder, "cluster"), "--port", String(port), ...size, "--config", settings];
+    if (programs) options.push("--programs", programs);
     const supervisor = spawn(BINARY, ["up", ...options], { stdio: ["ignore", "ignore", "inherit"] });
     process.once("exit", () => supervisor.kill());
     await until("the gateways", () => existsSync(join(folder, "cluster/cluster.json")));
@@ -80,10 +86,31 @@ export class Cluster {
     });
   }
 
-  /** Kills a node. The supervisor will start another. */
-  kill(name: string) {
+  /** The lines of the audit log of the gateway at `url`. */
+  auditLog(): Record<string, unknown>[] {
+    const lines = readFileSync(join(this.folder, "cluster/data/gateway-0.audit"), "utf8").split("\n");
+    return lines.slice(0, -1).map((line) => JSON.parse(line));
+  }
+
+  /** With a file in place of its folder, the update log does not answer. */
+  async withoutUpdateLog(meanwhile: () => Promise<void>) {
+    const [folder, aside] = [join(this.folder, "cluster/data/log/updates"), join(this.folder, "aside")];
+    renameSync(folder, aside);
+    writeFileSync(folder, "");
+    await meanwhile();
+    rmSync(folder);
+    renameSync(aside, folder);
+  }
+
+  /** Runs one of an operator's commands. */
+  order(...command: string[]) {
+    execFileSync(BINARY, [...command, "--url", this.url, "--token", this.tokens.admin], { stdio: "pipe" });
+  }
+
+  /** Kills a node, and the supervisor will start another; or sends it some other signal. */
+  kill(name: string, signal: NodeJS.Signals = "SIGKILL") {
     const report = JSON.parse(readFileSync(join(this.folder, "cluster/cluster.json"), "utf8"));
-    process.kill(report.nodes.find((node: { name: string }) => node.name === name).pid, "SIGKILL");
+    process.kill(report.nodes.find((node: { name: string }) => node.name === name).pid, signal);
   }
 
   async stop() {

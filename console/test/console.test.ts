@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
-import type { Browser, Locator, Page } from "playwright-core";
-import { launch, VIEWPORT } from "./browser";
-import { Cluster, PATIENCE_MS, until } from "./cluster";
+import type { Browser } from "playwright-core";
+import { launch } from "./browser";
+import { Cluster, until } from "./cluster";
+import { card, clickOn, drawing, mark, mishaps, open, search, shows, signIn } from "./page";
 
 /** Neighbours at the top of the u64 range, which JavaScript's numbers cannot tell apart. */
 const GANG = Array.from({ length: 8 }, (_, offset) => String(2n ** 64n - 8n + BigInt(offset)));
@@ -12,11 +13,11 @@ const FAMILY = ["447700900101", "447700900102", "447700900103", "447700900104", 
 const HUB = "100";
 
 const clique = (ids: string[]) => ids.flatMap((src, at) => ids.slice(at + 1).map((dst) => `insert,${src},${dst},4`));
+const written = (id: string) => `+44 7700 ${id.slice(6)}`;
 const flag = (id?: string) => `flag,${id},,`;
 
 let cluster: Cluster;
 let browser: Browser;
-const mishaps: string[] = [];
 
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start(), launch()]);
@@ -38,24 +39,8 @@ afterEach(async () => {
 
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-async function signIn(page: Page, token: string) {
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
-
-async function visit(fragment: string, token = cluster.tokens.analyst): Promise<Page> {
-  const page = await browser.newPage({ viewport: VIEWPORT });
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => mishaps.push(error.message));
-  page.on("console", (message) => message.text().includes("Content Security") && mishaps.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(cluster.url) || mishaps.push(request.url()));
-  await page.goto(`${cluster.url}/${fragment}`);
-  await signIn(page, token);
-  return page;
-}
-
-const card = (page: Page, name: string) => page.getByRole("region", { name, exact: true });
-const shows = (place: Locator, text: string | RegExp) => place.getByText(text).first().waitFor();
+const visit = (fragment: string, token = cluster.tokens.analyst, url = cluster.url) =>
+  open(browser, url, fragment, token);
 
 async function resultOf(id: string | undefined, column: string): Promise<string> {
   return (await cluster.request(`subscribers/${id}`)).match(`"${column}":(\\d+)`)![1]!;
@@ -65,23 +50,21 @@ test("a wrong token is asked for again, and a reader may look but not flag", asy
   const page = await visit("", "tw_guess");
   await shows(page.getByRole("alert"), "unknown");
   await signIn(page, cluster.tokens.reader);
-  await page.getByRole("button", { name: "Flag as fraud" }).click();
+  await mark(page, "Flag as fraud");
   await shows(page.getByRole("status"), "needs the role analyst");
 });
 
 test("the top ring opens by itself, drawn with its flagged members marked and its numbers whole", async () => {
   const page = await visit("");
   await shows(card(page, "Case").getByRole("heading"), await resultOf(GANG[0], "community"));
-  const drawn = await card(page, "Case")
-    .getByRole("link")
-    .evaluateAll((links) => links.map((link) => link.ariaLabel));
+  const { nodes, edges } = await drawing(page);
   assert.deepEqual(
-    drawn.sort(),
+    nodes.map(({ id, flagged }) => (flagged ? `${id}, flagged` : id)).sort(),
     GANG.map((id, at) => (at < 2 ? `${id}, flagged` : id)),
   );
-  assert.equal(await card(page, "Case").locator("line").count(), clique(GANG).length);
+  assert.equal(edges.length, clique(GANG).length);
 
-  await card(page, "Case").getByRole("link", { name: GANG[7] }).click();
+  await clickOn(page, GANG[7]!);
   await shows(card(page, "Subscriber"), GANG[7]!);
   const part = async (name: string) =>
     Number(await card(page, "Subscriber").getByLabel(name, { exact: true }).innerText());
@@ -90,9 +73,9 @@ test("the top ring opens by itself, drawn with its flagged members marked and it
   await shows(card(page, "Contacts").getByRole("row").nth(1), "flagged");
 
   await card(page, "Rankings")
-    .getByRole("button", { name: await resultOf(FAMILY[0], "community") })
+    .getByRole("button", { name: written(await resultOf(FAMILY[0], "community")) })
     .click();
-  await shows(card(page, "Members"), FAMILY[4]!);
+  await shows(card(page, "Members"), written(FAMILY[4]!));
   await page.getByRole("tab", { name: "Suspects" }).click();
   await shows(card(page, "Rankings").getByRole("row").nth(1), GANG[2]!);
 });
@@ -104,20 +87,18 @@ test("flagging, clearing and unflagging show in the graph, the score and the ale
   await page.keyboard.press("Tab");
   await shows(card(page, "Alerts"), "No score has crossed 1000");
 
-  await page.getByRole("button", { name: "Flag as fraud" }).click();
-  await card(page, "Case")
-    .getByRole("link", { name: `${id}, flagged` })
-    .waitFor();
+  await mark(page, "Flag as fraud");
+  await drawing(page, ({ nodes }) => nodes.some((node) => node.id === id && node.flagged));
   await shows(card(page, "Alerts"), `${id}${score} → 1000`);
   assert.equal(await resultOf(id, "score"), "1000");
-  await page.getByRole("button", { name: "Remove flag" }).click();
+  await mark(page, "Remove flag");
   await shows(card(page, "Alerts"), `${id}1000 → ${score}`);
   await shows(card(page, "Subscriber").getByLabel("Score"), score);
-  await page.getByRole("button", { name: "Flag as fraud" }).click();
+  await mark(page, "Flag as fraud");
   await shows(card(page, "Subscriber").getByLabel("Score"), "1000");
-  await page.getByRole("button", { name: "Clear as honest" }).click();
+  await mark(page, "Clear as honest");
   await shows(card(page, "Subscriber").getByLabel("Score"), score);
-  await page.getByRole("button", { name: "Remove clearance" }).click();
+  await mark(page, "Remove clearance");
   await page.getByRole("button", { name: "Clear as honest" }).waitFor();
   // A source for each page would in time use up the token's budget of them.
   const { sources } = JSON.parse(await cluster.request("sources"));
@@ -127,18 +108,14 @@ test("flagging, clearing and unflagging show in the graph, the score and the ale
 
 test("search takes a phone number, pages through a hub, and says so if nobody has the number", async () => {
   const page = await visit("");
-  const search = async (text: string) => {
-    await page.getByRole("searchbox").fill(text);
-    await page.keyboard.press("Enter");
-  };
-  await search("+44 7700 900-103");
-  await shows(card(page, "Members"), FAMILY[0]!);
-  await search(HUB);
+  await search(page, "+44 7700 900-103");
+  await shows(card(page, "Members"), "+44 7700 900101");
+  await search(page, HUB);
   await shows(card(page, "Contacts"), "0 of 1,100 contacts count");
   await page.getByRole("tab", { name: "Contacts" }).click();
   await page.getByRole("button", { name: "Next" }).click();
   await shows(card(page, "Contacts").getByRole("row").nth(1), "1050");
-  await search("7");
+  await search(page, "7");
   await shows(card(page, "Subscriber"), "no calls in the graph");
 });
 
@@ -182,5 +159,67 @@ test("a cluster that keeps failing does not look well", async () => {
     await cluster.apply(["insert,1,2,1"]);
   }
   await shows(page.getByRole("alert"), /Results may be out of date: \d+ epochs began lately/);
-  await shows(card(page, "Alerts"), "Alerts may be late");
+  await cluster.withoutUpdateLog(() => shows(card(page, "Alerts"), "Alerts may be late"));
+});
+
+test("each replica is shown, and every page says when only one is in step or one is a shadow", async (context) => {
+  const pair = await Cluster.start(["--workers", "1", "--replicas", "2"]);
+  context.after(() => pair.stop());
+  await pair.apply(clique(FAMILY));
+  const page = await visit("#/cluster", pair.tokens.analyst, pair.url);
+  const analyst = await visit("", pair.tokens.analyst, pair.url);
+  const row = (replica: number) =>
+    card(page, "Replicas")
+      .getByRole("row")
+      .nth(1 + replica);
+  const bothInStep = async () => {
+    await Promise.all([shows(row(0), /^In step/), shows(row(1), /^In step/)]);
+    await page.getByRole("alert").waitFor({ state: "detached" });
+  };
+  await bothInStep();
+  await Promise.all(["worker-0", "worker-1"].map((name) => shows(card(page, "Workers"), name)));
+
+  pair.kill("worker-1", "SIGSTOP");
+  await shows(row(1), "Out of step");
+  await shows(analyst.getByRole("alert"), /ONLY 1 OF 2 REPLICAS IN STEP/);
+  pair.kill("worker-1");
+  await bothInStep();
+
+  pair.order("shadow", "start");
+  await shows(row(1), "Shadow, in step");
+  await shows(page.getByRole("alert"), "replica 1 is a shadow");
+  await Promise.all([page.close(), analyst.close()]);
+});
+
+test("every page names a program that is switched off, until it is on again", async (context) => {
+  const two = await Cluster.start(["--workers", "1"], "fraud,cdlp");
+  context.after(() => two.stop());
+  await two.apply(clique(FAMILY));
+  const page = await visit("#/cluster", two.tokens.analyst, two.url);
+  two.order("program", "off", "cdlp");
+  const notice = page.getByRole("alert").getByText("cdlp is switched off, since it was stopped by an operator");
+  await notice.waitFor();
+  two.order("program", "on", "cdlp");
+  await notice.waitFor({ state: "detached" });
+  await page.close();
+});
+
+test("by default a ring without a flag opens by itself, with the reasons for a member's score", async (context) => {
+  const plain = await Cluster.start(["--workers", "2"], "");
+  context.after(() => plain.stop());
+  const victims = Array.from({ length: 1600 }, (_, offset) => `insert,${GANG[offset % 8]},${1000 + offset},1`);
+  await plain.apply([...clique(GANG), ...victims]);
+  const page = await visit("", plain.tokens.analyst, plain.url);
+  await shows(card(page, "Case"), "from its members' scores");
+  const reasons = page.getByRole("list", { name: "Reasons" });
+  await shows(reasons, "without being rung back");
+  const named = await reasons.getByRole("link").allTextContents();
+  assert.ok(
+    named.some((id) => GANG.includes(id)),
+    named.join(),
+  );
+
+  await mark(page, "Clear as honest");
+  await shows(reasons, "An analyst has cleared it");
+  await page.close();
 });

@@ -44,5 +44,7 @@ spec:
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: TIDEWATER_ADVERTISE, value: $(POD).coordinator }
+          readinessProbe:
+            httpGet: { port: 7502, path: /readyz }
           resources:
             requests: { cpu: 500m, memory: 256Mi }

@@ -1,7 +1,7 @@
 # NOT TRIED on a Kubernetes cluster. See ../README.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
-resources: [coordinators.yaml, workers.yaml, gateways.yaml]
+resources: [coordinators.yaml, workers/replica-0, workers/replica-1, workers/spare, gateways.yaml]
 configMapGenerator:
   - name: tidewater
     files: [tidewater.toml]

@@ -1,4 +1,5 @@
 # Alerts for one cluster, whose gateways are scraped as the job `tidewater`. docs/operations.md says what to do about each.
+# Workers and coordinators are scraped as the job `tidewater-nodes`, and feeds as `tidewater-feeds`.
 #
 # Every gateway reports the whole cluster's figures, so these take the greatest and never the sum.
 groups:
@@ -9,6 +10,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The cluster has stopped rather than give a wrong answer. A gateway's /readyz says why.
+
+      # Whoever has switched a program off by hand knows that it is.
+      - alert: TidewaterProgramOff
+        expr: max by (program, cause) (tidewater_program_off{cause!="order"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The program {{ $labels.program }} is switched off after a {{ $labels.cause }}. `tidewater status` has the reason."
 
       - alert: TidewaterNoGateway
         expr: absent(up{job="tidewater"} == 1)
@@ -90,12 +98,36 @@ groups:
         annotations:
           summary: There have been over five recoveries in fifteen minutes.
 
+      # A dispute can be over between two scrapes, and somebody must still find out which machine was wrong.
+      - alert: TidewaterReplicasDiffer
+        expr: max(tidewater_replica_disputed) == 1 or max(delta(tidewater_result_differences[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Replicas have computed different results from one log, so a machine or a release is at fault.
+
+      # Nobody is answered from a shadow, so it does not count.
       - alert: TidewaterOneReplicaInStep
-        expr: sum(max by (replica) (tidewater_replica_in_step)) < 2 and count(max by (replica) (tidewater_replica_in_step)) > 1
+        expr: |
+          sum(max by (replica) (tidewater_replica_in_step * (1 - tidewater_replica_shadow))) < 2
+            and count(max by (replica) (tidewater_replica_in_step)) > 1
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: At most one of several replicas is in step, so the next failure will pause results.
+          summary: At most one of several replicas is in step and serving, so the next failure will pause results.
+
+      - alert: TidewaterReplicaOutOfStep
+        expr: max by (replica) (tidewater_replica_in_step) == 0 and on () count(max by (replica) (tidewater_replica_in_step)) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} has been out of step for ten minutes. The status says why."
+
+      - alert: TidewaterShadowForgotten
+        expr: max by (replica) (tidewater_replica_shadow) == 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} has been a shadow for a day. Promote it, or stop its trial."
 
       - alert: TidewaterWorkerSick
         expr: max(tidewater_workers_sick) > 0
@@ -145,3 +177,70 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Nearly as many edges cross between workers as if they were placed by hash.
+
+      # Every score is then stale, though the cluster keeps up with the nothing that it is sent.
+      - alert: TidewaterNoNewCalls
+        expr: time() - max(tidewater_stream_time_seconds > 0) > 900
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The newest call is over a quarter of an hour old. A source or a feed has stopped.
+
+      # A cluster that has never been backed up reports the time 0.
+      - alert: TidewaterBackupOld
+        expr: time() - max(tidewater_last_backup_timestamp_seconds) > 26 * 3600
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: No backup has been finished for over a day.
+
+      - alert: TidewaterNodeDown
+        expr: up{job="tidewater-nodes"} == 0 or tidewater_ready{job="tidewater-nodes"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }}, a worker or a coordinator, is down or not ready. If it is up, its /readyz says why."
+
+      - alert: TidewaterFeedDown
+        expr: up{job="tidewater-feeds"} == 0 or tidewater_ready{job="tidewater-feeds"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The feed at {{ $labels.instance }} has stopped, or cannot reach Kafka or the cluster. Its last lines say why."
+
+      # Where targets are discovered, one that has died is no longer listed, and so is not down.
+      - alert: TidewaterFeedGone
+        expr: present_over_time(up{job="tidewater-feeds"}[1d]) unless on () up{job="tidewater-feeds"}
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No feed is left. There was one at {{ $labels.instance }}."
+
+      - alert: TidewaterFeedSilent
+        expr: tidewater_feed_newest_call_age_seconds > 900
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The newest call that the feed at {{ $labels.instance }} has applied is over a quarter of an hour old."
+
+      - alert: TidewaterFeedBehind
+        expr: |
+          sum by (instance) (tidewater_feed_lag_records)
+            > 60 * sum by (instance) (rate(tidewater_feed_records_total[5m])) + 1000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed at {{ $labels.instance }} has over a minute's records still to read."
+
+      - alert: TidewaterFeedDeadLetters
+        expr: rate(tidewater_feed_dead_letters_total[5m]) > 0.01 * rate(tidewater_feed_records_total[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed at {{ $labels.instance }} sets aside over one record in a hundred. Its log says why."
+
+      - alert: TidewaterFeedLettersPilingUp
+        expr: max by (instance) (tidewater_feed_open_letters) > 60000
+        labels: { severity: warning }
+        annotations:
+          summary: "Dead letters will soon use up a budget of gaps, and the feed at {{ $labels.instance }} will then stop."

@@ -14,22 +14,19 @@ from tidewater.tables import to_pandas
 
 
 def investigate(client: tidewater.Client, number: int) -> None:
-    why, community = client.explain(number, limit=5), client.ring_of(number)
+    why, community = client.reasons(number), client.ring_of(number)
     if why is None or community is None:
         sys.exit(f"{number} has no calls in the graph.")
 
     print(f"{number} scores {why.score} at superstep {why.superstep}:")
-    print(f"  {why.risk} for being close to known fraud, and {why.ring_share} as its share of its ring's score.")
-    for contact in why.contributors:
-        calls, mark = contact.calls_made + contact.calls_received, " (flagged)" if contact.flagged else ""
-        print(f"  {contact.points:6.1f} from {calls} calls with {contact.id}{mark}")
+    for reason in why.reasons:
+        print(f"  {reason.points:+5}  {reason.text}", *reason.contacts)
 
     ring = community.ring
     if ring is None or not community.edges:
         print("\nIt is in no ring.")
         return
-    print(f"\nIts ring scores {ring.score}: {ring.flagged} of its {ring.size} members are flagged,")
-    print(f"and {ring.inside / ring.total:.0%} of their contacts stay inside it.\n")
+    print(f"\nIts ring scores {ring.score}: {ring.flagged} of its {ring.size} members are flagged.\n")
     members = to_pandas(community.members).set_index("id")[["score", "flagged"]]
     calls_made = to_pandas(community.edges).groupby("src")["weight"].sum()
     print(members.assign(calls_to_members=calls_made.reindex(members.index, fill_value=0)).to_string())

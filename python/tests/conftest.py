@@ -35,6 +35,9 @@ class Cluster:
     def client(self) -> tidewater.Client:
         return tidewater.Client(self.urls, patience=PATIENCE)
 
+    def audit_log(self) -> str:
+        return "".join(file.read_text() for file in self._report.parent.glob("data/*.audit"))
+
     def signal(self, name: str, number: int) -> None:
         nodes = json.loads(self._report.read_text())["nodes"]
         os.kill(next(node["pid"] for node in nodes if node["name"] == name), number)
@@ -56,7 +59,13 @@ def _free_ports(cleanup: ExitStack) -> int:
 @pytest.fixture
 def start(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
     with ExitStack() as cleanup:
-        yield lambda *options: Cluster(tmp_path_factory.mktemp("cluster"), cleanup, options)
+
+        def start_one(*options: str) -> Cluster:
+            # Most tests expect `fraud`'s results, which can be worked out by hand.
+            programs = () if "--programs" in options else ("--programs", "fraud")
+            return Cluster(tmp_path_factory.mktemp("cluster"), cleanup, options + programs)
+
+        yield start_one
 
 
 @pytest.fixture

@@ -1,16 +1,29 @@
 """The analysts' questions, and the example that asks them."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+import threading
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from conftest import Cluster
 
-from tidewater import Alerts, Client, Delayed, Edge, Gap, Progress, Refused, Ring
+from tidewater import Alerts, Client, Delayed, Edge, Gap, Insert, OtherCluster, Progress, Refused, Ring
+
+
+def test_the_learned_score_answers_the_same_questions(start: Callable[..., Cluster]) -> None:
+    client = start("--programs", "suspicion").client()
+    client.write(Insert(src, dst, 9) for src in range(12) for dst in range(src))
+    client.write(Insert(victim % 12, victim) for victim in range(100, 2_500))
+    subscriber, why, ring, contacts = client.subscriber(2), client.reasons(2), client.ring_of(2), client.contacts(2)
+    assert subscriber and why and ring and ring.ring and contacts
+    assert subscriber.risk is None and subscriber.score == why.score > 500 and why.reasons[0].points > 0
+    assert (ring.ring.size, ring.ring.flagged, contacts.degree) == (12, 0, 211)
+    assert {suspect.id for suspect in client.suspects(12).suspects} == set(range(12))
 
 
 def test_every_question_is_answered(client: Client) -> None:
@@ -40,8 +53,11 @@ def test_every_question_is_answered(client: Client) -> None:
     assert all(ring.label != 5 for ring in client.rings().rings) and client.subscriber(8) is None
 
 
-def test_a_gateway_that_is_behind_is_never_believed(start: Callable[..., Cluster]) -> None:
-    # A second cluster stands for a gateway that lags for as long as one likes.
+def test_a_gateway_that_is_behind_is_never_believed(
+    start: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A second cluster stands for a gateway that lags for as long as one likes, so the client must not tell them apart.
+    monkeypatch.setattr("tidewater._gateways.Gateways._keep_to_one_cluster", lambda *_: None)
     ahead, behind = start(), start()
     writer = ahead.client()
     for id in range(20):
@@ -79,6 +95,22 @@ def test_alerts_resume_on_another_gateway_and_admit_to_a_gap(cluster: Cluster) -
     assert isinstance(next(events), Gap)
 
 
+def test_alerts_go_on_in_another_cluster_after_a_gap(start: Callable[..., Cluster]) -> None:
+    old, new = start(), start()
+    client = old.client()
+    running = (event for event in client.alerts(900) if not isinstance(event, Progress | Delayed))
+    client.flag(1)
+    saved = next(running).place
+    client._gateways._urls = new.urls
+    for gateway in ("gateway-0", "gateway-1"):
+        old.signal(gateway, signal.SIGKILL)
+    resumed = (event for event in new.client().alerts(900, after=saved) if not isinstance(event, Progress | Delayed))
+    assert isinstance(next(running), Gap) and isinstance(next(resumed), Gap)
+    new.client().flag(2)
+    for event in next(running), next(resumed):
+        assert isinstance(event, Alerts) and event.alerts[0].id == 2
+
+
 def test_alerts_watch_any_column(cluster: Cluster) -> None:
     client = cluster.client()
     events = client.alerts_for(1, program="fraud", column="flagged")
@@ -93,4 +125,45 @@ def test_the_example_investigates_a_ring(cluster: Cluster, client: Client) -> No
     environment = {**os.environ, "TIDEWATER_URL": cluster.urls[client._gateways._current]}
     assert "Its ring scores" in subprocess.check_output(command, env=environment, text=True)
     report = subprocess.check_output([*command, "2"], env=environment, text=True)
-    assert "2 scores 217" in report and "5 calls with 1 (flagged)" in report and "1 of its 4 members" in report
+    assert "2 scores 217" in report and "are flagged or near a flag. 1" in report and "1 of its 4 members" in report
+
+
+def test_a_client_keeps_to_the_cluster_that_it_met_first(start: Callable[..., Cluster]) -> None:
+    ours, theirs = start(), start()
+    client = Client(ours.urls[0])
+    met = client.status().cluster
+    theirs.client().status()
+    client._gateways._urls = theirs.urls[:1]
+    with pytest.raises(OtherCluster, match=met):
+        client.status()
+
+
+def test_a_case_goes_from_a_written_number_to_a_flag_with_a_reason_and_evidence(
+    start: Callable[..., Cluster],
+) -> None:
+    cluster = start("--region", "GB")
+    client = cluster.client()
+    caller, callee = client.number("07400 123456"), client.number("(202) 555-0143", region="US")
+    assert (caller, callee) == (447400123456, 12025550143)
+    client.write([Insert(caller, callee, 4, time=60)])
+    client.flag(caller, reason="case 7 & more")
+    assert '"reason":"case 7 & more"' in cluster.audit_log()
+
+    evidence = client.evidence_of(callee)
+    assert evidence and evidence.edges == [Edge(caller, callee, 4, 60)] and evidence.program == "fraud"
+    assert all(it.explanation and it.explanation.score == it.score for it in evidence.members)
+    by_label = client.evidence(evidence.label)
+    assert by_label and by_label.members == evidence.members and client.evidence_of(8) is None
+
+
+def test_evidence_may_take_longer_than_other_answers(
+    cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert client.evidence_of(1)
+    monkeypatch.setattr("tidewater._gateways.SILENCE_LIMIT_SECONDS", 0.01)
+    # A patient client would hide its giving up by trying again. A refusal is an answer too.
+    impatient = Client(cluster.urls[0], patience=0)
+    cluster.signal("gateway-0", signal.SIGSTOP)
+    threading.Timer(0.2, cluster.signal, ("gateway-0", signal.SIGCONT)).start()
+    with contextlib.suppress(Refused):
+        assert impatient.evidence_of(1)

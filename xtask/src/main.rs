@@ -10,6 +10,7 @@ mod monitoring;
 mod mutants;
 mod parallel;
 mod python;
+mod release;
 mod rust_tests;
 
 use std::path::{self, Path, PathBuf};
@@ -45,12 +46,14 @@ enum Task {
         #[arg(value_parser = absolute)]
         checker: PathBuf,
     },
-    /// Compare cdlp and pagerank with LDBC Graphalytics' outputs
+    /// Compare the six algorithms of LDBC Graphalytics with its outputs
     Graphalytics {
         /// The graphs and their expected outputs; crates/tidewater/tests/graphalytics.rs says where to get them
         #[arg(value_parser = absolute)]
         folder: PathBuf,
     },
+    /// Build an archive with the binary, for machines that have no Rust
+    Release,
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
     Mutants {
         /// Plant only the bugs whose names contain one of these, in any case
@@ -68,6 +71,7 @@ fn main() -> Result<()> {
         Task::Python => python::check(&shell),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
+        Task::Release => release::build(&shell),
         Task::Mutants { names } => mutants::run(&shell, &names),
         Task::Test { acceptance, graphalytics } => {
             stage("install", || install::missing_tools(&shell))?;

@@ -12,16 +12,25 @@ use tidewater_harness::Cluster;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Source};
 use tidewater_workload::START_TIME;
 
-use crate::figures::{Figures, resident_bytes};
-use crate::task::{Delta, ROUNDS, Task, digest, rank};
+use crate::figures::{Cpu, Figures, resident_bytes};
+use crate::task::{Algorithm, Delta, ROUNDS, Task};
 
 const SETTLE_INTERVAL: Duration = Duration::from_secs(5);
 const SETTLE_CHECKS_MAX: usize = 24;
 
+/// A search from a number that nobody has. It computes next to nothing, so it shows what all the rest of a cluster costs.
+const IDLE_PROGRAM: &str = "bfs:source=0";
+
 /// After the phases come two restarts from a checkpoint: with all the rounds, and with one. Nothing else makes a
 /// cluster compute everything exactly once, and the difference between the two is the cost of the rounds alone.
-pub async fn run(task: &Task, binary: &Path, options: &[&str]) -> Result<Vec<Figures>> {
-    let programs = format!("--programs=cdlp:{ROUNDS}");
+/// Only label propagation has the second.
+pub async fn run(task: &Task, binary: &Path, options: &[&str], is_idle: bool) -> Result<Vec<Figures>> {
+    let programs = match task.algorithm {
+        _ if is_idle => format!("--programs={IDLE_PROGRAM}"),
+        Algorithm::Cdlp => format!("--programs=cdlp:{ROUNDS}"),
+        Algorithm::Wcc => "--programs=wcc".into(),
+        Algorithm::Bfs => format!("--programs=bfs:source={}", task.ids[task.source as usize]),
+    };
     let cluster = Cluster::start(binary, &[options, &[&programs]].concat());
     let mut driver = Driver { client: cluster.client(), cluster, task, next_seq: 0 };
     driver.client.status(Wanted::LATEST).await?;
@@ -32,8 +41,9 @@ pub async fn run(task: &Task, binary: &Path, options: &[&str]) -> Result<Vec<Fig
         figures.push(driver.measure(batches).await?);
     }
     driver.settle().await?;
-    for programs in [&programs, "--programs=cdlp:1"] {
-        figures.push(driver.restart(&[options, &[programs]].concat()).await?);
+    figures.push(driver.restart(&[options, &[&programs]].concat()).await?);
+    if task.algorithm == Algorithm::Cdlp {
+        figures.push(driver.restart(&[options, &["--programs=cdlp:1"]].concat()).await?);
     }
     Ok(figures)
 }
@@ -54,7 +64,7 @@ impl Driver<'_> {
             latencies.push(began.elapsed());
         }
         let (cpu, memory_bytes) = self.usage()?;
-        Ok(Figures::new(latencies, cpu - cpu_before, memory_bytes, self.digest().await?))
+        Ok(Figures::new(latencies, cpu.since(cpu_before), memory_bytes, self.digest().await?))
     }
 
     /// Returns once a read shows all of it. More changes than one request holds may take several supersteps.
@@ -91,8 +101,9 @@ impl Driver<'_> {
     async fn settle(&self) -> Result<()> {
         let mut before = None;
         for _ in 0..SETTLE_CHECKS_MAX {
-            let moves = self.client.status(Wanted::LATEST).await?.value.moves;
-            if before.replace(moves) == Some(moves) {
+            // While a plan is being made, nothing moves for seconds on end.
+            let status = self.client.status(Wanted::LATEST).await?.value;
+            if before.replace(status.moves) == Some(status.moves) && !status.placing {
                 break;
             }
             tokio::time::sleep(SETTLE_INTERVAL).await;
@@ -100,21 +111,21 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn usage(&self) -> Result<(Duration, u64)> {
-        let (mut ticks, mut memory_bytes) = (0, 0);
-        for node in self.cluster.nodes() {
-            let process = Process::new(node.pid)?;
-            ticks += process.stat().map(|stat| stat.utime + stat.stime)?;
-            memory_bytes += resident_bytes(&process)?;
-        }
-        Ok((Duration::from_secs_f64(ticks as f64 / procfs::ticks_per_second() as f64), memory_bytes))
+    fn usage(&self) -> Result<(Cpu, u64)> {
+        let nodes =
+            self.cluster.nodes().into_iter().map(|node| Process::new(node.pid)).collect::<Result<Vec<_>, _>>()?;
+        Ok((Cpu::of(&nodes)?, nodes.iter().map(resident_bytes).sum::<Result<_>>()?))
     }
 
     async fn digest(&self) -> Result<u64> {
         let options = ExportOptions { raw: true, ..ExportOptions::default() };
-        let (labels, ids, mut sum) =
-            (self.client.export(Export::Subscribers, &options, Wanted::LATEST).await?, &self.task.ids, 0_u64);
-        labels.for_each_row(|row| sum = sum.wrapping_add(digest(rank(ids, row[0]), rank(ids, row[1])))).await?;
+        let (task, mut sum) = (self.task, 0_u64);
+        // A depth that is absent has all bits set, and so has its lower half.
+        let result = |value| if task.algorithm == Algorithm::Bfs { value as u32 } else { task.rank(value) };
+        let results = self.client.export(Export::Subscribers, &options, Wanted::LATEST).await?;
+        results
+            .for_each_row(|row| sum = sum.wrapping_add(task.algorithm.digest(task.rank(row[0]), result(row[1]))))
+            .await?;
         Ok(sum)
     }
 }

@@ -1,6 +1,6 @@
-//! Differential dataflow, as fast as we know how to make it.
+//! Differential dataflow, as fast as we know how to make it. `iterate.rs` has the algorithms that need a loop.
 //!
-//! The rounds are laid out one after another, not in a loop, so timestamps stay plain integers. One arrangement of the
+//! For label propagation, the rounds are laid out one after another, not in a loop, so timestamps stay plain integers. One arrangement of the
 //! graph serves every round, each round's labels are produced already arranged for the next, and the first round reads
 //! the graph itself, since a neighbour's first label is its id.
 //!
@@ -10,20 +10,20 @@
 
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
-use differential_dataflow::input::InputSession;
+use differential_dataflow::VecCollection;
+use differential_dataflow::input::{Input, InputSession};
 use differential_dataflow::operators::arrange::{Arranged, TraceAgent};
 use differential_dataflow::trace::implementations::{ValBuilder, ValSpine};
-use procfs::process::Process;
 use timely::dataflow::ProbeHandle;
 use timely::worker::Worker;
 
-use crate::figures::{Figures, resident_bytes, timed};
-use crate::task::{Delta, ROUNDS, Rank, Task, digest};
+use crate::figures::{Figures, measure};
+use crate::iterate::spread;
+use crate::task::{Algorithm, Delta, ROUNDS, Rank, Task};
 
-/// A rank, shifted left past a bit that marks hubs. For a hub's box, the box's number from 1 is above that.
+/// For label propagation, a rank, shifted left past a bit that marks hubs. For a hub's box, the box's number from 1 is above that.
 type Key = u32;
 type Spine = ValSpine<Key, Key, u32, i32>;
 type ByKey<'scope> = Arranged<'scope, TraceAgent<Spine>>;
@@ -34,11 +34,15 @@ const HUB_EDGES_MIN: u32 = 1_000;
 
 static DIGEST: AtomicU64 = AtomicU64::new(0);
 
-pub fn run(task: Task, threads: usize, splits_hubs: bool) -> Result<Vec<Figures>> {
+pub fn run(task: Task, threads: usize, is_tuned: bool) -> Result<Vec<Figures>> {
+    let (algorithm, source, vertices) = (task.algorithm, task.source, task.ids.len() as Rank);
     ensure!(task.ids.len() <= (VERTEX_MASK >> 1) as usize, "too many vertices for 32-bit keys");
     let mut degrees = vec![0; task.ids.len()];
     task.base.iter().flat_map(|&(src, dst)| [src, dst]).for_each(|end| degrees[end as usize] += 1);
-    let key = |rank: Rank| rank << 1 | Key::from(splits_hubs && degrees[rank as usize] >= HUB_EDGES_MIN);
+    let key = |rank: Rank| match algorithm {
+        Algorithm::Cdlp => rank << 1 | Key::from(is_tuned && degrees[rank as usize] >= HUB_EDGES_MIN),
+        Algorithm::Wcc | Algorithm::Bfs => rank,
+    };
     // Each thread takes its part and frees it once it is fed, so that the input does not count as memory.
     let parts: Vec<_> =
         (0..threads).map(|thread| std::sync::Mutex::new(part_of(&task, key, thread, threads))).collect();
@@ -46,17 +50,18 @@ pub fn run(task: Task, threads: usize, splits_hubs: bool) -> Result<Vec<Figures>
     let together = Barrier::new(threads);
     let workers = timely::execute(timely::Config::process(threads), move |worker| {
         let phases = std::mem::take(&mut *parts[worker.index()].lock().expect("no thread has panicked"));
-        let mut dataflow = Dataflow::new(worker, splits_hubs);
-        let measure = |batches: Vec<Vec<Delta>>| {
-            let commit = |batch| {
-                together.wait();
-                timed(|| dataflow.commit(worker, batch))
-            };
-            let (latencies, cpu): (Vec<_>, Vec<_>) = batches.into_iter().map(commit).unzip();
-            let (memory, digest) = (resident_bytes(&Process::myself()?)?, DIGEST.load(Ordering::SeqCst));
-            Ok(Figures::new(latencies, cpu.into_iter().sum::<Duration>(), memory, digest))
+        let mine = (0..vertices).skip(worker.index()).step_by(threads);
+        let seeds = match algorithm {
+            Algorithm::Cdlp => Vec::new(),
+            Algorithm::Wcc => mine.map(|rank| (rank, rank)).collect(),
+            Algorithm::Bfs => mine.filter(|&rank| rank == source).map(|rank| (rank, 0)).collect(),
         };
-        phases.into_iter().map(measure).collect()
+        let mut dataflow = Dataflow::new(worker, algorithm, is_tuned, seeds);
+        let phase = |batches: Vec<Vec<Delta>>| {
+            together.wait();
+            measure(batches, |batch| dataflow.commit(worker, batch), || DIGEST.load(Ordering::SeqCst))
+        };
+        phases.into_iter().map(phase).collect()
     });
     workers.map_err(Error::msg)?.join().swap_remove(0).map_err(Error::msg)?
 }
@@ -75,23 +80,16 @@ struct Dataflow {
 }
 
 impl Dataflow {
-    fn new(worker: &mut Worker, splits_hubs: bool) -> Self {
+    fn new(worker: &mut Worker, algorithm: Algorithm, is_tuned: bool, seeds: Vec<(Rank, u32)>) -> Self {
         let (mut edges, done) = (InputSession::new(), ProbeHandle::new());
         worker.dataflow(|scope| {
-            let graph = edges.to_collection(scope).flat_map(|(src, dst)| [(src, dst), (dst, src)]).arrange_by_key();
-            let first = (commonest(graph.clone()), None);
-            let (labels, hub_labels) = (1..ROUNDS).fold(first, |(labels, hub_labels), _| {
-                let vote = |_: &Key, &hearer: &Key, &label: &Key| Some((ballot_box(hearer, label), label));
-                let cast = |labels| ByKey::join_core(graph.clone(), labels, vote);
-                let votes = hub_labels.map(cast).into_iter().fold(cast(labels), |all, more| all.concat(more));
-                let winners = commonest(votes.arrange_by_key());
-                let finalist = |&key: &Key, &label: &Key| (key > VERTEX_MASK).then_some((key & VERTEX_MASK, label));
-                let finals = splits_hubs.then(|| commonest(winners.clone().flat_map_ref(finalist).arrange_by_key()));
-                (winners, finals)
-            });
-            let term = |&key: &Key, &label: &Key| (key <= VERTEX_MASK).then(|| digest(key >> 1, label >> 1));
-            let digests =
-                hub_labels.into_iter().fold(labels.flat_map_ref(term), |all, hubs| all.concat(hubs.flat_map_ref(term)));
+            let edges = edges.to_collection(scope);
+            let digests = if algorithm == Algorithm::Cdlp {
+                propagate_labels(edges, is_tuned)
+            } else {
+                let (_, seeds) = scope.new_collection_from_raw(seeds.into_iter().map(|seed| (seed, 0, 1)));
+                spread(algorithm, is_tuned, edges, seeds).map(move |(vertex, result)| algorithm.digest(vertex, result))
+            };
             let add_up = digests.inspect_batch(|_, changes| {
                 let terms = changes.iter().map(|&(term, _, sign)| term.wrapping_mul(i64::from(sign) as u64));
                 DIGEST.fetch_add(terms.fold(0, u64::wrapping_add), Ordering::SeqCst);
@@ -108,6 +106,26 @@ impl Dataflow {
         self.edges.flush();
         worker.step_or_park_while(None, || self.done.less_than(&next));
     }
+}
+
+/// Returns each vertex's part of the digest.
+fn propagate_labels(
+    edges: VecCollection<'_, u32, (Key, Key), i32>,
+    splits_hubs: bool,
+) -> VecCollection<'_, u32, u64, i32> {
+    let graph = edges.flat_map(|(src, dst)| [(src, dst), (dst, src)]).arrange_by_key();
+    let first = (commonest(graph.clone()), None);
+    let (labels, hub_labels) = (1..ROUNDS).fold(first, |(labels, hub_labels), _| {
+        let vote = |_: &Key, &hearer: &Key, &label: &Key| Some((ballot_box(hearer, label), label));
+        let cast = |labels| ByKey::join_core(graph.clone(), labels, vote);
+        let votes = hub_labels.map(cast).into_iter().fold(cast(labels), |all, more| all.concat(more));
+        let winners = commonest(votes.arrange_by_key());
+        let finalist = |&key: &Key, &label: &Key| (key > VERTEX_MASK).then_some((key & VERTEX_MASK, label));
+        let finals = splits_hubs.then(|| commonest(winners.clone().flat_map_ref(finalist).arrange_by_key()));
+        (winners, finals)
+    });
+    let term = |&key: &Key, &label: &Key| (key <= VERTEX_MASK).then(|| Algorithm::Cdlp.digest(key >> 1, label >> 1));
+    hub_labels.into_iter().fold(labels.flat_map_ref(term), |all, hubs| all.concat(hubs.flat_map_ref(term)))
 }
 
 fn ballot_box(hearer: Key, label: Key) -> Key {

@@ -1,42 +1,50 @@
 //! No framework and nothing incremental: every batch costs a rerun over compressed sparse rows.
 //! Building the rows is not timed.
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::cell::RefCell;
+use std::collections::VecDeque;
 
 use anyhow::Result;
-use procfs::process::Process;
 use rayon::prelude::*;
 
-use crate::figures::{Figures, resident_bytes, timed};
-use crate::task::{Delta, ROUNDS, Rank, Task, digest};
+use crate::figures::{Figures, measure};
+use crate::task::{Algorithm, ROUNDS, Rank, Task, UNREACHED};
 
 const RUNS: usize = 3;
 
 pub fn run(task: &Task) -> Result<Vec<Figures>> {
     let after = |phases: usize| {
-        let rows = Rows::new(task, task.phases[..phases].iter().flatten().flatten());
-        let mut labels = Vec::new();
-        let (latencies, cpu): (Vec<_>, Vec<_>) = (0..RUNS).map(|_| timed(|| labels = rows.propagate())).unzip();
-        let present = (0..).zip(labels).filter(|&(vertex, _)| !rows.neighbours(vertex).is_empty());
-        let digest = present.map(|(vertex, label)| digest(vertex, label)).fold(0, u64::wrapping_add);
-        Ok(Figures::new(latencies, cpu.into_iter().sum::<Duration>(), resident_bytes(&Process::myself()?)?, digest))
+        let (rows, results) = (Rows::new(task, phases), RefCell::new(Vec::new()));
+        let rerun = |_| {
+            results.replace(match task.algorithm {
+                Algorithm::Cdlp => rows.propagate(),
+                Algorithm::Wcc => rows.components(),
+                Algorithm::Bfs => rows.depths(task.source),
+            });
+        };
+        let counts =
+            |&(vertex, _): &(Rank, u32)| task.algorithm != Algorithm::Cdlp || !rows.neighbours(vertex).is_empty();
+        let terms = || (0..).zip(results.take()).filter(counts).map(|(vertex, it)| task.algorithm.digest(vertex, it));
+        measure(0..RUNS, rerun, || terms().fold(0, u64::wrapping_add))
     };
     (0..=task.phases.len()).map(after).collect()
 }
 
+/// The lowest rank in each vertex's component, after all the phases.
+pub fn components(task: &Task) -> Vec<Rank> {
+    Rows::new(task, task.phases.len()).components()
+}
+
 struct Rows {
     starts: Vec<u32>,
-    /// An edge is listed at both ends, so a pair who call each other vote twice.
+    /// An edge is listed at both ends, so a pair who call each other vote twice. A search lists it only at its start.
     neighbours: Vec<Rank>,
 }
 
 impl Rows {
-    fn new<'a>(task: &Task, deltas: impl Iterator<Item = &'a Delta>) -> Self {
-        let latest: HashMap<_, _> = deltas.copied().collect();
-        let added = latest.iter().filter(|&(_, &sign)| sign > 0).map(|(edge, _)| edge);
-        let edges = task.base.iter().filter(|edge| !latest.contains_key(edge)).chain(added);
-        let ends = edges.flat_map(|&(src, dst)| [(src, dst), (dst, src)]);
+    fn new(task: &Task, phases: usize) -> Self {
+        let (edges, directions) = (task.edges_after(phases), if task.algorithm == Algorithm::Bfs { 1 } else { 2 });
+        let ends = edges.iter().flat_map(|&(src, dst)| [(src, dst), (dst, src)].into_iter().take(directions));
 
         let mut starts = vec![0; task.ids.len() + 1];
         ends.clone().for_each(|(vertex, _)| starts[vertex as usize] += 1);
@@ -51,6 +59,37 @@ impl Rows {
 
     fn neighbours(&self, vertex: Rank) -> &[Rank] {
         &self.neighbours[self.starts[vertex as usize] as usize..self.starts[vertex as usize + 1] as usize]
+    }
+
+    fn components(&self) -> Vec<Rank> {
+        let mut labels = vec![UNREACHED; self.starts.len() - 1];
+        for first in 0..labels.len() as Rank {
+            if labels[first as usize] == UNREACHED {
+                self.search(first, first, 0, &mut labels);
+            }
+        }
+        labels
+    }
+
+    fn depths(&self, source: Rank) -> Vec<u32> {
+        let mut depths = vec![UNREACHED; self.starts.len() - 1];
+        self.search(source, 0, 1, &mut depths);
+        depths
+    }
+
+    /// Gives a vertex a number, and each that is reached from it that number plus `step` for each edge on the way.
+    /// This runs on one thread.
+    fn search(&self, first: Rank, number: u32, step: u32, numbers: &mut [u32]) {
+        numbers[first as usize] = number;
+        let mut queue = VecDeque::from([first]);
+        while let Some(vertex) = queue.pop_front() {
+            for &other in self.neighbours(vertex) {
+                if numbers[other as usize] == UNREACHED {
+                    numbers[other as usize] = numbers[vertex as usize] + step;
+                    queue.push_back(other);
+                }
+            }
+        }
     }
 
     fn propagate(&self) -> Vec<Rank> {

@@ -6,6 +6,7 @@ import { type Live, useLive } from "../live";
 import { Bar, Card, Figure, Trouble } from "../parts";
 import type { Epoch, Sample, Status, Timeline, Worker } from "../shapes";
 import { Chart, type Line } from "./chart";
+import { Replicas } from "./replicas";
 
 const SAMPLES_SHOWN = 600;
 
@@ -35,9 +36,9 @@ const MOVES: Line[] = [
   {
     name: "Vertices a second",
     tone: "accent",
-    // The count starts again with each epoch.
+    // Each epoch of each replica has a count of its own.
     of: (sample, before) =>
-      before ? perSecond(sample.moves - (before.epoch === sample.epoch ? before.moves : 0), sample, before) : null,
+      before?.epoch === sample.epoch ? perSecond(sample.moves - before.moves, sample, before) : null,
   },
 ];
 
@@ -50,10 +51,13 @@ async function extend(last?: Timeline): Promise<Timeline> {
 export function Cluster({ status }: { status: Live<Status> }) {
   const live = useLive("timeline", extend);
   const timeline = live.value;
+  const replicas = status.value?.replicas ?? [];
+  const hasSeveral = replicas.length > 1;
   return (
     <main class="cluster">
       <Trouble live={timeline && !live.error ? status : live} />
       {status.value && <Headlines status={status.value} latest={timeline?.samples.at(-1)} />}
+      {hasSeveral && <Replicas replicas={replicas} />}
       {timeline && (
         <div class="panels">
           <Chart
@@ -87,8 +91,8 @@ export function Cluster({ status }: { status: Live<Status> }) {
             isLogarithmic
             format={compact}
           />
-          <Workers workers={status.value?.workers ?? []} />
-          <Epochs epochs={timeline.epochs} />
+          <Workers sets={hasSeveral ? replicas.map(({ workers }) => workers ?? []) : [status.value?.workers ?? []]} />
+          <Epochs epochs={timeline.epochs} hasReplicas={hasSeveral} />
         </div>
       )}
     </main>
@@ -117,7 +121,9 @@ function Headlines({ status, latest }: { status: Status; latest?: Sample }) {
   );
 }
 
-function Workers({ workers }: { workers: Worker[] }) {
+/** The workers of each replica in turn. */
+function Workers({ sets }: { sets: Worker[][] }) {
+  const workers = sets.flatMap((set, replica) => set.map((worker) => ({ ...worker, replica })));
   const heaviest = Math.max(1, ...workers.map(({ load }) => load));
   return (
     <Card name="Workers" aside="load is vertices plus the edges at them">
@@ -126,6 +132,7 @@ function Workers({ workers }: { workers: Worker[] }) {
           <thead>
             <tr>
               <th>Name</th>
+              {sets.length > 1 && <th class="number">Replica</th>}
               <th class="wide">Load</th>
               <th class="number">Vertices</th>
               <th class="number">Cut</th>
@@ -134,8 +141,9 @@ function Workers({ workers }: { workers: Worker[] }) {
           </thead>
           <tbody>
             {workers.map((worker) => (
-              <tr key={worker.name}>
+              <tr key={`${worker.replica} ${worker.name}`}>
                 <td>{worker.name}</td>
+                {sets.length > 1 && <td class="number">{worker.replica}</td>}
                 <td>
                   <span class="score wide">
                     <Bar share={worker.load / heaviest} />
@@ -154,7 +162,7 @@ function Workers({ workers }: { workers: Worker[] }) {
   );
 }
 
-function Epochs({ epochs }: { epochs: Epoch[] }) {
+function Epochs({ epochs, hasReplicas }: { epochs: Epoch[]; hasReplicas: boolean }) {
   return (
     <Card name="Failures and changes" aside="each begins an epoch, marked in red on the charts">
       <div class="scroll">
@@ -163,22 +171,24 @@ function Epochs({ epochs }: { epochs: Epoch[] }) {
             <tr>
               <th>Seen at</th>
               <th class="number">Epoch</th>
+              {hasReplicas && <th class="number">Replica</th>}
               <th class="wide">Why</th>
               <th class="number">Workers</th>
               <th class="number">Ready after</th>
             </tr>
           </thead>
           <tbody>
-            {epochs.toReversed().map(({ epoch, reason, worker_count, claimed_ms, ready_ms }, age) => (
+            {epochs.toReversed().map(({ epoch, replica, reason, worker_count, claimed_ms, ready_ms }) => (
               <tr key={epoch}>
                 <td class="faint">{clock(claimed_ms)}</td>
                 <td class="number">{epoch}</td>
+                {hasReplicas && <td class="number">{replica}</td>}
                 <td class="wide">{reason}</td>
                 <td class="number">{worker_count}</td>
                 <td class="number">
                   {ready_ms !== null ? (
                     duration(ready_ms - claimed_ms)
-                  ) : age > 0 ? (
+                  ) : epochs.some((later) => later.replica === replica && later.epoch > epoch) ? (
                     <span class="faint">superseded</span>
                   ) : (
                     <b class="toned raised">recovering…</b>

@@ -12,8 +12,8 @@ const RETRY_MS = 1000;
 
 type Entry = { key: string; time: number } & ({ alert: Alert } | { after: number; through: number });
 
-function entriesOf(event: AlertEvent): Entry[] {
-  const [key, time] = [String(event.superstep), Date.now()];
+function entriesOf(event: AlertEvent & { place: string }): Entry[] {
+  const [key, time] = [event.place, Date.now()];
   if (event.type === "gap") return [{ key, time, after: event.after, through: event.superstep }];
   return event.type === "alerts" ? event.alerts.map((alert) => ({ key: `${key} ${alert.id}`, time, alert })) : [];
 }
@@ -26,10 +26,10 @@ function useFeed(threshold: number) {
   useEffect(() => {
     const stop = new AbortController();
     (async () => {
-      for (let after: number | null = null; !stop.signal.aborted; await pause(RETRY_MS)) {
+      for (let after: string | null = null; !stop.signal.aborted; await pause(RETRY_MS)) {
         try {
           for await (const event of alerts(threshold, after, stop.signal)) {
-            after = event.superstep;
+            after = event.place;
             setConnected(true);
             setDelay(event.type === "delayed" ? event.detail : undefined);
             setEntries((older) => [...entriesOf(event), ...older].slice(0, KEPT));

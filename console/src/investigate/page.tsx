@@ -1,5 +1,6 @@
 // From a number that looks odd to its ring, and why.
 
+import { useState } from "preact/hooks";
 import { Card, Empty } from "../parts";
 import type { Id } from "../shapes";
 import { Alerts } from "./alerts";
@@ -11,8 +12,9 @@ import { Members, RingCard } from "./ring";
 export function Investigate({ subscriber }: { subscriber: Id | null }) {
   const live = useCase(subscriber);
   const members = live.value?.now.members;
+  const [isEnlarged, setEnlarged] = useState(false);
   return (
-    <main class="investigate">
+    <main class={isEnlarged && members ? "investigate enlarged" : "investigate"}>
       <div class="column lists">
         <Rankings label={live.value?.now.label} subscriber={subscriber} />
         <Alerts />
@@ -24,7 +26,7 @@ export function Investigate({ subscriber }: { subscriber: Id | null }) {
       ) : (
         <>
           <div class="column case">
-            <RingCard live={live} selected={subscriber} />
+            <RingCard key={live.first} live={live} selected={subscriber} {...{ isEnlarged, setEnlarged }} />
             {members && <Members members={members} selected={subscriber} />}
           </div>
           <SubscriberView key={subscriber} id={subscriber} />

@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { read } from "../api";
 import { useLive } from "../live";
-import { Card, Empty, Profiles, Score, Tabs, Trouble } from "../parts";
+import { Card, Empty, Profiles, Score, Tabs, Trouble, Written } from "../parts";
 import { isUndecided, linkTo } from "../route";
 import type { Community, Id, Profile, Ring } from "../shapes";
 
@@ -54,7 +54,11 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
     <div class="scroll">
       <Trouble live={live} />
       {refusal && <p class="notice">{refusal}</p>}
-      {rings?.length === 0 && <Empty>No rings yet. A community is listed once one of its members is flagged.</Empty>}
+      {rings?.length === 0 && (
+        <Empty>
+          No rings yet. Flags help to find them: search for a number that you know to be fraud, and flag it.
+        </Empty>
+      )}
       {!!rings?.length && (
         <table>
           <thead>
@@ -69,7 +73,7 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
               <tr key={label} aria-current={label === shown}>
                 <td>
                   <button class="id" onClick={() => open(label)}>
-                    {label}
+                    <Written id={label} />
                   </button>
                 </td>
                 <td class="number">

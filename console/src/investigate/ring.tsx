@@ -1,13 +1,22 @@
 // The community that a case is about.
 
+import { useState } from "preact/hooks";
 import { count } from "../format";
-import type { Live } from "../live";
-import { Card, Figure, Profiles, Trouble } from "../parts";
+import { Card, Figure, Profiles, Trouble, Written } from "../parts";
 import type { Id, Profile } from "../shapes";
-import type { Case } from "./case";
-import { Graph } from "./graph";
+import type { OpenCase } from "./case";
+import { Graph } from "./drawing/graph";
+import { ExportEvidence } from "./evidence";
 
-export function RingCard({ live, selected }: { live: Live<Case | undefined>; selected: Id }) {
+interface Props {
+  live: OpenCase;
+  selected: Id;
+  isEnlarged: boolean;
+  setEnlarged(is: boolean): void;
+}
+
+export function RingCard({ live, selected, ...size }: Props) {
+  const [exportTrouble, setExportTrouble] = useState("");
   if (!live.value)
     return (
       <Card name="Case">
@@ -16,36 +25,58 @@ export function RingCard({ live, selected }: { live: Live<Case | undefined>; sel
     );
   const { opened, now } = live.value;
   const { label, ring, members, truncated } = now;
-  const stayed = members.filter(({ id }) => opened.members.some((member) => member.id === id)).length;
+  const present = new Set(members.map(({ id }) => id));
+  const stayed = opened.members.filter(({ id }) => present.has(id)).length;
   const title = (
     <>
-      {ring ? "Ring" : "Community"} <span class="id">{label}</span>
+      {ring ? "Ring" : "Community"} <Written id={label} /> <small class="faint">superstep {count(now.superstep)}</small>
     </>
   );
   return (
-    <Card name="Case" title={title} aside={`as of superstep ${count(now.superstep)}`}>
+    <Card name="Case" title={title} aside={<ExportEvidence member={members[0]!.id} report={setExportTrouble} />}>
       <Trouble live={live} />
+      {exportTrouble && <p class="notice">{exportTrouble}</p>}
       <div class="figures">
         <Figure
           name="Ring score"
           value={ring?.score ?? 0}
-          note={ring ? "evidence × cohesion" : "not on the ring list"}
+          note={
+            !ring
+              ? "not on the ring list"
+              : ring.evidence === undefined
+                ? "from its members' scores"
+                : "evidence × cohesion"
+          }
         />
         <Figure
           name="Members"
           value={ring?.size ?? `${members.length}${truncated ? "+" : ""}`}
-          note={truncated ? `the top ${members.length} are shown` : `${now.edges.length} edges among them`}
+          note={truncated ? `the top ${count(members.length)} are shown` : `${count(now.edges.length)} edges`}
         />
-        {ring && <Figure name="Evidence" value={`${ring.evidence / 10}%`} note={`${ring.flagged} flagged`} />}
-        {ring && <Figure name="Cohesion" value={`${ring.cohesion / 10}%`} note="of calling stays inside" />}
+        {ring?.evidence !== undefined ? (
+          <Figure name="Evidence" value={`${ring.evidence / 10}%`} note={`${ring.flagged} flagged`} />
+        ) : (
+          ring && <Figure name="Flagged" value={ring.flagged} note="of its members" />
+        )}
+        {ring?.cohesion !== undefined && (
+          <Figure name="Cohesion" value={`${ring.cohesion / 10}%`} note="of calling stays inside" />
+        )}
       </div>
       {label !== opened.label && (
         <p class="notice">
-          Its label was <span class="id">{opened.label}</span> when you opened it. Of the {opened.members.length}{" "}
-          members then, {stayed} are still here.
+          Its label was <Written id={opened.label} /> when you opened it. Of the {opened.members.length} members then,{" "}
+          {stayed} are still here.
         </p>
       )}
-      <Graph community={now} selected={selected} />
+      <Graph community={now} selected={selected} select={live.visit} {...size} />
+      {live.leave && (
+        <p class="notice">
+          <Written id={selected} /> is not a member.{" "}
+          <button class="link" onClick={live.leave}>
+            Open its own community
+          </button>
+        </p>
+      )}
     </Card>
   );
 }

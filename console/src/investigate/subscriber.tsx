@@ -1,14 +1,18 @@
 // One subscriber: the score, why it is what it is, who they talk to, and the flag.
 
 import { useState } from "preact/hooks";
-import { mark, read, Refusal } from "../api";
-import { count, duration } from "../format";
+import { read, Refusal } from "../api";
+import { count, signed } from "../format";
 import { useLive } from "../live";
-import { Bar, Card, Empty, Score, Subscriber, Tabs, toneOf, Trouble } from "../parts";
-import type { Contacts, Explanation, Id } from "../shapes";
+import { Bar, Card, Empty, Score, Subscriber, Tabs, toneOf, Trouble, Written } from "../parts";
+import type { Contacts, Explanation, FraudExplanation, Id } from "../shapes";
+import { Marks } from "./marks";
 
 const CONTRIBUTORS = 25;
+const CONTACTS_NAMED = 3;
 const PAGE = 50;
+
+const isOfFraud = (explanation: Explanation): explanation is FraudExplanation => "contributors" in explanation;
 
 export function SubscriberView({ id }: { id: Id }) {
   const live = useLive(id, () => read<Explanation>(`subscribers/${id}/explanation`, { limit: CONTRIBUTORS }));
@@ -18,16 +22,17 @@ export function SubscriberView({ id }: { id: Id }) {
   const isUnknown = live.error instanceof Refusal && live.error.status === 404;
   return (
     <div class="column subscriber-view">
-      <Card
-        name="Subscriber"
-        title={<span class="id">{id}</span>}
-        aside={parts?.flagged && <span class="badge">flagged</span>}
-      >
+      <Card name="Subscriber" title={<Written id={id} />} aside={parts?.flagged && <span class="badge">flagged</span>}>
         <Trouble live={live} />
-        {parts && <Parts {...parts} />}
-        {(parts || isUnknown) && <Flag id={id} flagged={parts?.flagged ?? false} />}
+        {parts && (isOfFraud(parts) ? <Parts {...parts} /> : <Reasons {...parts} />)}
+        {(parts || isUnknown) && <Marks id={id} flagged={parts?.flagged ?? false} cleared={parts?.cleared} />}
       </Card>
-      {parts && (
+      {parts && !isOfFraud(parts) && (
+        <Card name="Contacts" aside={`${count(parts.degree)} in all`}>
+          <ContactPages id={id} />
+        </Card>
+      )}
+      {parts && isOfFraud(parts) && (
         <Card
           name="Contacts"
           title={<Tabs names={["Contributors", "Contacts"]} chosen={tab} choose={setTab} />}
@@ -40,7 +45,34 @@ export function SubscriberView({ id }: { id: Id }) {
   );
 }
 
-function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total }: Explanation) {
+function Reasons({ score, reasons }: Explanation) {
+  return (
+    <div class="parts">
+      <p class="headline">
+        <b class={`toned ${toneOf(score)}`} aria-label="Score">
+          {score}
+        </b>{" "}
+        of 1000
+      </p>
+      <ul class="reasons" aria-label="Reasons">
+        {reasons.map(({ text, points, contacts }) => (
+          <li key={text}>
+            <b class="number">{signed(points)}</b>
+            <span>
+              {text}
+              {contacts.length > 0 && <br />}
+              {contacts.slice(0, CONTACTS_NAMED).map((contact) => (
+                <Subscriber key={contact} id={contact} flagged={false} />
+              ))}
+            </span>
+          </li>
+        ))}
+      </ul>
+    </div>
+  );
+}
+
+function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total }: FraudExplanation) {
   const whyRisk = flagged
     ? "A flag is believed."
     : `Nearness to flagged subscribers: exposure ${count(exposure)} ÷ ${Math.max(total, 32)}, rounded down, × 4.`;
@@ -75,46 +107,7 @@ function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total
   );
 }
 
-function Flag({ id, flagged }: { id: Id; flagged: boolean }) {
-  const [outcome, setOutcome] = useState("");
-  const [isBusy, setBusy] = useState(false);
-  // Results need not say who is cleared, so only a clearance that was made here can be offered for removal.
-  const [clearedId, setClearedId] = useState<Id>();
-  const isCleared = clearedId === id && !flagged;
-  const act = async (op: Parameters<typeof mark>[0]) => {
-    const began = performance.now();
-    setBusy(true);
-    try {
-      await mark(op, id);
-      setClearedId(op === "clear" ? id : undefined);
-      const shown = await read("status").catch(() => null);
-      const delay = duration(performance.now() - began);
-      setOutcome(shown ? `In every score ${delay} later.` : "Saved. Scores will follow.");
-    } catch (error) {
-      setOutcome(`Not confirmed: ${(error as Error).message}`);
-    }
-    setBusy(false);
-  };
-  return (
-    <footer>
-      <button
-        class={flagged ? "plain" : "primary danger"}
-        disabled={isBusy}
-        onClick={() => act(flagged ? "unflag" : "flag")}
-      >
-        {flagged ? "Remove flag" : "Flag as fraud"}
-      </button>
-      <button class="plain" disabled={isBusy} onClick={() => act(isCleared ? "unflag" : "clear")}>
-        {isCleared ? "Remove clearance" : "Clear as honest"}
-      </button>
-      <span class="faint" role="status">
-        {outcome}
-      </span>
-    </footer>
-  );
-}
-
-function Contributors({ contributors }: Explanation) {
+function Contributors({ contributors }: FraudExplanation) {
   const helpful = contributors.filter(({ points }) => points > 0);
   if (!helpful[0]) return <Empty>No contact adds to this score.</Empty>;
   const most = helpful[0].points;

@@ -22,6 +22,16 @@ pub struct Retirement {
     pub retired: bool,
 }
 
+/// Switches a program off, or on again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProgramSwitch {
+    /// The program's name, without its parameters.
+    pub program: String,
+    /// False switches it off.
+    pub on: bool,
+}
+
 /// Pauses, caps or frees migration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +62,37 @@ pub struct Skipped {
     pub may_lose_updates: bool,
 }
 
-/// What a backup needs to know, which takes no superstep.
+/// Takes or renews a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    /// Any random number. The same one renews the hold.
+    pub id: u64,
+    /// Append an empty record to the update log, which proves that every acknowledged update comes before it.
+    #[serde(default)]
+    pub mark_end: bool,
+}
+
+/// Ends a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HoldEnd {
+    /// The hold's number.
+    pub id: u64,
+    /// The last position of the backup that was made with it, if one was.
+    pub backed_up: Option<u64>,
+}
+
+/// The backup that goes furthest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastBackup {
+    /// The last position that it holds.
+    pub cutoff: u64,
+    /// When it was finished, in Unix seconds.
+    pub time: u32,
+}
+
+/// Where the log ends, which takes no superstep to know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LogEnd {
     /// The last position of the log.

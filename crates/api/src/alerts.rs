@@ -1,6 +1,10 @@
 //! The feed of alerts.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
+use tidewater_model::{ClusterId, Superstep};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Health, Profile};
@@ -32,7 +36,52 @@ impl Subscription {
     }
 }
 
-/// One event of the feed. Its `type` is the event's name too, and its `superstep` is the event's id.
+/// How far a feed has come, written `CLUSTER:SUPERSTEP`. A superstep's number means nothing in another cluster, or
+/// after a restore, so a feed that resumes from another cluster's place tells a gap and goes on from the present.
+///
+/// ```
+/// use tidewater_api::AlertPlace;
+///
+/// let place: AlertPlace = "00ff00ff00ff00ff:912".parse()?;
+/// assert_eq!((place.superstep, &*place.to_string()), (912, "00ff00ff00ff00ff:912"));
+/// assert_eq!("912".parse(), Ok(AlertPlace { cluster: None, superstep: 912 }));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AlertPlace {
+    /// Without it, the superstep is taken to be of whichever cluster answers.
+    pub cluster: Option<ClusterId>,
+    /// All that there is to tell up to here has been told.
+    pub superstep: Superstep,
+}
+
+/// Some text that is not an [`AlertPlace`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a feed resumes after the id of an event, or the number of a superstep")]
+pub struct InvalidAlertPlace;
+
+impl FromStr for AlertPlace {
+    type Err = InvalidAlertPlace;
+
+    fn from_str(text: &str) -> Result<Self, InvalidAlertPlace> {
+        let (cluster, superstep) = match text.split_once(':') {
+            Some((cluster, superstep)) => (Some(cluster.parse().map_err(|_| InvalidAlertPlace)?), superstep),
+            None => (None, text),
+        };
+        Ok(Self { cluster, superstep: superstep.parse().map_err(|_| InvalidAlertPlace)? })
+    }
+}
+
+impl fmt::Display for AlertPlace {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.cluster {
+            Some(cluster) => write!(formatter, "{cluster}:{}", self.superstep),
+            None => write!(formatter, "{}", self.superstep),
+        }
+    }
+}
+
+/// One event of the feed. Its `type` is the event's name too, and its id is the place from which to resume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub enum AlertEvent<A = Alert> {
@@ -61,7 +110,7 @@ pub enum AlertEvent<A = Alert> {
     },
     /// The crossings of some supersteps are not known. Read the present scores to catch up.
     Gap {
-        /// The last superstep before them.
+        /// The last superstep before them. It is 0 if the feed was resumed from another cluster's place.
         after: u64,
         /// The last of them.
         superstep: u64,

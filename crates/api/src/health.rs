@@ -22,6 +22,8 @@ pub enum State {
     Halted,
     /// This gateway reaches no worker, or cannot reach a log that workers can. Try another.
     CutOff,
+    /// Replicas' results have differed, so nothing is read until two of them have computed anew and agree.
+    Disputed,
     /// This gateway has no superstep to answer from yet.
     Starting,
     /// A new epoch has completed no superstep yet. Reads come from the last one before it.
@@ -38,16 +40,22 @@ pub enum State {
 
 impl State {
     /// Every state.
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use State::*;
-        [Halted, CutOff, Starting, Recovering, Degraded, Stale, Unstable, Running]
+        [Halted, CutOff, Disputed, Starting, Recovering, Degraded, Stale, Unstable, Running]
     };
+
+    /// Whether reads show every update that is more than a moment old.
+    pub fn is_up_to_date(self) -> bool {
+        matches!(self, Self::Unstable | Self::Running)
+    }
 
     /// As JSON and metrics spell it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Halted => "halted",
             Self::CutOff => "cut_off",
+            Self::Disputed => "disputed",
             Self::Starting => "starting",
             Self::Recovering => "recovering",
             Self::Degraded => "degraded",

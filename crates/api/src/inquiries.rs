@@ -12,6 +12,13 @@ pub const LOOKUP_IDS_MAX: usize = 10_000;
 /// The most that the ids of one request for [`Neighbourhoods`] may come to, when multiplied by its limit.
 pub const NEIGHBOURS_MAX: usize = 1 << 20;
 
+/// A number that a person wrote, as the graph knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Number {
+    /// The subscriber's id, whether or not it has any calls.
+    pub id: u64,
+}
+
 /// The subscribers to look up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -20,14 +27,15 @@ pub struct Lookup {
     pub ids: Vec<u64>,
 }
 
-/// All that the fraud program says of one subscriber.
+/// What a score says of one subscriber.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Profile {
     /// The subscriber's number.
     pub id: u64,
     /// The label of its community.
     pub community: u64,
-    /// How close it is to known fraud, from 0 to 1000.
+    /// How close it is to known fraud, from 0 to 1000. Only `fraud` gives it.
+    #[serde(default)]
     pub risk: u64,
     /// Its risk plus its share of its ring's score, from 0 to 1000.
     pub score: u64,
@@ -94,24 +102,30 @@ pub struct Neighbourhood {
     pub contacts: Vec<u64>,
     /// For each of those, the calls both ways.
     pub calls: Vec<u64>,
+    /// How many of those calls the subscriber made.
+    pub calls_made: Vec<u32>,
 }
 
-/// A ring's score, and what it is made of.
+/// A ring's score, and what it is made of. `suspicion` gives only `score`, `size` and `flagged`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RingParts {
     /// `evidence × cohesion / 1000`.
     pub score: u64,
     /// `16000 × flagged / (16 × flagged + size + 32)`.
+    #[serde(default)]
     pub evidence: u64,
     /// `1000 × inside / max(total, 32)`.
+    #[serde(default)]
     pub cohesion: u64,
     /// How many members it has.
     pub size: u64,
     /// How many of them are flagged.
     pub flagged: u64,
     /// The strength of the members' live contacts with each other, counted at both ends.
+    #[serde(default)]
     pub inside: u64,
     /// The strength of all their live contacts.
+    #[serde(default)]
     pub total: u64,
 }
 
@@ -143,6 +157,26 @@ pub struct Edge {
     pub time: u32,
 }
 
+/// What every score's explanation has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reasons {
+    /// The subscriber's score.
+    pub score: u64,
+    /// What counted most, for or against, comes first.
+    pub reasons: Vec<Reason>,
+}
+
+/// One thing that bears on a score.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reason {
+    /// The facts, in a plain sentence.
+    pub text: String,
+    /// How much they raised the score, or lowered it.
+    pub points: i64,
+    /// The contacts that they are about, the most telling first.
+    pub contacts: Vec<u64>,
+}
+
 /// Why a score is what it is: `score = min(1000, risk + ring_share)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
@@ -165,6 +199,8 @@ pub struct Explanation {
     pub live_ties: u64,
     /// The live contacts that contribute most: by `points`, and then by number.
     pub contributors: Vec<Contributor>,
+    /// The same in sentences.
+    pub reasons: Vec<Reason>,
 }
 
 /// What one contact adds to a score.

@@ -2,34 +2,48 @@
 
 mod admin;
 mod alerts;
+mod evidence;
 mod health;
 mod inquiries;
 mod problem;
 mod reads;
+mod shadows;
 mod sources;
 mod status;
 mod timeline;
 mod writes;
 
-pub use admin::{LogEnd, MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped};
-pub use alerts::{Alert, AlertEvent, Subscription};
+pub use admin::{
+    Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped,
+};
+pub use alerts::{Alert, AlertEvent, AlertPlace, InvalidAlertPlace, Subscription};
+pub use evidence::{Evidence, Member};
 pub use health::{Health, State};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
-    Neighbourhood, Neighbourhoods, Profile, RingParts, Suspects,
+    Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, RingParts, Suspects,
 };
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
+pub use shadows::{
+    ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust, ValueChange,
+};
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
-pub use status::{ProgramInfo, ReplicaStatus, Status, WorkerStatus, WrongClock};
+pub use status::{ProgramInfo, ReplicaStatus, Status, SwitchedOff, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
-pub use writes::{Acknowledgement, StoredChunk};
+pub use writes::{
+    Acknowledgement, ImportBeginning, ImportEnd, ImportedFiles, InvalidReason, MarkReason, PartOfImport,
+    REASON_BYTES_MAX, StoredChunk,
+};
 
 /// The header that names the superstep of an answer.
 pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";
 
 /// The header that names the cutoff of an answer.
 pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
+
+/// The header in which every answer names its cluster. A request that names another in it is refused with 409.
+pub const CLUSTER_HEADER: &str = "tidewater-cluster";
 
 /// The media type of Tidewater's own encodings: a batch of updates, a chunk of a bulk import, or the log.
 pub const BINARY: &str = "application/vnd.tidewater";

@@ -87,7 +87,8 @@ pub struct Subscriber {
     pub id: u64,
     /// The label of its community.
     pub community: u64,
-    /// How close it is to known fraud, from 0 to 1000.
+    /// How close it is to known fraud, from 0 to 1000. Only `fraud` gives it.
+    #[serde(default)]
     pub risk: u64,
     /// Its risk plus its share of its ring's score, from 0 to 1000.
     pub score: u64,
@@ -132,11 +133,15 @@ pub enum Export {
     Owners,
     /// The whole ring list.
     Rings,
+    /// The `subscriber` of each flag, as `train` takes them.
+    Flags,
+    /// The same for cleared numbers that have calls.
+    Cleared,
 }
 
 impl Export {
     /// Every table.
-    pub const ALL: [Self; 4] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners];
+    pub const ALL: [Self; 6] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners, Self::Flags, Self::Cleared];
 
     /// The inverse of [`Export::name`].
     pub fn named(name: &str) -> Option<Self> {
@@ -150,6 +155,8 @@ impl Export {
             Self::Edges => "edges",
             Self::Owners => "owners",
             Self::Rings => "rings",
+            Self::Flags => "flags",
+            Self::Cleared => "cleared",
         }
     }
 }

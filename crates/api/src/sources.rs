@@ -91,4 +91,8 @@ pub struct SourceStatus {
     pub gaps: u64,
     /// Its updates that were skipped as seen, retries included.
     pub repeats: u64,
+    /// What `tidewater import` remembers of the file that it stands for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub file: Option<tidewater_model::KnownFile>,
 }

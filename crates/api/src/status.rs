@@ -1,15 +1,20 @@
 //! The state of the cluster.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidewater_model::ClusterId;
 use utoipa::ToSchema;
 
-use crate::{Health, Orders, Skipped};
+use crate::{Health, LastBackup, Orders, Skipped};
 
 /// The state of the cluster at one superstep. Counters start again with each epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The cluster's identity. A cluster that is restored from a backup gets a new one.
+    #[schema(value_type = String)]
+    pub cluster: ClusterId,
     /// Whether that superstep is keeping up. Unlike the figures, this is as of now.
     pub health: Health,
     /// How long the oldest update that no superstep has is known to have waited, whichever gateway took it.
@@ -38,10 +43,16 @@ pub struct Status {
     pub gaps: u64,
     /// How many of them have passed their budget of gaps.
     pub sources_over_budget: usize,
+    /// The country in which this gateway reads national numbers, such as `GB`, or `none` if ids are no phone numbers.
+    pub region: Option<String>,
     /// The replica that these figures are of.
     pub replica: usize,
     /// Every replica, as of now.
     pub replicas: Vec<ReplicaStatus>,
+    /// What needs attention among several replicas: their results differ, or some are not in step.
+    pub replicas_warning: Option<String>,
+    /// How many epochs have had results that differed from another replica's, in the cluster's whole life.
+    pub differences: usize,
     /// Counts the recoveries and changes of workers, from 1.
     pub epoch: u64,
     /// How many workers share the graph.
@@ -60,6 +71,10 @@ pub struct Status {
     pub memory_full: bool,
     /// Whether the store is refusing checkpoints. Results stay fresh, but a recovery would take ever longer.
     pub checkpoints_failing: bool,
+    /// The furthest backup that has been made of this cluster, if any has.
+    pub last_backup: Option<LastBackup>,
+    /// The last position that came from a backup, if this cluster was restored from one.
+    pub restored_cutoff: Option<u64>,
     /// Why the cluster has stopped for good, if it has.
     pub halted: Option<String>,
     /// The positions of the log that operators have skipped.
@@ -90,22 +105,45 @@ pub struct Status {
 }
 
 /// One whole set of workers, as the answering gateway sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaStatus {
     /// Its number, from 0.
     pub replica: usize,
     /// Whether all its workers are at work and its supersteps are keeping up, so that it could carry the cluster alone.
     pub in_step: bool,
+    /// Whether it is on trial, so that nobody is answered from it.
+    pub shadow: bool,
+    /// Whether its results have differed from another replica's, and have not agreed with any since.
+    pub disputed: bool,
+    /// The last cutoff at which its graph and all its results were found equal to another replica's, in this epoch.
+    pub agreed_cutoff: Option<u64>,
     /// What the cluster's health would be if it were the only one.
     pub health: Health,
     /// Its newest epoch, or 0.
     pub epoch: u64,
     /// How many workers that has.
     pub worker_count: usize,
+    /// How many supersteps it has begun, in all its epochs. Their numbers do not say, since those jump.
+    pub supersteps: u64,
     /// Its newest completed superstep, or 0 if this gateway has none to answer from.
     pub superstep: u64,
-    /// That superstep's cutoff.
+    /// That superstep's cutoff. The remaining figures are also that superstep's, and mean what the status's own do.
     pub cutoff: u64,
+    /// The share of edges whose ends are on different workers.
+    pub cut: f64,
+    /// Vertices moved.
+    pub moves: u64,
+    /// Whether placement is still moving vertices.
+    pub placing: bool,
+    /// What its workers have sent to each other.
+    pub bytes_by_kind: BTreeMap<String, u64>,
+    /// The memory that they use.
+    pub resident_bytes: u64,
+    /// How long they have worked.
+    pub busy_ms: u64,
+    /// Each one's figures, if `workers=true` was asked for and there are several replicas.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub workers: Vec<WorkerStatus>,
 }
 
 /// A node whose clock is some seconds off, or more.
@@ -122,10 +160,36 @@ pub struct WrongClock {
 pub struct ProgramInfo {
     /// Pass this as `program` to read its results.
     pub name: String,
-    /// How many times vertices look at their neighbours in one superstep.
+    /// The values of its parameters, the defaults included.
+    pub parameters: BTreeMap<String, String>,
+    /// The SHA-256 of its model, if it has one. `/v1/models/{digest}` serves the file.
+    pub model: Option<String>,
+    /// How many times vertices look at their neighbours in one superstep. For a program that converges it is the limit.
     pub rounds: usize,
+    /// False if it reached that limit in this superstep while values were still changing.
+    pub converged: bool,
     /// What it publishes for each vertex.
     pub columns: Vec<String>,
+    /// Why it is switched off, if it is. Reads of it are then refused with 409. This is as of now.
+    pub switched_off: Option<SwitchedOff>,
+}
+
+/// Why a program is switched off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SwitchedOff {
+    /// `panic`, `misfit` (a value too large for its column), or `order` (an operator's).
+    pub cause: String,
+    /// For people: what the program did, with a panic's message and place.
+    pub reason: String,
+}
+
+/// As the settings would name it, with the start of its model's digest.
+impl fmt::Display for ProgramInfo {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)?;
+        self.parameters.iter().try_for_each(|(key, value)| write!(formatter, ":{key}={value}"))?;
+        self.model.iter().try_for_each(|digest| write!(formatter, " (model {digest:.12})"))
+    }
 }
 
 /// One worker's figures.

@@ -17,7 +17,7 @@ pub struct Timeline {
 pub struct Sample {
     /// When it ended.
     pub time_ms: u64,
-    /// The newest completed superstep then. The next five figures are from it.
+    /// The newest completed superstep then, of the first replica that kept up. The next five figures are from it.
     pub superstep: u64,
     /// Its epoch.
     pub epoch: u64,
@@ -49,6 +49,8 @@ pub struct Freshness {
 pub struct EpochInfo {
     /// Its number.
     pub epoch: u64,
+    /// The replica whose epoch it is.
+    pub replica: usize,
     /// Why a coordinator began it.
     pub reason: String,
     /// How many workers it has.

@@ -1,7 +1,10 @@
-//! What writes are answered with.
+//! What writes are answered with, and the requests of an import.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use tidewater_model::{KnownFile, Source};
+use utoipa::{IntoParams, ToSchema};
 
 /// Says that a write is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -16,10 +19,85 @@ pub struct Acknowledgement {
 pub struct StoredChunk {
     /// The source of every row.
     #[schema(value_type = String)]
-    pub source: tidewater_model::Source,
+    pub source: Source,
     /// The number of the first row. The others count up from it.
     pub seq: u64,
     /// The SHA-256 of the stored object, in hexadecimal.
     #[schema(value_type = String)]
     pub digest: tidewater_model::hash::Digest,
+}
+
+/// Declares an import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportBeginning {
+    /// The sources of its rows, up to 10,000.
+    #[schema(value_type = Vec<String>)]
+    pub sources: Vec<Source>,
+    /// About how many rows are to come.
+    pub rows: u64,
+    /// The time of its latest call, if that is known.
+    #[serde(default)]
+    pub latest: Option<u32>,
+}
+
+/// Ends an import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportEnd {
+    /// The position that its beginning was given.
+    pub import: u64,
+}
+
+/// Says that a write is part of a declared import.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PartOfImport {
+    /// The position that `/v1/imports/begin` answered with.
+    pub import: Option<u64>,
+}
+
+/// The longest [`MarkReason`].
+pub const REASON_BYTES_MAX: usize = 500;
+
+/// Why the subscribers of a batch are flagged, cleared or unflagged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct MarkReason {
+    /// Why its flags, clears and unflags are made: one line of up to 500 bytes, which the audit log keeps with each.
+    pub reason: Option<String>,
+}
+
+/// Why a text cannot be a [`MarkReason`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum InvalidReason {
+    #[error("a reason has at most {REASON_BYTES_MAX} bytes; shorten it")]
+    TooLong,
+    #[error("a reason is one line of text, without control characters")]
+    NotOneLine,
+}
+
+impl MarkReason {
+    /// The text as it is kept. It is short, and shows as one line in whatever reads the audit log.
+    pub fn checked(text: &str) -> Result<String, InvalidReason> {
+        let text = text.trim();
+        if text.len() > REASON_BYTES_MAX {
+            return Err(InvalidReason::TooLong);
+        }
+        // JSON escapes only some of these. The others end a line in some viewers, or make it read backwards.
+        let disturbs = |it: char| it.is_control() || matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if text.contains(disturbs) { Err(InvalidReason::NotOneLine) } else { Ok(text.into()) }
+    }
+}
+
+/// Says which files some sources stand for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportedFiles {
+    /// The `position` of the list of sources that these files were compared with.
+    pub based_on: u64,
+    /// Up to 400, by their sources.
+    #[schema(value_type = Object)]
+    pub files: BTreeMap<Source, KnownFile>,
 }

@@ -4,7 +4,7 @@
 use std::fmt;
 
 use rayon::prelude::*;
-use tidewater_client::{Client, Status};
+use tidewater_client::{Client, Status, Wanted};
 use tidewater_model::hash::Map;
 use tidewater_model::{Change, Edge, Position, VertexId, Window};
 use tidewater_workload::World;
@@ -12,7 +12,7 @@ use tidewater_workload::World;
 use crate::fingerprint::slices;
 use crate::plan::History;
 use crate::sampled::Sampler;
-use crate::windowed::Remains;
+use crate::windowed::{Remains, flag_changes};
 use crate::{Checked, Error, Fingerprint, Plan};
 
 /// What a cluster should hold once it has the base graph and every update of a plan.
@@ -71,22 +71,30 @@ impl Touched {
 
 impl Expected {
     /// Replays the plan's stream, a substream to a core. Memory grows with the updates, not with the edges. So does
-    /// time, if there is no window and the base's fingerprint is given.
-    pub fn after(plan: &Plan, base: Option<Fingerprint>) -> Result<Self, Error> {
+    /// time, if a fingerprint is `known`: the base graph's, or with a window that of the graph after this very plan.
+    pub fn after(plan: &Plan, known: Option<Fingerprint>) -> Result<Self, Error> {
         let (world, substreams) = (plan.world.clone(), plan.substreams()?.into_par_iter());
         let flagged: Vec<_> = slices().flat_map_iter(|slice| world.flags(slice)).collect();
         let mut flags = Map::from_iter(flagged.into_iter().map(|id| (id, true)));
         if let Some(window) = world.model().window {
-            let Remains { graph, repeated_edges, flags: changed } = Remains::after(plan, Window::new(window))?;
-            flags.extend(changed);
+            flags.extend(substreams.flat_map_iter(flag_changes).collect::<Vec<_>>());
+            if let Some(graph) = known {
+                return Ok(Self { world, graph, repeated_edges: None, flags });
+            }
+            let Remains { graph, repeated_edges } = Remains::after(plan, Window::new(window))?;
             return Ok(Self { world, graph, repeated_edges: Some(repeated_edges), flags });
         }
-        let mut graph = base.unwrap_or_else(|| Fingerprint::of_base(&world));
+        let mut graph = known.unwrap_or_else(|| Fingerprint::of_base(&world));
         for effect in substreams.map(replay).collect::<Vec<_>>() {
             graph = graph + effect.graph;
             flags.extend(effect.flags);
         }
         Ok(Self { world, graph, repeated_edges: None, flags })
+    }
+
+    /// The graph's fingerprint.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.graph
     }
 
     /// Compares the graph's fingerprint with the cluster's.
@@ -98,9 +106,15 @@ impl Expected {
         Err(Error::Wrong(format!("its edges and their checksum are {found}, and it was sent {}", self.graph)))
     }
 
-    /// Checks up to `count` subscribers and those near them, in a cluster that stays at `cutoff` meanwhile.
+    /// Checks up to `count` subscribers and those near them, in a cluster whose graph was right at `cutoff`.
+    ///
+    /// Replicas log records of their own, so the cutoff may move on meanwhile. It is the graph that must stay the same.
     pub async fn check_sample(self, client: &Client, cutoff: Position, count: u32) -> Result<Checked, Error> {
-        self.into_sampler().check(client, cutoff, count).await
+        let graph = self.graph;
+        let programs = client.status(Wanted::including(cutoff)).await?.value.programs;
+        let checked = self.into_sampler().check(client, &programs, Wanted::including(cutoff), count).await;
+        let Status { edges, checksum, .. } = client.status(Wanted::LATEST).await?.value;
+        if graph == (Fingerprint { edges, checksum }) { checked } else { Err(Error::Disturbed) }
     }
 
     pub(crate) fn into_sampler(self) -> Sampler {
@@ -173,6 +187,9 @@ pub(crate) mod tests {
         for plan in [short(), eventful, long].into_iter().chain(windowed) {
             let (expected, full) = (Expected::after(&plan, None).unwrap(), held_in_full(&plan));
             assert_eq!(expected.graph, Fingerprint::of(full.edges().iter().copied()));
+            if plan.world.model().window.is_some() {
+                assert_eq!(Expected::after(&plan, Some(expected.graph)).unwrap().flags, expected.flags);
+            }
             let mut flags = full.vertices().iter().zip(full.flagged());
             assert!(flags.all(|(id, is_flagged)| expected.flags.get(id).unwrap_or(&false) == is_flagged));
         }

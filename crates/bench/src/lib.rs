@@ -7,6 +7,7 @@
 //! A [`Session`] watches a cluster second by second while it is loaded, left to settle, and then run to a [`Plan`].
 //! Afterwards, [`Expected`] checks the cluster's graph and a sample of its answers against the generator.
 
+mod agreement;
 mod disturb;
 mod expected;
 mod fingerprint;
@@ -25,14 +26,15 @@ mod table;
 mod windowed;
 mod writers;
 
+pub use agreement::check_agreement;
 pub use expected::Expected;
 pub use fingerprint::Fingerprint;
 pub use greed::{Abuse, Greed, Statuses};
 pub use latency::Latency;
-pub use plan::{EarlierRun, Fault, Plan};
+pub use plan::{EarlierRun, Fault, Harm, Plan, Start};
 pub use recorder::Second;
-pub use report::{Exported, Recovery, Report, Usage};
-pub use sampled::Checked;
+pub use report::{Exported, OutOfStep, Recovery, Report, Usage};
+pub use sampled::{Checked, can_sample};
 pub use session::Session;
 
 /// Why a benchmark could not be carried out, or its answers were wrong.
@@ -45,6 +47,10 @@ pub enum Error {
     Workload(#[from] tidewater_workload::InvalidWorkload),
     #[error("the cluster has no {0} to disturb")]
     NoSuchNode(String),
+    #[error("cannot wipe {0}: {1}")]
+    NotWiped(String, std::io::Error),
+    #[error("replica {0} has not been compared with another since the stream ended, so it is not verified")]
+    NotCompared(usize),
     #[error(
         "the stream changed nothing, so the cluster had seen it before; name the earlier runs, or use a new cluster"
     )]

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_client::{CHUNK_ROWS_MAX, Client};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Position, Source};
+use tidewater_client::{CHUNK_ROWS_MAX, Client, Importer};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Import, Position, Source};
 use tidewater_workload::{Share, World};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::{Error, joined};
@@ -14,21 +15,39 @@ use crate::{Error, joined};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3_600);
 /// The ids depend on it, so it does not depend on the machine.
 const PARTS: u32 = 8;
+/// A gateway checks no more at once, and sixteen loaders then stay within a token's budget of unlogged chunks.
+const CHUNKS_IN_FLIGHT: usize = 4;
 
 /// Returns the position by which all of the slice is durable.
 pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: bool) -> Result<Position, Error> {
     let client = client.with_patience(PATIENCE);
-    let parts = slice.split(PARTS).map(|part| load_part(&client, world, part, bulk));
-    Ok(try_join_all(parts).await?.into_iter().max().unwrap_or_default())
+    let sources =
+        slice.split(PARTS).flat_map(|part| ["edges", "flags"].map(|kind| source(world, part, kind))).collect();
+    let rows = world.edges_estimate() / u64::from(slice.count());
+    let importer = Importer::new(&client, Import { sources, rows, latest: None });
+    let chunk_turns = bulk.then(|| Semaphore::new(CHUNKS_IN_FLIGHT));
+    let parts = slice.split(PARTS).map(|part| load_part(&client, &importer, world, part, chunk_turns.as_ref()));
+    let loaded = try_join_all(parts).await?;
+    importer.end().await?;
+    Ok(loaded.into_iter().max().unwrap_or_default())
 }
 
-async fn load_part(client: &Client, world: &World, part: Share, bulk: bool) -> Result<Position, Error> {
-    let source = |kind| {
-        let name = format!("import:bench-{}-{kind}-{}-of-{}", world.model().seed, part.index(), part.count());
-        Source::new(name).expect("the name is short and plain")
-    };
+fn source(world: &World, part: Share, kind: &str) -> Source {
+    let name = format!("import:bench-{}-{kind}-{}-of-{}", world.model().seed, part.index(), part.count());
+    Source::new(name).expect("the name is short and plain")
+}
+
+/// Without `chunk_turns`, the rows go as batches.
+async fn load_part(
+    client: &Client,
+    importer: &Importer,
+    world: &World,
+    part: Share,
+    chunk_turns: Option<&Semaphore>,
+) -> Result<Position, Error> {
+    let source = |kind| source(world, part, kind);
     let (sender, mut blocks) = tokio::sync::mpsc::channel::<Vec<Edge>>(1);
-    let (world, rows) = (world.clone(), if bulk { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX });
+    let (world, rows) = (world.clone(), if chunk_turns.is_some() { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX });
     let generator = spawn_blocking(move || {
         let mut edges = world.base(part);
         loop {
@@ -41,18 +60,19 @@ async fn load_part(client: &Client, world: &World, part: Share, bulk: bool) -> R
 
     let (mut position, mut first_row) = (0, 0);
     while let Some(edges) = blocks.recv().await {
-        position = if bulk {
+        position = if let Some(turns) = chunk_turns {
             let source = source("edges");
             let (chunk, object) = joined(spawn_blocking(move || BulkChunk::pack(source, first_row, &edges))).await;
-            client.log_chunk(&client.store_chunk(&chunk, object).await?).await?
+            let _turn = turns.acquire().await;
+            importer.log_chunk(&client.store_chunk(&chunk, object).await?, chunk.rows).await?
         } else {
-            client.write(&Batch::numbered(source("edges"), first_row, edges.into_iter().map(Change::Insert))).await?
+            importer.write(&Batch::numbered(source("edges"), first_row, edges.into_iter().map(Change::Insert))).await?
         };
         first_row += rows as u64;
     }
     for (flags, first) in joined(generator).await.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX)) {
         position =
-            client.write(&Batch::numbered(source("flags"), first, flags.iter().copied().map(Change::Flag))).await?;
+            importer.write(&Batch::numbered(source("flags"), first, flags.iter().copied().map(Change::Flag))).await?;
     }
     Ok(position)
 }

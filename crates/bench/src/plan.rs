@@ -101,15 +101,40 @@ impl FromStr for EarlierRun {
     }
 }
 
-/// Something done to one process of a cluster on this machine.
+/// Something done to processes of a cluster on this machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
-    /// A node's name, or its start, such as `worker`, for the last of that kind.
+    /// A node's name, or its start, such as `gateway`, for the last of that kind. `worker`, `leader` and `replica` mean
+    /// one worker, the leader and all the workers of the replica that is answering at the time.
     pub target: String,
+    /// When.
+    pub start: Start,
+    /// What.
+    pub harm: Harm,
+}
+
+/// When a fault begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
     /// From the start of the run.
-    pub at: Duration,
-    /// How long the node is frozen. Without this, it is killed.
-    pub frozen_for: Option<Duration>,
+    At(Duration),
+    /// Once the cluster has healed from the fault before it in the plan.
+    Healed,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// The process is killed.
+    Kill,
+    /// It is asked to end, as in a planned restart.
+    Stop,
+    /// It is killed, and its disk is emptied.
+    Wipe,
+    /// It is stopped for so long.
+    Freeze(Duration),
+    /// For so long, it is stopped for nine tenths of the time.
+    Slow(Duration),
 }
 
 impl FromStr for Fault {
@@ -119,14 +144,21 @@ impl FromStr for Fault {
         let parse = || {
             let (action, rest) = text.split_once(':')?;
             let (target, times) = rest.split_once('@')?;
-            let (at, frozen_for) = match (action, times.split_once('+')) {
-                ("kill", None) => (times, None),
-                ("freeze", Some((at, length))) => (at, Some(seconds(length)?)),
+            let (start, harm) = match (action, times.split_once('+')) {
+                ("kill", None) => (times, Harm::Kill),
+                ("stop", None) => (times, Harm::Stop),
+                ("wipe", None) => (times, Harm::Wipe),
+                ("freeze", Some((start, length))) => (start, Harm::Freeze(seconds(length)?)),
+                ("slow", Some((start, length))) => (start, Harm::Slow(seconds(length)?)),
                 _ => return None,
             };
-            Some(Self { target: target.into(), at: seconds(at)?, frozen_for })
+            let start = if start == "healed" { Start::Healed } else { Start::At(seconds(start)?) };
+            Some(Self { target: target.into(), start, harm })
         };
-        parse().ok_or("write a fault as kill:NODE@START or freeze:NODE@START+LENGTH, as in freeze:worker@20+8")
+        parse().ok_or(
+            "write a fault as kill:NODE@START, stop:NODE@START, wipe:NODE@START, freeze:NODE@START+LENGTH or \
+             slow:NODE@START+LENGTH, where START is a second or `healed`, as in freeze:worker@20+8",
+        )
     }
 }
 

@@ -16,11 +16,12 @@ struct Listing {
     nodes: Vec<Node>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct Node {
     pub name: String,
     role: String,
     pub pid: u32,
+    pub dir: PathBuf,
 }
 
 pub(crate) struct Processes {
@@ -38,7 +39,7 @@ impl Processes {
     /// By role: all the CPU time so far, and the memory now.
     pub fn usage(&mut self) -> BTreeMap<String, Usage> {
         let mut nodes = self.nodes();
-        nodes.push(Node { name: OWN_ROLE.into(), role: OWN_ROLE.into(), pid: std::process::id() });
+        nodes.push(Node { name: OWN_ROLE.into(), role: OWN_ROLE.into(), pid: std::process::id(), dir: PathBuf::new() });
         self.refresh(&nodes.iter().map(|node| Pid::from_u32(node.pid)).collect::<Vec<_>>());
         let mut usage = BTreeMap::<String, Usage>::new();
         for Node { role, pid, .. } in nodes {
@@ -53,7 +54,7 @@ impl Processes {
         usage
     }
 
-    /// The node with this name, or the last of those named after it: `worker` finds `worker-3`, and never a spare.
+    /// The node with this name, or the last of those named after it: `gateway` finds `gateway-1`.
     pub fn find(&self, target: &str) -> Option<Node> {
         self.nodes().into_iter().rfind(|node| {
             node.name == target || node.name.strip_prefix(target).is_some_and(|rest| rest.starts_with('-'))
@@ -72,7 +73,7 @@ impl Processes {
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(pids), true, wanted);
     }
 
-    fn nodes(&self) -> Vec<Node> {
+    pub fn nodes(&self) -> Vec<Node> {
         let text = self.listing.as_ref().and_then(|path| std::fs::read(path).ok());
         text.and_then(|text| serde_json::from_slice::<Listing>(&text).ok()).unwrap_or_default().nodes
     }

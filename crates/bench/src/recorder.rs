@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_model::Position;
 
+use crate::OutOfStep;
 use crate::latency::Latencies;
 
 /// Results that lag by more than this are stale.
@@ -23,17 +24,25 @@ pub struct Second {
     pub updates: u64,
     pub freshness_max_ms: Option<f64>,
     pub acknowledgement_max_ms: Option<f64>,
+    /// The slowest request alone, without the wait of its updates for their writer's earlier batches.
+    pub write_max_ms: Option<f64>,
     pub refused_writes: u64,
     pub reads: u64,
     pub read_max_ms: Option<f64>,
     pub refused_reads: u64,
-    /// This and the next four are as of the second's start, and absent if the cluster did not answer.
+    /// This and the next seven are as of the second's start, and absent if the cluster did not answer.
     pub superstep: Option<u64>,
     pub edges: Option<u64>,
     pub cut: Option<f64>,
     pub imbalance: Option<f64>,
     pub moves: Option<u64>,
-    /// The workers' resident memory.
+    /// The replicas that were not in step, or were over a second behind.
+    pub out_of_step: Option<Vec<usize>>,
+    /// How many supersteps each replica has begun in all. Readers see only the quickest, so this shows what that hides.
+    pub supersteps: Option<Vec<u64>>,
+    /// The replicas whose placement was not at rest.
+    pub placing: Option<Vec<usize>>,
+    /// The workers' resident memory, in all replicas.
     pub memory_bytes: Option<u64>,
 }
 
@@ -75,6 +84,10 @@ impl Recorder {
         }
     }
 
+    pub fn wrote(&mut self, sent: Duration, answered: Duration) {
+        raise(&mut self.second(sent).write_max_ms, answered - sent);
+    }
+
     pub fn sighted(&mut self, cutoff: Position, at: Duration) {
         if self.sightings.last().is_none_or(|&(latest, _)| latest < cutoff) {
             self.sightings.push((cutoff, at));
@@ -110,6 +123,23 @@ impl Recorder {
     pub fn recovery(&self, fault: Duration, until: Duration) -> Duration {
         let spells = self.stale.iter().filter(|spell| spell.end > fault && spell.start + FRESH_LIMIT < until);
         spells.map(|spell| spell.end - fault).max().unwrap_or_default()
+    }
+
+    /// The spells in which a replica was not in step, to the second, counted from `start`.
+    pub fn out_of_step(&self, start: Duration) -> Vec<OutOfStep> {
+        let mut spells = Vec::<OutOfStep>::new();
+        for (second, at_s) in self.timeline.iter().skip(start.as_secs() as usize).zip(0..) {
+            let Some(replicas) = &second.out_of_step else { continue };
+            for spell in spells.iter_mut().filter(|it| it.until_s.is_none() && !replicas.contains(&it.replica)) {
+                spell.until_s = Some(at_s);
+            }
+            for &replica in replicas {
+                if !spells.iter().any(|spell| spell.replica == replica && spell.until_s.is_none()) {
+                    spells.push(OutOfStep { replica, from_s: at_s, until_s: None });
+                }
+            }
+        }
+        spells
     }
 
     fn fresh(&mut self, due_times: &DueTimes, seen: Duration) {
@@ -152,6 +182,15 @@ mod tests {
         assert_eq!(worst, [None, Some(2.0), Some(2_500.0), Some(1_500.0)]);
         assert_eq!(recorder.recovery(ms(2_000), ms(60_000)), ms(2_500));
         assert_eq!(recorder.recovery(ms(5_000), ms(60_000)), ms(0));
+    }
+
+    #[test]
+    fn a_second_with_no_answer_neither_begins_a_spell_out_of_step_nor_ends_one() {
+        let mut recorder = Recorder::default();
+        let seen = [Some(vec![0]), Some(vec![]), Some(vec![1]), None, Some(vec![0, 1]), Some(vec![0])];
+        seen.into_iter().zip(0..).for_each(|(replicas, at)| recorder.second(ms(1000 * at)).out_of_step = replicas);
+        let spells = recorder.out_of_step(ms(1000)).into_iter().map(|it| (it.replica, it.from_s, it.until_s));
+        assert_eq!(Vec::from_iter(spells), [(1, 1, Some(4)), (0, 3, None)]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewater_client::{Stamped, Status};
+use tidewater_client::{ReplicaStatus, Stamped, Status};
 
 use crate::recorder::Recorder;
 use crate::{Latency, Plan, Second, Statuses};
@@ -15,7 +15,11 @@ use crate::{Latency, Plan, Second, Statuses};
 pub struct Report {
     pub subscribers: u32,
     pub seed: u64,
+    pub replicas: usize,
+    /// In each replica.
     pub workers: usize,
+    /// The Unix time of second 0, by which the timeline is laid beside other machines' records.
+    pub began_s: f64,
     pub duration_s: f64,
     /// Until reads showed the last update, which is what rates and CPU use are measured over.
     pub elapsed_s: f64,
@@ -25,6 +29,8 @@ pub struct Report {
     pub reads_per_s: f64,
     /// From when an update was due until a read showed it.
     pub freshness: Latency,
+    /// The second in which the update that took longest was due.
+    pub worst_second: Option<i64>,
     /// From when an update was due until it was acknowledged.
     pub acknowledgement: Latency,
     /// From when a read was due until it was answered.
@@ -34,21 +40,23 @@ pub struct Report {
     /// The longest that one substream was kept waiting by its generator, in all. Unless it is near 0, use more
     /// substreams.
     pub generator_late_s: f64,
+    /// Those of the replica that made the most.
     pub supersteps: u64,
     pub vertices: u64,
     pub edges: u64,
     pub cut: f64,
     pub imbalance: f64,
-    /// This and the next two are absent if a recovery restarted the cluster's counters.
+    /// This and the next two are one replica's, and are absent if a recovery restarted the counters of each.
     pub moves: Option<u64>,
     pub bytes_by_kind: Option<BTreeMap<String, u64>>,
     /// Not counting waits for each other.
     pub worker_busy_s: Option<f64>,
     /// By role, for processes on this machine.
     pub processes: BTreeMap<String, Usage>,
-    /// Resident memory: measured here if the workers are on this machine, and otherwise by their own account.
+    /// Resident memory, in all replicas: measured here if the workers are on this machine, and otherwise by their own account.
     pub worker_bytes_per_edge: f64,
     pub faults: Vec<Recovery>,
+    pub out_of_step: Vec<OutOfStep>,
     pub export: Option<Exported>,
     /// How a greedy reader was answered, if there was one.
     pub greedy_reader: Statuses,
@@ -73,6 +81,17 @@ pub struct Recovery {
     pub at_s: f64,
     /// From then until the last update that took over a second was seen: 0 if none did, and absent if it never was.
     pub fresh_again_s: Option<f64>,
+}
+
+/// A spell in which a replica was not in step, in seconds from the start of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct OutOfStep {
+    pub replica: usize,
+    /// It shows a second or two after its cause.
+    pub from_s: u64,
+    /// Absent if it lasted to the end.
+    pub until_s: Option<u64>,
 }
 
 /// How an export of every edge went.
@@ -102,45 +121,53 @@ impl Report {
         let (first, last) = (&before.status.value, &after.status.value);
         let (acknowledgement, read) = (recorder.acknowledgement.summary(), recorder.reads.summary());
         let updates = acknowledgement.count - acknowledgement.misses;
-        let is_one_epoch = first.epoch == last.epoch;
-        let bytes = last
-            .bytes_by_kind
-            .iter()
-            .map(|(kind, bytes)| (kind.clone(), bytes - first.bytes_by_kind.get(kind).unwrap_or(&0)));
+        let pairs = || first.replicas.iter().zip(&last.replicas);
+        let steady = pairs().find(|(was, now)| was.epoch == now.epoch && was.health.state.is_up_to_date());
+        let bytes = |(was, now): (&ReplicaStatus, &ReplicaStatus)| {
+            let earlier = |kind| was.bytes_by_kind.get(kind).copied().unwrap_or(0);
+            now.bytes_by_kind.iter().map(|(kind, bytes)| (kind.clone(), bytes - earlier(kind))).collect()
+        };
         let processes = after.usage.iter().map(|(role, &usage)| {
             let cpu_before_s = before.usage.get(role).map_or(0.0, |usage| usage.cpu_s);
             (role.clone(), Usage { cpu_s: usage.cpu_s - cpu_before_s, ..usage })
         });
-        let worker_bytes = after.usage.get("worker").map_or(last.resident_bytes, |workers| workers.memory_bytes);
+        let resident_bytes = last.replicas.iter().map(|replica| replica.resident_bytes).sum();
+        let worker_bytes = after.usage.get("worker").map_or(resident_bytes, |workers| workers.memory_bytes);
         let from_start = |second: &Second| Second { second: second.second - start.as_secs() as i64, ..second.clone() };
+        let timeline = Vec::from_iter(recorder.timeline.iter().map(from_start));
+        let measured = timeline.iter().filter_map(|second| Some((second.freshness_max_ms?, second.second)));
         Self {
             subscribers: plan.world.model().subscribers,
             seed: plan.world.model().seed,
+            began_s: 0.0,
             duration_s: plan.duration.as_secs_f64(),
             elapsed_s: elapsed.as_secs_f64(),
             updates,
             updates_per_s: updates as f64 / elapsed.as_secs_f64(),
             reads_per_s: (read.count - read.misses) as f64 / elapsed.as_secs_f64(),
             freshness: recorder.freshness.summary(),
+            worst_second: measured.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, second)| second),
             acknowledgement,
             read,
             refused_writes: recorder.timeline.iter().map(|second| second.refused_writes).sum(),
             generator_late_s: 0.0,
-            supersteps: after.status.superstep - before.status.superstep,
+            supersteps: pairs().map(|(was, now)| now.supersteps.saturating_sub(was.supersteps)).max().unwrap_or(0),
             vertices: last.vertices,
             edges: last.edges,
             cut: last.cut,
             imbalance: last.imbalance,
-            moves: is_one_epoch.then(|| last.moves - first.moves),
-            bytes_by_kind: is_one_epoch.then(|| bytes.collect()),
+            moves: steady.map(|(was, now)| now.moves - was.moves),
+            bytes_by_kind: steady.map(bytes),
             processes: processes.collect(),
             worker_bytes_per_edge: worker_bytes as f64 / last.edges.max(1) as f64,
-            worker_busy_s: is_one_epoch.then(|| (last.busy_ms - first.busy_ms) as f64 / 1e3),
+            worker_busy_s: steady.map(|(was, now)| (now.busy_ms - was.busy_ms) as f64 / 1e3),
+            replicas: last.replicas.len(),
             workers: last.worker_count,
             faults: Vec::new(),
+            out_of_step: recorder.out_of_step(start),
             export: None,
             greedy_reader: Statuses::new(),
-            timeline: recorder.timeline.iter().map(from_start).collect(),
+            timeline,
         }
     }
 

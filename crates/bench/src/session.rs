@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{OptionFuture, try_join_all};
 use tidewater_client::{Client, Status, Wanted};
@@ -10,6 +10,7 @@ use tidewater_workload::{Share, World};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::disturb::Injected;
 use crate::processes::Processes;
 use crate::state::{SECOND, SessionState};
 use crate::writers::Writer;
@@ -50,14 +51,17 @@ impl Session {
         Ok(client.status(Wanted::including(position)).await?.value)
     }
 
-    /// Waits until vertices have all but stopped moving, and says how long that took, unless it is over `limit`.
+    /// Waits until every replica is in step and its vertices have all but stopped moving. It says how long that took,
+    /// unless it is over `limit`.
     pub async fn settle(&self, limit: Duration) -> Result<Option<Duration>, Error> {
         let (began, mut moves) = (Instant::now(), Vec::new());
         while began.elapsed() < limit {
             let status = self.state.client().status(Wanted::LATEST).await?.value;
-            moves.push(status.moves);
-            let moved = moves.iter().nth_back(SETTLED_SECONDS).map(|&earlier| status.moves.abs_diff(earlier));
-            if !status.placing && moved.is_some_and(|moved| moved as f64 <= SETTLED_SHARE * status.vertices as f64) {
+            moves.push(status.replicas.iter().map(|replica| replica.moves).sum::<u64>());
+            let moved = moves.iter().nth_back(SETTLED_SECONDS).map(|&earlier| moves[moves.len() - 1].abs_diff(earlier));
+            let is_at_rest = status.replicas.iter().all(|replica| replica.in_step && !replica.placing);
+            let moved_max = SETTLED_SHARE * status.vertices as f64 * status.replicas.len() as f64;
+            if is_at_rest && moved.is_some_and(|moved| moved as f64 <= moved_max) {
                 return Ok(Some(began.elapsed().saturating_sub(SECOND * SETTLED_SECONDS as u32)));
             }
             sleep(SECOND).await;
@@ -68,7 +72,7 @@ impl Session {
     /// Carries the plan out, and waits for the cluster to catch up.
     pub async fn run(&self, plan: &Plan) -> Result<Report, Error> {
         let state = &self.state;
-        if let Some(fault) = plan.faults.iter().find(|fault| state.processes().find(&fault.target).is_none()) {
+        if let Some(fault) = plan.faults.iter().find(|fault| !disturb::has_target(state, &fault.target)) {
             return Err(Error::NoSuchNode(fault.target.clone()));
         }
         let writers =
@@ -87,7 +91,7 @@ impl Session {
                 tokio::join!(self.write(writers, start, plan.duration), readers::read(state.clone(), plan, start));
             Ok::<_, Error>((writers?, state.now() - start, state.reading().await?))
         };
-        let faults = try_join_all(plan.faults.iter().map(|fault| disturb::inject(state, fault, start)));
+        let faults = disturb::inject(state, plan, start, &before.status.value);
         let export =
             async { Ok(OptionFuture::from(plan.export_at.map(|at| disturb::export(state, start + at))).await) };
         let ((writers, elapsed, after), faults, export) = tokio::try_join!(measured, faults, export)?;
@@ -101,13 +105,15 @@ impl Session {
         if report.is_complete() && planned > 0 && before.status.value.checksum == after.status.value.checksum {
             return Err(Error::Replayed);
         }
-        let recoveries = faults.into_iter().zip(&plan.faults).map(|(what, fault)| {
-            let next = plan.faults.iter().map(|other| other.at).filter(|&at| at > fault.at).min();
-            let recovery = recorder.recovery(start + fault.at, next.map_or(Duration::MAX, |next| start + next));
+        let recoveries = faults.iter().map(|Injected { what, at }| {
+            let next = faults.iter().map(|other| other.at).filter(|other| other > at).min();
+            let recovery = recorder.recovery(*at, next.unwrap_or(Duration::MAX));
             let fresh_again_s = (report.is_complete() || next.is_some()).then_some(recovery.as_secs_f64());
-            Recovery { what, at_s: fault.at.as_secs_f64(), fresh_again_s }
+            Recovery { what: what.clone(), at_s: (*at - start).as_secs_f64(), fresh_again_s }
         });
-        Ok(Report { faults: recoveries.collect(), export, generator_late_s: starved.as_secs_f64(), ..report })
+        let began_s =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(state.now() - start).as_secs_f64();
+        Ok(Report { faults: recoveries.collect(), export, began_s, generator_late_s: starved.as_secs_f64(), ..report })
     }
 
     /// Runs the writers until reads show all that they sent, or time is up.

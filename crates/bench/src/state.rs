@@ -65,6 +65,7 @@ impl SessionState {
 
     pub async fn sample_every_second(self: Arc<Self>) {
         let client = self.client.with_patience(Duration::ZERO);
+        let mut earlier_cutoff = 0;
         for at in (0..).map(Duration::from_secs) {
             self.sleep_until(at).await;
             let (status, usage) =
@@ -72,11 +73,21 @@ impl SessionState {
             let mut recorder = self.recorder.lock();
             let second = recorder.second(at);
             second.memory_bytes = usage.get("worker").map(|workers| workers.memory_bytes);
-            if let Ok(Ok(Stamped { superstep, value, .. })) = status {
-                (second.superstep, second.edges, second.moves) =
-                    (Some(superstep), Some(value.edges), Some(value.moves));
-                (second.cut, second.imbalance) = (Some(value.cut), Some(value.imbalance));
-                second.memory_bytes.get_or_insert(value.resident_bytes);
+            if let Ok(Ok(Stamped { superstep, cutoff, value })) = status {
+                // Each replica counts its own moves, so a series must keep to one.
+                let first = value.replicas.iter().find(|replica| replica.in_step && !replica.shadow);
+                second.superstep = Some(superstep);
+                second.edges = Some(value.edges);
+                second.moves = Some(first.map_or(value.moves, |replica| replica.moves));
+                second.cut = Some(first.map_or(value.cut, |replica| replica.cut));
+                second.imbalance = Some(value.imbalance);
+                // The cluster takes seconds to notice a frozen replica, which shows sooner in its cutoff.
+                let behind = value.replicas.iter().filter(|it| !it.in_step || it.cutoff < earlier_cutoff);
+                second.out_of_step = Some(behind.map(|it| it.replica).collect());
+                earlier_cutoff = cutoff;
+                second.supersteps = Some(value.replicas.iter().map(|replica| replica.supersteps).collect());
+                second.placing = Some(value.replicas.iter().filter(|it| it.placing).map(|it| it.replica).collect());
+                second.memory_bytes.get_or_insert(value.replicas.iter().map(|replica| replica.resident_bytes).sum());
             }
         }
     }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
 
-use crate::{Exported, Latency, Recovery, Report, Usage};
+use crate::{Exported, Latency, OutOfStep, Recovery, Report, Usage};
 
 /// Beyond this, the generator's own delays show in the percentiles.
 const GENERATOR_LATE_LIMIT_S: f64 = 0.05;
@@ -23,7 +23,10 @@ impl Display for Report {
 
         writeln!(out)?;
         row(out, "updates", format!("{:.0} a second, {} batches refused", self.updates_per_s, self.refused_writes))?;
-        row(out, "reads", format!("{:.0} a second", self.reads_per_s))?;
+        row(out, "reads", format!("{:.0} a second, {} refused", self.reads_per_s, self.read.misses))?;
+        if let Some(second) = self.worst_second {
+            row(out, "slowest update", format!("was due in second {second}"))?;
+        }
         row(out, "supersteps", format!("{supersteps}, {:.1} a second", *supersteps as f64 / elapsed_s))?;
         row(out, "placement", format!("cut {:.1}%, imbalance {:.3}", 100.0 * self.cut, self.imbalance))?;
         if let Some(moves) = self.moves {
@@ -35,10 +38,17 @@ impl Display for Report {
         }
         let busy =
             self.worker_busy_s.map(|busy_s| format!(", {:.0}% busy", 100.0 * busy_s / elapsed_s / self.workers as f64));
+        let replicas =
+            if self.replicas > 1 { format!(" in each of {} replicas", self.replicas) } else { String::new() };
         row(
             out,
             "workers",
-            format!("{}, {:.0} bytes an edge{}", self.workers, self.worker_bytes_per_edge, busy.unwrap_or_default()),
+            format!(
+                "{}{replicas}, {:.0} bytes an edge{}",
+                self.workers,
+                self.worker_bytes_per_edge,
+                busy.unwrap_or_default()
+            ),
         )?;
         for Recovery { what, at_s, fresh_again_s } in &self.faults {
             let outcome = match fresh_again_s {
@@ -46,7 +56,11 @@ impl Display for Report {
                 Some(seconds) => format!("fresh again after {seconds:.1} s"),
                 None => "never fresh again".into(),
             };
-            row(out, "fault", format!("{what} at {at_s} s: {outcome}"))?;
+            row(out, "fault", format!("{what} at {at_s:.0} s: {outcome}"))?;
+        }
+        for OutOfStep { replica, from_s, until_s } in &self.out_of_step {
+            let until = until_s.map_or("the end".into(), |until_s| format!("{until_s} s"));
+            row(out, "out of step", format!("replica {replica}, from {from_s} s until {until}"))?;
         }
         if let Some(Exported { bytes, seconds, error }) = &self.export {
             let failure = error.as_ref().map(|error| format!(", then failed: {error}")).unwrap_or_default();

@@ -12,8 +12,6 @@ pub(crate) struct Remains {
     pub graph: Fingerprint,
     /// How many edges have calls that end at different turns.
     pub repeated_edges: u64,
-    /// The flags that the stream set or took away.
-    pub flags: Vec<(VertexId, bool)>,
 }
 
 /// An edge's caller and callee.
@@ -40,7 +38,7 @@ impl Remains {
         };
         let substreams: Vec<_> =
             plan.substreams()?.into_par_iter().map(|substream| replay(substream, counting)).collect();
-        let streamed = |pair| substreams.iter().find_map(|(calls, _)| calls.get(&pair).copied());
+        let streamed = |pair| substreams.iter().find_map(|calls| calls.get(&pair).copied());
 
         let of_base = slices().map(|slice| {
             let (mut rows, mut total) = (plan.world.base(slice).filter_map(counting).peekable(), Sums::default());
@@ -57,10 +55,9 @@ impl Remains {
             }
             total
         });
-        let of_stream = substreams.par_iter().flat_map_iter(|(calls, _)| calls).map(|(&pair, calls)| calls.sums(pair));
+        let of_stream = substreams.par_iter().flatten_iter().map(|(&pair, calls)| calls.sums(pair));
         let (graph, repeated_edges) = of_base.chain(of_stream).reduce(Sums::default, add);
-        let flags = substreams.into_iter().flat_map(|(_, flags)| flags).collect();
-        Ok(Self { graph, repeated_edges: repeated_edges as u64, flags })
+        Ok(Self { graph, repeated_edges: repeated_edges as u64 })
     }
 }
 
@@ -88,21 +85,26 @@ fn stream_time(plan: &Plan) -> Result<Time, Error> {
     Ok(latest.max().or_else(of_base).unwrap_or(0))
 }
 
-/// One substream's calls that count, and its flags in order. No other substream touches the same edges or flags.
-fn replay(
-    substream: History,
-    counting: impl Fn(Edge) -> Option<(Pair, Calls)>,
-) -> (Map<Pair, Calls>, Vec<(VertexId, bool)>) {
-    let (mut edges, mut flags) = (Map::<Pair, Calls>::default(), Vec::new());
+/// One substream's calls that count. No other substream touches the same edges.
+fn replay(substream: History, counting: impl Fn(Edge) -> Option<(Pair, Calls)>) -> Map<Pair, Calls> {
+    let mut edges = Map::<Pair, Calls>::default();
     for sent in substream.filter(|sent| !sent.is_retry) {
         match sent.change {
             Change::Insert(edge) => counting(edge).into_iter().for_each(|(pair, more)| {
                 edges.entry(pair).and_modify(|calls| *calls = calls.and(more)).or_insert(more);
             }),
-            Change::Flag(id) => flags.push((id, true)),
-            Change::Unflag(id) | Change::Clear(id) => flags.push((id, false)),
+            Change::Flag(_) | Change::Unflag(_) | Change::Clear(_) => {}
             Change::Expire { .. } => unreachable!("a stream for a window has no expiries"),
         }
     }
-    (edges, flags)
+    edges
+}
+
+/// The flags that one substream sets or takes away, in order. No other substream touches the same.
+pub(crate) fn flag_changes(substream: History) -> impl Iterator<Item = (VertexId, bool)> {
+    substream.filter(|sent| !sent.is_retry).filter_map(|sent| match sent.change {
+        Change::Flag(id) => Some((id, true)),
+        Change::Unflag(id) | Change::Clear(id) => Some((id, false)),
+        Change::Insert(_) | Change::Expire { .. } => None,
+    })
 }

@@ -163,6 +163,7 @@ impl UnderWay {
 /// Gives the batch back once it is acknowledged. It retries here rather than in the client, to count the refusals.
 async fn send_until_acknowledged(state: Arc<SessionState>, batch: Batch, due_times: DueTimes) -> Result<Batch, Error> {
     let client = state.client().with_patience(Duration::ZERO);
+    let sent = state.now();
     let position = loop {
         match client.write(&batch).await {
             Err(error) if error.is_temporary() => state.recorder().second(state.now()).refused_writes += 1,
@@ -171,6 +172,8 @@ async fn send_until_acknowledged(state: Arc<SessionState>, batch: Batch, due_tim
         sleep(RETRY_PAUSE).await;
     };
     let at = state.now();
-    state.recorder().acknowledged(position, due_times, at);
+    let mut recorder = state.recorder();
+    recorder.wrote(sent, at);
+    recorder.acknowledged(position, due_times, at);
     Ok(batch)
 }

@@ -6,11 +6,11 @@
 use tidewater_engine::Catalog;
 use tidewater_fraud::Fraud;
 use tidewater_inquiry::Scorers;
-use tidewater_programs::{Cdlp, PageRank};
-use tidewater_suspicion::{Model, Suspicion};
+use tidewater_programs::{Cdlp, KCore, Lcc, PageRank, ParameterError, Parameters, ROUND_LIMIT_MAX, ShortestPaths, Wcc};
+use tidewater_suspicion::{Model, Suspicion, SuspicionScorer};
 
 /// What a cluster computes unless it is told otherwise.
-pub const DEFAULT_PROGRAM: &str = Fraud::NAME;
+pub const DEFAULT_PROGRAM: &str = Suspicion::NAME;
 
 const DEFAULT_ROUNDS: usize = 10;
 
@@ -23,13 +23,22 @@ const DEFAULT_ROUNDS: usize = 10;
 /// ```
 pub fn catalog() -> Catalog {
     Catalog::default()
-        .with(|_| Fraud)
-        .with(|_| Suspicion::new(Model::built_in()))
-        .with(|rounds| Cdlp { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
-        .with(|rounds| PageRank { rounds: rounds.unwrap_or(DEFAULT_ROUNDS) })
+        .with(Fraud::NAME, |_| Ok(Fraud))
+        .with(Suspicion::NAME, |given| Ok(Suspicion::new(given.model_or(Model::built_in)?)))
+        .with("cdlp", |given| Ok(Cdlp { rounds: given.or("rounds", DEFAULT_ROUNDS)? }))
+        .with("pagerank", |given| Ok(PageRank { rounds: given.or("rounds", DEFAULT_ROUNDS)? }))
+        .with_converging("wcc", |_| Ok(Wcc))
+        .with_converging("bfs", |given| shortest_paths(given, false))
+        .with_converging("sssp", |given| shortest_paths(given, true))
+        .with_converging("kcore", |_| Ok(KCore))
+        .with_triangles("lcc", |_| Ok(Lcc))
+}
+
+fn shortest_paths(given: &mut Parameters, is_weighted: bool) -> Result<ShortestPaths, ParameterError> {
+    Ok(ShortestPaths { source: given.required("source")?, is_weighted, limit: given.or("limit", ROUND_LIMIT_MAX)? })
 }
 
 /// The scorers of those that give scores.
 pub fn scorers() -> Scorers {
-    Scorers::default().with(Fraud)
+    Scorers::default().with(Fraud).with(SuspicionScorer)
 }

@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Acknowledgement, BINARY, Closing, Community, Contacts, Explanation, Export, ExportOptions, Found, HandOver,
-    IdsWanted, LogEnd, MigrationCap, Neighbourhoods, Orders, Pinned, Profile, Recomputation, ReservedIds, Retirement,
-    Ring, Rings, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber,
-    Subscription, Suspects, Wanted,
+    Acknowledgement, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, Contacts, Explanation,
+    Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning, ImportEnd, ImportedFiles,
+    LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
+    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
+    Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{Batch, BulkChunk, Position, Record, Source, Superstep, VertexId};
+use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -25,12 +27,16 @@ use crate::{Alerts, Credentials, Download, Error, Log, Pin};
 const CHUNK_LIMIT: Duration = Duration::from_secs(120);
 
 const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(1_200);
+/// A gateway may work this long at explaining every member of a ring.
+const EVIDENCE_LIMIT: Duration = Duration::from_secs(30);
 /// Pinning takes a superstep of its own, which may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(30);
 /// A pin that was lost with a worker or with its gateway does not come back, so waiting long is no use.
 const PINNED_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A way into one cluster. Clones share their connections, and the latest superstep that any of them has seen.
+///
+/// It keeps to the cluster that answers first. After a restore, every request fails with [`Error::OtherCluster`].
 ///
 /// ```
 /// use std::time::Duration;
@@ -69,6 +75,21 @@ impl Client {
         Self { session: self.session.with_patience(patience) }
     }
 
+    /// The cluster that this client keeps to, once any gateway has answered.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.session.cluster()
+    }
+
+    /// A client for the same gateways that has seen nothing yet, and so takes whichever cluster answers.
+    pub fn anew(&self) -> Self {
+        Self { session: self.session.for_cluster(None) }
+    }
+
+    /// The same, but only for this cluster: the one from which a saved superstep or position came.
+    pub fn for_cluster(&self, cluster: ClusterId) -> Self {
+        Self { session: self.session.for_cluster(Some(cluster)) }
+    }
+
     /// A clone for each gateway, which uses no other.
     pub fn for_each_gateway(&self) -> impl Iterator<Item = Self> {
         self.session.for_each_gateway().map(|session| Self { session })
@@ -76,8 +97,23 @@ impl Client {
 
     /// Returns once the whole batch is durable.
     pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
+        self.write_as(batch, None).await
+    }
+
+    /// The same for a batch with flags, clears or unflags. The audit log keeps the reason with each of them.
+    pub async fn mark(&self, batch: &Batch, reason: &str) -> Result<Position, Error> {
+        let body = &Record::Batch(batch.clone()).encode();
+        let sending = self.session.persist(ANSWER_LIMIT, |at| async move {
+            let request = at.request(Method::POST, "/v1/updates").query(&[("reason", reason)]);
+            at.fetch(request.header(CONTENT_TYPE, BINARY).body(body.clone())).await
+        });
+        sending.await.map(|answer: Acknowledgement| answer.position)
+    }
+
+    pub(crate) async fn write_as(&self, batch: &Batch, import: Option<Position>) -> Result<Position, Error> {
         let body = Record::Batch(batch.clone()).encode();
-        let answer: Acknowledgement = self.session.post("/v1/updates", BINARY, body, ANSWER_LIMIT).await?;
+        let answer: Acknowledgement =
+            self.session.post(&part_of("/v1/updates", import), BINARY, body, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }
 
@@ -89,13 +125,39 @@ impl Client {
 
     /// Gives a stored chunk its place in the log, which makes it apply.
     pub async fn log_chunk(&self, chunk: &StoredChunk) -> Result<Position, Error> {
-        let answer: Acknowledgement = self.session.post_json("/v1/imports", chunk, CHUNK_LIMIT).await?;
+        self.log_chunk_as(chunk, None).await
+    }
+
+    pub(crate) async fn log_chunk_as(&self, chunk: &StoredChunk, import: Option<Position>) -> Result<Position, Error> {
+        let answer: Acknowledgement =
+            self.session.post_json(&part_of("/v1/imports", import), chunk, CHUNK_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    pub(crate) async fn begin_import(&self, Import { sources, rows, latest }: Import) -> Result<Position, Error> {
+        let beginning = ImportBeginning { sources, rows, latest };
+        let answer: Acknowledgement = self.session.post_json("/v1/imports/begin", &beginning, ANSWER_LIMIT).await?;
+        Ok(answer.position)
+    }
+
+    pub(crate) async fn end_import(&self, import: Position) -> Result<Acknowledgement, Error> {
+        self.session.post_json("/v1/imports/end", &ImportEnd { import }, ANSWER_LIMIT).await
+    }
+
+    /// Says which files some sources stand for. Only the [list of sources](Self::sources) shows whether it took effect.
+    pub async fn note_files(&self, files: &ImportedFiles) -> Result<Position, Error> {
+        let answer: Acknowledgement = self.session.post_json("/v1/imports/files", files, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }
 
     /// Leaves a worker out of the cluster, or with `retired` false lets it back in.
     pub async fn retire(&self, worker: &str, retired: bool) -> Result<Orders, Error> {
         self.session.post_json("/v1/admin/retire", &Retirement { worker: worker.into(), retired }, ANSWER_LIMIT).await
+    }
+
+    /// Switches a program off, or has it tried again. The status says when it is on.
+    pub async fn switch_program(&self, program: &str, on: bool) -> Result<ProgramSwitch, Error> {
+        self.session.post_json("/v1/admin/program", &ProgramSwitch { program: program.into(), on }, ANSWER_LIMIT).await
     }
 
     /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
@@ -106,6 +168,39 @@ impl Client {
     /// Has a halted cluster go on, for ever, without the position that it cannot read. Returns all that was skipped.
     pub async fn skip(&self, position: Position, accept_loss: bool) -> Result<Vec<Skipped>, Error> {
         self.session.post_json("/v1/admin/skip", &Skip { position, accept_loss }, ANSWER_LIMIT).await
+    }
+
+    /// The programs that are served, and the shadow if there is one.
+    pub async fn serving(&self) -> Result<Serving, Error> {
+        let asking = self.session.persist(ANSWER_LIMIT, |gateway| async move {
+            gateway.fetch(gateway.request(Method::GET, "/v1/admin/shadow")).await
+        });
+        asking.await
+    }
+
+    /// Makes a replica a shadow. It returns before that has caught up.
+    pub async fn start_shadow(&self, order: &ShadowOrder) -> Result<Serving, Error> {
+        self.session.post_json("/v1/admin/shadow/start", order, ANSWER_LIMIT).await
+    }
+
+    /// Has the shadow serve the present programs again.
+    pub async fn stop_shadow(&self) -> Result<Serving, Error> {
+        self.session.post_json("/v1/admin/shadow/stop", &(), ANSWER_LIMIT).await
+    }
+
+    /// Has readers answered from the shadow, once it is in step.
+    pub async fn promote_shadow(&self) -> Result<Serving, Error> {
+        self.session.post_json("/v1/admin/shadow/promote", &(), ANSWER_LIMIT).await
+    }
+
+    /// How the shadow's results differ from the served ones, among at most so many subscribers.
+    pub async fn compare_shadow(&self, subscribers: Option<u64>) -> Result<Comparison, Error> {
+        self.session.post_json("/v1/admin/shadow/compare", &ComparisonWanted { subscribers }, RECOMPUTATION_LIMIT).await
+    }
+
+    /// Has a replica served again although its results have differed from another's.
+    pub async fn trust(&self, replica: usize) -> Result<Trust, Error> {
+        self.session.post_json("/v1/admin/trust", &Trust { replica }, ANSWER_LIMIT).await
     }
 
     /// Has the cluster compute everything from scratch, and returns digests of its results before and after.
@@ -143,7 +238,17 @@ impl Client {
 
     /// The sources whose names begin with `prefix`, as of the position `min_cutoff` or later.
     pub async fn sources(&self, prefix: Option<Source>, min_cutoff: Position) -> Result<Vec<SourceStatus>, Error> {
+        Ok(self.sources_as_of(prefix, min_cutoff).await?.1)
+    }
+
+    /// The same, with a position that all of the list reflects. Parts of a long list may reflect later ones.
+    pub async fn sources_as_of(
+        &self,
+        prefix: Option<Source>,
+        min_cutoff: Position,
+    ) -> Result<(Position, Vec<SourceStatus>), Error> {
         let (mut query, mut sources) = (SourceQuery { prefix, after: None, min_cutoff }, Vec::new());
+        let mut position = Position::MAX;
         loop {
             let asked = &query;
             let page = self.session.persist(ANSWER_LIMIT, |gateway| async move {
@@ -151,16 +256,17 @@ impl Client {
             });
             let page: SourceList = page.await?;
             sources.extend(page.sources);
+            position = position.min(page.position);
             if page.next.is_none() {
-                return Ok(sources);
+                return Ok((position, sources));
             }
             query.after = page.next;
         }
     }
 
-    /// What the fraud program says of a subscriber, if the graph has it.
+    /// What the cluster's first program, which must be a score, says of a subscriber, if the graph has it.
     pub async fn subscriber(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Option<Subscriber>>, Error> {
-        self.results(id, Some("fraud"), wanted).await
+        self.results(id, None, wanted).await
     }
 
     /// What any program says of a vertex, by default the cluster's first. `T` has the program's columns as fields.
@@ -188,6 +294,25 @@ impl Client {
     /// The same, with each worker's figures.
     pub async fn status_by_worker(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
         self.session.read("/v1/status", &[("workers", "true")], wanted).await
+    }
+
+    /// A model that the cluster runs, by the digest that the status gives, read as JSON.
+    pub async fn model<T: DeserializeOwned>(&self, digest: &str) -> Result<T, Error> {
+        let path = &format!("/v1/models/{digest}");
+        let fetching = self
+            .session
+            .persist(ANSWER_LIMIT, |gateway| async move { gateway.fetch(gateway.request(Method::GET, path)).await });
+        fetching.await
+    }
+
+    /// The same as text, which need not be JSON.
+    pub async fn model_text(&self, digest: &str) -> Result<String, Error> {
+        let path = &format!("/v1/models/{digest}");
+        let fetching = self.session.persist(ANSWER_LIMIT, |gateway| async move {
+            gateway.fetch_bytes(gateway.request(Method::GET, path)).await
+        });
+        let bytes = fetching.await?;
+        String::from_utf8(bytes.into()).map_err(|error| Error::Unexpected(error.to_string()))
     }
 
     /// Starts to download a table of one superstep.
@@ -224,6 +349,16 @@ impl Client {
     /// Up to 10,000 subscribers, all from one superstep.
     pub async fn lookup(&self, ids: &[VertexId], wanted: Wanted) -> Result<Stamped<Found>, Error> {
         self.session.ask_about(ids, "/v1/lookup", wanted).await
+    }
+
+    /// The same for one program's columns.
+    pub async fn lookup_for<P: DeserializeOwned>(
+        &self,
+        program: &str,
+        ids: &[VertexId],
+        wanted: Wanted,
+    ) -> Result<Stamped<Found<P>>, Error> {
+        self.session.ask_about(ids, &format!("/v1/lookup?program={program}"), wanted).await
     }
 
     /// The degrees of up to 10,000 subscribers, and the first `limit` contacts of each, which may be 0.
@@ -265,6 +400,19 @@ impl Client {
         self.session.find(&format!("/v1/subscribers/{id}/explanation"), &[("limit", &limit.to_string())], wanted).await
     }
 
+    /// Why any score is what it is, in sentences that each name at most `limit` contacts.
+    pub async fn reasons(
+        &self,
+        id: VertexId,
+        program: Option<&str>,
+        limit: usize,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<Reasons>>, Error> {
+        let limit = limit.to_string();
+        let query = Vec::from_iter(program.map(|name| ("program", name)).into_iter().chain([("limit", &*limit)]));
+        self.session.find(&format!("/v1/subscribers/{id}/explanation"), &query, wanted).await
+    }
+
     /// The members of the community with this label, and the calls among them.
     pub async fn ring(
         &self,
@@ -285,6 +433,45 @@ impl Client {
         self.session.find(&format!("/v1/subscribers/{id}/ring"), &[("limit", &limit.to_string())], wanted).await
     }
 
+    /// A subscriber's community with the reasons for every member's score, all from one superstep.
+    /// `T` is [`Evidence`](tidewater_api::Evidence), or a JSON value to keep every column of the program.
+    pub async fn evidence_of<T: DeserializeOwned>(
+        &self,
+        id: VertexId,
+        program: Option<&str>,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        self.evidence_at(&format!("/v1/subscribers/{id}/evidence"), program, wanted).await
+    }
+
+    /// The same for the community with this label.
+    pub async fn evidence<T: DeserializeOwned>(
+        &self,
+        label: VertexId,
+        program: Option<&str>,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        self.evidence_at(&format!("/v1/rings/{label}/evidence"), program, wanted).await
+    }
+
+    async fn evidence_at<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        program: Option<&str>,
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        let query = program.map(|name| ("program", name));
+        self.session.find_within(answer_limit(wanted) + EVIDENCE_LIMIT, path, query.as_slice(), wanted).await
+    }
+
+    /// The id of a number as a person wrote it, which may be a national one if the gateway has a region.
+    pub async fn number(&self, text: &str) -> Result<VertexId, Error> {
+        let asking = self.session.persist(ANSWER_LIMIT, |at| async move {
+            at.fetch(at.request(Method::GET, "/v1/numbers").query(&[("text", text)])).await
+        });
+        asking.await.map(|number: Number| number.id)
+    }
+
     /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
     pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
         self.alerts_for(Subscription::at(threshold), after)
@@ -292,12 +479,47 @@ impl Client {
 
     /// The same for any program and column. `A` has `id`, the program's columns and `previous_COLUMN` as fields.
     pub fn alerts_for<A: DeserializeOwned>(&self, subscription: Subscription, after: Superstep) -> Alerts<A> {
-        Alerts::new(self.session.clone(), subscription, after)
+        self.resume_alerts(subscription, AlertPlace { cluster: self.cluster(), superstep: after })
+    }
+
+    /// Goes on from a feed's saved [place](Alerts::place), with a gap first if that is another cluster's.
+    pub fn resume_alerts<A: DeserializeOwned>(&self, subscription: Subscription, place: AlertPlace) -> Alerts<A> {
+        Alerts::new(self.session.clone(), subscription, place)
     }
 
     /// Starts to download the log from its beginning up to `cutoff`.
     pub async fn log(&self, cutoff: Position) -> Result<Log, Error> {
-        Log::open(self.session.clone(), cutoff).await
+        self.log_after(0, cutoff).await
+    }
+
+    /// The same, without the records up to `after`.
+    pub async fn log_after(&self, after: Position, cutoff: Position) -> Result<Log, Error> {
+        Log::open(self.session.clone(), after, cutoff).await
+    }
+
+    /// Takes or renews a hold on the newest checkpoints. The answer describes them, in the engine's own format.
+    pub async fn hold(&self, hold: Hold) -> Result<Bytes, Error> {
+        let body = &serde_json::to_vec(&hold).expect("plain data always serialises");
+        self.session
+            .persist(CHUNK_LIMIT, |at| async move {
+                let request = at.request(Method::POST, "/v1/admin/holds").header(CONTENT_TYPE, "application/json");
+                at.fetch_bytes(request.body(body.clone())).await
+            })
+            .await
+    }
+
+    /// Ends a hold.
+    pub async fn end_hold(&self, end: HoldEnd) -> Result<(), Error> {
+        self.session.post_json("/v1/admin/holds/end", &end, ANSWER_LIMIT).await
+    }
+
+    /// An object of a checkpoint, as it is stored.
+    pub async fn object(&self, key: &str) -> Result<Bytes, Error> {
+        self.session
+            .persist(CHUNK_LIMIT, |at| async move {
+                at.fetch_bytes(at.request(Method::GET, "/v1/admin/objects").query(&[("key", key)])).await
+            })
+            .await
     }
 
     /// Where the log ends, whether or not supersteps have got that far.
@@ -306,4 +528,8 @@ impl Client {
             .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/log/end")).await })
             .await
     }
+}
+
+fn part_of(path: &str, import: Option<Position>) -> String {
+    import.map_or_else(|| path.into(), |import| format!("{path}?import={import}"))
 }

@@ -1,6 +1,7 @@
 //! Why a request failed.
 
 use tidewater_api::Problem;
+use tidewater_model::ClusterId;
 
 /// Why a request failed. For one that was retried, this is why the last attempt did.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -15,6 +16,14 @@ pub enum Error {
     /// The gateway said no.
     #[error("{} ({} {})", .0.detail, .0.status, .0.title)]
     Refused(Box<Problem>),
+    /// The gateway is of another cluster than this client has met before, so nothing was done. To go on with the one
+    /// that was found, take [`Client::anew`](crate::Client::anew).
+    #[error(
+        "this is cluster {found}, and not {expected}: either the URL is another cluster's, or the cluster has been \
+         restored from a backup and may lack later updates"
+    )]
+    #[allow(missing_docs)]
+    OtherCluster { expected: ClusterId, found: ClusterId },
     /// The answer is not one that a gateway would give.
     #[error("unexpected answer: {0}")]
     Unexpected(String),
@@ -27,7 +36,7 @@ impl Error {
             Self::Unreachable { .. } => true,
             // 502 and 504 come from a proxy in front of a gateway.
             Self::Refused(problem) => matches!(problem.status, 408 | 429 | 502..=504),
-            Self::Setup(_) | Self::Unexpected(_) => false,
+            Self::Setup(_) | Self::OtherCluster { .. } | Self::Unexpected(_) => false,
         }
     }
 

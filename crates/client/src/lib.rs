@@ -18,6 +18,7 @@ mod client;
 mod download;
 mod error;
 mod gateways;
+mod importer;
 mod log;
 mod pin;
 mod session;
@@ -26,9 +27,11 @@ pub use alerts::Alerts;
 pub use client::Client;
 pub use download::Download;
 pub use error::Error;
+pub use importer::Importer;
 pub use log::Log;
 pub use pin::Pin;
 pub use tidewater_api::*;
+pub use tidewater_model::ClusterId;
 
 /// What a cluster may ask of a client.
 #[derive(Clone, Default)]

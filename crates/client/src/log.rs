@@ -7,7 +7,7 @@ use tidewater_model::{Edge, Position, Record};
 use crate::session::Session;
 use crate::{Download, Error};
 
-/// The log on its way, from its beginning up to a cutoff.
+/// The log on its way, from some position up to a cutoff.
 pub struct Log {
     session: Session,
     cutoff: Position,
@@ -18,9 +18,9 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) async fn open(session: Session, cutoff: Position) -> Result<Self, Error> {
-        let download = session.download_log(0, cutoff).await?;
-        Ok(Self { session, cutoff, position: 0, download, decoder: Decoder::default() })
+    pub(crate) async fn open(session: Session, after: Position, cutoff: Position) -> Result<Self, Error> {
+        let download = session.download_log(after, cutoff).await?;
+        Ok(Self { session, cutoff, position: after, download, decoder: Decoder::default() })
     }
 
     /// The next record, with the inserts that it names if it is a bulk chunk, or `None` after the cutoff.

@@ -12,7 +12,7 @@ use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::{Lookup, Stamped, Wanted};
-use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 
 use crate::gateways::{Condition, Failure, Gateway, Gateways};
 use crate::{Download, Error};
@@ -37,6 +37,15 @@ impl Session {
 
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    /// A session that has seen no superstep, and is held to this cluster, or to whichever answers first.
+    pub fn for_cluster(&self, cluster: Option<ClusterId>) -> Self {
+        Self::new(self.gateways.for_cluster(cluster)).with_patience(self.patience)
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.gateways.cluster()
     }
 
     /// A clone that uses one gateway alone.
@@ -116,7 +125,18 @@ impl Session {
         query: &[(&str, &str)],
         wanted: Wanted,
     ) -> Result<Stamped<Option<T>>, Error> {
-        match self.read(path, query, wanted).await {
+        self.find_within(answer_limit(wanted), path, query, wanted).await
+    }
+
+    /// The same, where a gateway may take as long as `limit`.
+    pub async fn find_within<T: DeserializeOwned>(
+        &self,
+        limit: Duration,
+        path: &str,
+        query: &[(&str, &str)],
+        wanted: Wanted,
+    ) -> Result<Stamped<Option<T>>, Error> {
+        match self.read_within(limit, path, query, wanted).await {
             Ok(answer) => Ok(answer.map(Some)),
             Err(Error::Refused(problem)) => match problem.superstep.zip(problem.cutoff) {
                 Some((superstep, cutoff)) if problem.status == 404 => {
@@ -135,7 +155,17 @@ impl Session {
         query: &[(&str, &str)],
         wanted: Wanted,
     ) -> Result<Stamped<T>, Error> {
-        let answer = self.persist(answer_limit(wanted), |gateway| async move {
+        self.read_within(answer_limit(wanted), path, query, wanted).await
+    }
+
+    async fn read_within<T: DeserializeOwned>(
+        &self,
+        limit: Duration,
+        path: &str,
+        query: &[(&str, &str)],
+        wanted: Wanted,
+    ) -> Result<Stamped<T>, Error> {
+        let answer = self.persist(limit, |gateway| async move {
             gateway.fetch(gateway.request(Method::GET, path).query(query).query(&self.not_behind(wanted))).await
         });
         let answer: Stamped<T> = answer.await?;

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::hash::{below, mix};
-use tidewater_model::{Rank, VertexId};
+use tidewater_model::{ClusterId, Rank, VertexId};
+use tidewater_placement::Strategy;
 
-use crate::Settings;
+use crate::{ControlState, Settings};
 
 /// About how many workers are asked for a second opinion.
 const SAMPLE_SIZE: usize = 4;
@@ -26,13 +27,19 @@ pub struct Member {
 /// The workers of an epoch, and what they run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
+    /// The cluster that it belongs to. The first epoch draws this, unless a restore has.
+    pub cluster: ClusterId,
     /// Counted from 1, over all replicas.
     pub number: u64,
     /// The replica whose epoch it is, counted from 0.
     pub replica: usize,
-    /// How many replicas the cluster has. Only a claim for replica 0 can change that.
+    /// How many replicas the cluster had when it was claimed. If that is one, there is one for as long as it runs.
     pub replicas: usize,
-    /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart from any other cluster's.
+    /// Whether no reader is to be answered from it until it has been promoted.
+    pub is_shadow: bool,
+    /// Whether the epoch that it ends could have gone on. Such a claim cannot end the last replica in step.
+    pub is_voluntary: bool,
+    /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart if its number is ever used again.
     pub nonce: u64,
     /// A secret that the first epoch draws and the others inherit. With it, nobody can choose numbers that all have one home.
     pub home_key: u64,
@@ -53,9 +60,24 @@ impl Epoch {
         Homes { key: self.home_key, count: self.members.len() }
     }
 
+    /// Whether an import into a graph of so many edges would be placed before it is loaded. Hints move no vertex that
+    /// exists, so they are of use only while few do.
+    pub fn places_imports(&self, control: &ControlState, edges: u64) -> bool {
+        matches!(self.settings.placement, Strategy::Adaptive | Strategy::Frozen)
+            && self.members.len() > 1
+            && control.orders.migration_bytes_per_s != Some(0)
+            && edges <= self.settings.limits.full_run_updates_min
+    }
+
     /// The worker that keeps the rankings. The leader has enough to do.
     pub(crate) fn ranking_home(&self) -> Rank {
         self.members.len() - 1
+    }
+
+    /// How many of these workers hold each result. Another replica's copy is no substitute for the second: it may be
+    /// behind what readers have seen, and unable to catch up because it has a fault too or is a shadow.
+    pub(crate) fn result_copies(&self) -> usize {
+        self.members.len().min(2)
     }
 
     /// The worker that keeps the second copy of a home's results: the nearest one that is on another machine, starting
@@ -128,9 +150,12 @@ impl Epoch {
         let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
         let members = machines.into_iter().map(|machine| member(machine.to_string())).collect();
         Self {
+            cluster: ClusterId::default(),
             number: 1,
             replica: 0,
             replicas: 1,
+            is_shadow: false,
+            is_voluntary: false,
             nonce: 0,
             home_key: 0,
             members,
@@ -164,6 +189,14 @@ mod tests {
                 .take(10_000)
                 .for_each(|id| counts[home(real, id)] += 1);
             assert!(counts.iter().all(|count| (850..1_150).contains(count)), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn what_a_worker_has_stored_is_looked_for_on_another_machine() {
+        let epoch = Epoch::on_machines("aaabb".chars());
+        for rank in 1..5 {
+            assert!(epoch.store_verifiers(rank).any(|peer| epoch.members[peer].machine != epoch.members[rank].machine));
         }
     }
 

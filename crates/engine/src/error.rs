@@ -3,9 +3,11 @@
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Omission, Position, Rank};
-use tidewater_programs::Misfit;
 
-use crate::{CatalogError, ControlError, Halt};
+use crate::{CatalogError, ControlError, Halt, SwitchOff};
+
+/// How the reason for an epoch shows that the one before it ran out of memory.
+pub(crate) const OUT_OF_MEMORY: &str = "it is out of memory";
 
 /// Whatever goes wrong, the worker stops and reports it, and the coordinator starts a new epoch.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -17,7 +19,7 @@ pub enum EpochError {
     Silent(Rank),
     #[error("this worker cannot reach its peers")]
     CutOff,
-    #[error("a later epoch has been claimed")]
+    #[error("the control log has ended this epoch")]
     Superseded,
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
@@ -25,6 +27,11 @@ pub enum EpochError {
     Trimmed(Position),
     #[error("loading the newest checkpoint is now the better way to recover, since {0}")]
     FallbackEnded(&'static str),
+    #[error(
+        "{OUT_OF_MEMORY}: it needs {needed_mebibytes} MiB, and its memory_limit is {limit_mebibytes} MiB. \
+         Add workers to its replica, or raise the limit"
+    )]
+    OutOfMemory { needed_mebibytes: u64, limit_mebibytes: u64 },
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]
@@ -37,17 +44,22 @@ pub enum EpochError {
     LogChanged(String),
     #[error("position {0} of the update log cannot be read: {reason}; see `tidewater skip --help`", reason = .1.reason)]
     Unreadable(Position, Omission),
-    #[error("the program \"{program}\" is at fault: {misfit}. Mend it or take it out of `programs`, and restart")]
-    Misfit { program: String, misfit: Misfit },
+    #[error(transparent)]
+    Failed(#[from] SwitchOff),
 }
 
 impl EpochError {
     /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
     pub(crate) fn is_fatal(&self) -> bool {
-        matches!(
-            self,
-            Self::LogChanged(_) | Self::Unreadable(..) | Self::Misfit { .. } | Self::Trimmed(_) | Self::Program(_)
-        )
+        matches!(self, Self::LogChanged(_) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
+    }
+
+    /// The program to switch off, if one is at fault.
+    pub fn failure(&self) -> Option<SwitchOff> {
+        match self {
+            Self::Failed(failure) | Self::Program(CatalogError::Failed(failure)) => Some(failure.clone()),
+            _ => None,
+        }
     }
 
     /// What to halt the cluster with, if this is fatal.

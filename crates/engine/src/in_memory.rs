@@ -13,10 +13,12 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
     let cluster = MemoryCluster::default();
     let config = CoordinatorConfig {
         address: "coordinator".into(),
+        machine: "coordinator".into(),
         expected_workers: workers,
         replicas: 1,
         failure_timeout: Duration::from_secs(2),
         settings: Settings { programs: vec!["cdlp".into()], ..Settings::default() },
+        programs_as_written: String::new(),
         seed: 0,
     };
     let (runtime, coordinator) = (cluster.host().runtime, Coordinator::new(cluster.host(), config));
@@ -29,7 +31,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
             is_spare: false,
             replica: 0,
             memory_limit: None,
-            catalog: Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(3) }),
+            catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
             policy: None,
         };
         let worker = Worker::new(cluster.host(), config);

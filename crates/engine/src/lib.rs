@@ -17,19 +17,24 @@
 mod calls;
 pub mod checkpoint;
 pub mod compute;
+pub mod containment;
 mod control;
 mod coordinator;
 mod epoch;
 mod error;
+mod graph_sketch;
 mod health;
 mod in_memory;
 pub mod leader;
+pub mod memory;
 pub mod migrate;
-pub mod partitioner;
 pub mod peers;
+pub mod planning;
 mod protocol;
 pub mod publish;
 mod reader;
+pub mod rehearsal;
+mod restored_log;
 mod semaphore;
 mod settings;
 pub mod shard;
@@ -42,22 +47,26 @@ mod worker;
 
 pub use compute::{Catalog, CatalogError};
 pub use control::{
-    Checkpoint, Control, ControlError, ControlRecord, ControlState, Declaration, Halt, Orders, REPLICAS_MAX,
-    ReplicaState, Retention, SkipError, WorkerStatus, WorkerStatuses,
+    Arrival, Cause, Checkpoint, Chunks, Configuration, Control, ControlError, ControlRecord, ControlState, Declaration,
+    Dismissal, Dispute, FinishedBackup, Halt, Held, Hold, Meeting, Meetings, Orders, Promotion, REPLICAS_MAX,
+    ReplicaState, Restoration, Retention, Served, SkipError, Skips, SwitchError, SwitchOff, Trial, TrialError,
+    TrustError, WorkerStatus, WorkerStatuses,
 };
-pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
+pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals};
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
+pub use graph_sketch::GraphSketch;
 pub use health::{Dependency, Health, Monitor};
 pub use in_memory::example_cluster;
 pub use peers::{Route, Traffic};
 pub use publish::{
-    Contact, Contacts, Crossing, Crossings, Layout, Selection, Stamp, StreamTime, Summary, Threshold, VertexResult,
-    WorkerReport,
+    Contact, Contacts, Crossing, Crossings, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary, Threshold,
+    VertexResult, WorkerReport,
 };
-pub use reader::{Answer, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
-pub use settings::{Limits, Settings};
+pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
+pub use restored_log::Segment;
+pub use settings::{ClusterSettings, Limits, Settings};
 pub use shared_store::SharedStore;
 pub use sickness::Sickness;
-pub use sources::{Intent, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
-pub use worker::{PolicyMaker, Worker, WorkerConfig};
+pub use sources::{Intent, SkippedMarks, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
+pub use worker::{PolicyMaker, Worker, WorkerConfig, WorkerVitals};

@@ -1,16 +1,25 @@
 //! What nodes can ask of each other. Every type here is part of the formats in `calls.rs`.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_programs::Row;
 
+use crate::calls::{Request, requests};
 use crate::control::EpochAssignment;
-use crate::publish::{PinId, PinnedQuery, Proof, Threshold};
-use crate::shared_store::Search;
+use crate::leader::PinMoment;
+use crate::publish::{News, PinId, PinnedQuery, Proof, Stamped, Threshold};
+use crate::shared_store::{self, Finding};
 use crate::sickness::CheckResults;
-use crate::{Halt, Intent, Member, SourceBudgets, SourcePage};
+use crate::{
+    Halt, Intent, Member, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Summary, SwitchOff, Verdict,
+    VertexResult,
+};
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
 /// round a frame belongs to.
@@ -20,29 +29,31 @@ pub(crate) struct Hop {
     pub number: u64,
 }
 
-/// What can be asked of a coordinator. Each variant names its response.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ToCoordinator {
-    /// A `HeartbeatReply`, as soon as there is a newer epoch than the worker knows, or else after a short wait.
-    Heartbeat(Heartbeat),
-    /// How many workers it hears from, as a `usize`.
-    WorkersHeard,
-    /// What its clock says, as a `Duration` since 1970.
-    UnixTime,
-    /// The `Voters` as of its view of the control log, or `None` if it has none yet.
-    Voters,
-    /// The `Finding` in its store, or `None`.
-    Search(Search),
-    /// `()`. The worker of this name sends no heartbeats, because its store is not the cluster's.
-    ForeignStore(String),
+requests! {
+    /// What can be asked of a coordinator.
+    enum ToCoordinator in to_coordinator {
+        /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
+        Heartbeat { heartbeat: crate::protocol::Heartbeat } -> HeartbeatReply;
+        /// How many workers it hears from. A standby asks this of the active one, and says how many it hears itself.
+        WorkersHeard { heard_by_asker: Option<usize> } -> usize;
+        /// What its clock says, since 1970.
+        UnixTime -> Duration;
+        /// Whom to ask about the store, as of its view of the control log. `None` if it has no view yet.
+        Voters -> Option<shared_store::Voters>;
+        /// What is in its store. `None` if the store does not answer.
+        Search { search: shared_store::Search } -> shared_store::Vote;
+        /// The worker of this name sends no heartbeats, because its store is not the cluster's.
+        ForeignStore { name: String } -> ();
+    }
 }
 
 /// A worker's word that it is alive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub member: Member,
-    pub is_spare: bool,
-    /// The replica that it works for, or that it last worked for if it is a spare.
+    /// The replica that it was started for. A spare has none.
+    pub own_replica: Option<usize>,
+    /// The replica whose epochs it follows, which is another's while it stands in there.
     pub replica: usize,
     /// The newest epoch that it knows.
     pub epoch: u64,
@@ -51,6 +62,13 @@ pub(crate) struct Heartbeat {
     /// How long its supersteps are taking just now.
     pub pace: Duration,
     pub checks: CheckResults,
+}
+
+impl Heartbeat {
+    /// Whether the worker is a spare, or one of this replica's own.
+    pub(crate) fn is_meant_for(&self, replica: usize) -> bool {
+        self.own_replica.is_none_or(|own| own == replica)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,44 +85,83 @@ pub(crate) struct Trouble {
     /// The name of a worker that it could not reach, or its own if it could reach none.
     pub suspect: Option<String>,
     /// Set if another epoch would only meet the same.
-    pub halt: Option<Box<Halt>>,
+    pub ending: Option<Box<Ending>>,
 }
 
-/// What can be asked of a worker. Each variant names its response.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ToWorker {
-    /// The last `Hop` that it has sent. It also repeats that to `asker`, behind any frames still on their way there.
-    Progress { asker: Address, rank: usize },
-    /// `()`, once it has sent `asker` that frame again.
-    Resend { asker: Address, asker_rank: usize, hop: Hop },
-    /// `News` of a superstep after this one, or `None` after a while.
-    Watch { after: Superstep, proof: Option<Proof> },
-    /// A `Stamped<Option<VertexResult>>`, or `None` if it has nothing from that epoch which is recent enough.
-    Vertex { proof: Proof, id: VertexId },
-    /// Likewise a `Stamped<Vec<Row>>`.
-    Ranking { proof: Proof, program: usize, limit: usize },
-    /// The `Crossings` up to the proof's superstep, or likewise `None`.
-    Crossings { proof: Proof, threshold: Threshold, after: Superstep },
-    /// For the leader: run a superstep that every worker pins. Its `PinId` and `Summary`, or `None`.
-    Pin { epoch: u64, is_full_run: bool },
-    /// What the query says, or `None` if the pin is gone.
-    Pinned { pin: PinId, query: PinnedQuery },
-    /// Whether both logs answer it just now, as a `bool`.
-    ReachesLogs,
-    /// For the leader: a position that is at least this one, and the `Verdict` as of it; or `None` after a while.
-    Judge { position: Position, intent: Intent, budgets: SourceBudgets },
-    /// Likewise a `Vec<SourceReport>`.
-    Sources { position: Position, page: SourcePage },
-    /// Whether it takes part in the newest epoch that it knows, or else why not, as a `Result<(), String>`.
-    IsAtWork,
-    /// What its clock says, as a `Duration` since 1970.
-    UnixTime,
-    /// The `Finding` in its store, or `None`.
-    Search(Search),
-    /// Whether that run of a worker answers it at that address, as a `bool`.
-    CallBack { asker: Address, incarnation: u64 },
-    /// Its own incarnation, as a `u64`.
-    Incarnation,
-    /// For the leader: `()`. It is to pass this number of another replica's, even if no update comes.
-    Pass { superstep: Superstep },
+/// What must be logged so that the next epoch does not meet the same trouble.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    Halt(Halt),
+    /// A program is at fault.
+    Failure(SwitchOff),
+}
+
+/// What a worker says of itself to whoever probes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub incarnation: u64,
+    /// What its clock says, since 1970.
+    pub unix_time: Duration,
+    /// Whether it takes part in the newest epoch that it knows, or else why not.
+    pub at_work: Result<(), String>,
+}
+
+requests! {
+    /// What can be asked of a worker.
+    enum ToWorker in to_worker {
+        /// The last hop that it has sent. It also repeats that to `asker`, behind any frames still on their way there.
+        Progress { asker: Address, rank: usize } -> Hop;
+        /// Answered once it has sent `asker` that frame again.
+        Resend { asker: Address, asker_rank: usize, hop: Hop } -> ();
+        /// News of a superstep after this one, or `None` after a while.
+        Watch { after: Superstep, proof: Option<Proof> } -> Option<News>;
+        /// A vertex's results. `None` if it has nothing from that epoch which is recent enough.
+        Vertex { proof: Proof, id: VertexId } -> Option<Stamped<Option<VertexResult>>>;
+        /// The head of a program's ranking, or likewise `None`.
+        Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
+        /// The crossings up to the proof's superstep, or likewise `None`.
+        Crossings { proof: Proof, threshold: Threshold, after: Superstep } -> Option<crate::Crossings>;
+        /// Has the leader run a superstep that every worker pins. `None` if it refuses.
+        Pin { epoch: u64, moment: PinMoment } -> Option<(PinId, Arc<Summary>)>;
+        /// Keeps a pin for a while longer.
+        RenewPin { pin: PinId } -> ();
+        ReleasePin { pin: PinId } -> ();
+        /// `None` if the pin is gone. Otherwise the query has a response of its own, so callers ask with [`AboutPin`].
+        QueryPin { pin: PinId, query: PinnedQuery } -> Option<()>;
+        /// Whether both logs answer it just now.
+        ReachesLogs -> bool;
+        /// The leader's verdict, as of this position or a later one. `None` after a while.
+        Judge { position: Position, intent: Intent, budgets: SourceBudgets } -> Option<(Position, Verdict)>;
+        /// Likewise a page of the leader's list of sources.
+        Sources { position: Position, page: SourcePage } -> Option<(Position, Vec<SourceReport>)>;
+        /// Likewise the marks that it skipped in these records.
+        SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
+        /// Which run of the worker this is, its clock, and whether it is at work.
+        Probe -> Pulse;
+        /// What is in its store. `None` if the store does not answer.
+        Search { search: shared_store::Search } -> Option<Finding>;
+        /// Whether that run of a worker answers it at that address.
+        CallBack { asker: Address, incarnation: u64 } -> bool;
+        /// Asks the leader for a superstep numbered above this one, even with no updates.
+        Pass { superstep: Superstep } -> ();
+    }
+}
+
+/// One of the [`PinnedQuery`]s, addressed to a pin.
+#[derive(Clone)]
+pub(crate) struct AboutPin<Query> {
+    pub pin: PinId,
+    pub query: Query,
+}
+
+impl<T: DeserializeOwned + Send, Query> Request for AboutPin<Query>
+where
+    Query: Request<Envelope = PinnedQuery, Response = Option<T>>,
+{
+    type Envelope = ToWorker;
+    type Response = Option<T>;
+
+    fn into_envelope(self) -> ToWorker {
+        to_worker::QueryPin { pin: self.pin, query: self.query.into_envelope() }.into_envelope()
+    }
 }

@@ -5,16 +5,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{BATCH_UPDATES_MAX, Time};
 use tidewater_placement::Strategy;
+use tidewater_programs::ProgramSpec;
 
 use crate::{Route, SourceBudgets};
 
-/// The cluster's settings. All but the window may change from one epoch to the next.
+/// An epoch's settings. All but the window may change from one epoch to the next, and so differ between replicas.
+/// Whatever concerns the whole cluster is to be read from its [`ClusterSettings`] instead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// The sliding window, in seconds. It is part of what the log means, so it is fixed for the cluster's life.
     pub window: Option<Time>,
-    /// The programs to run, as a [`Catalog`](crate::Catalog) names them. The first answers the reads that name none.
-    pub programs: Vec<String>,
+    /// The programs to run, as a [`Catalog`](crate::Catalog) resolves them. The first answers the reads that name none.
+    pub programs: Vec<ProgramSpec>,
     /// How vertices are placed.
     pub placement: Strategy,
     /// How workers reach each other.
@@ -45,6 +47,25 @@ impl Default for Settings {
     }
 }
 
+/// The settings that hold for all replicas alike, as the active coordinator last logged them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is described in `Settings` or `Limits`")]
+pub struct ClusterSettings {
+    pub window: Option<Time>,
+    pub trim_after: Option<Duration>,
+    pub source_budgets: SourceBudgets,
+    pub snapshot_records: u64,
+    pub control_records_kept: u64,
+}
+
+impl Settings {
+    pub(crate) fn of_cluster(&self) -> ClusterSettings {
+        let Self { window, trim_after, source_budgets, limits, .. } = *self;
+        let Limits { snapshot_records, control_records_kept, .. } = limits;
+        ClusterSettings { window, trim_after, source_budgets, snapshot_records, control_records_kept }
+    }
+}
+
 /// Bounds on queues and on the work of one step. Tests shrink them, to reach with small graphs what large ones reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
@@ -54,7 +75,7 @@ pub struct Limits {
     pub full_run_reads_max: usize,
     /// A backlog below this is always applied incrementally.
     pub full_run_updates_min: u64,
-    /// An import is read twice only if it begins with a record of this many rows,
+    /// An import is read twice only if it declares this many rows,
     pub previewed_rows_min: u64,
     /// and placed before it is loaded only if it has this many in all. Migration places a smaller one in seconds.
     pub placed_rows_min: u64,
@@ -74,6 +95,8 @@ pub struct Limits {
     pub page_items_max: usize,
     /// What each home keeps of recent changes to its results, and so how far behind a feed of alerts may fall.
     pub history_bytes_max: usize,
+    /// How many skipped marks the leader remembers, at 16 bytes each. A gateway asks about them within moments.
+    pub skipped_marks_max: usize,
 }
 
 impl Default for Limits {
@@ -92,6 +115,7 @@ impl Default for Limits {
             control_records_kept: 1_000_000,
             page_items_max: 32_768,
             history_bytes_max: 4 << 20,
+            skipped_marks_max: 1 << 18,
         }
     }
 }

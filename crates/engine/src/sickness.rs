@@ -26,8 +26,9 @@ pub(crate) struct CheckResults {
     pub store: Option<Duration>,
     /// Zero or [`FAILED`]. Only a leader needs the logs, so other workers pass without asking them.
     pub logs: Option<Duration>,
-    /// How much of its memory limit it uses; 0 if it has none.
-    pub memory_percent: u64,
+    /// The memory that all the workers of its last completed superstep used, in percent of one worker's limit. It is 0
+    /// if they have no limits. It outlasts the epoch, so that any survivor can say how many workers the graph needs.
+    pub graph_percent: u64,
 }
 
 /// What is wrong with a worker that is alive.
@@ -48,6 +49,16 @@ pub enum Sickness {
 impl CheckResults {
     pub(crate) fn is_complete(&self) -> bool {
         self.results().all(|result| result.is_some())
+    }
+
+    /// The same as if whatever succeeded had taken no time.
+    pub(crate) fn without_slowness(self) -> Self {
+        let outcome = |time| if time == FAILED { FAILED } else { Duration::ZERO };
+        Self { processor: self.processor.map(outcome), network: self.network.map(outcome), ..self }
+    }
+
+    pub(crate) fn has_store_failed(&self) -> bool {
+        self.store.is_some_and(|result| result >= WRITE_REFUSED)
     }
 
     /// The result of each check. The processor comes first, since a worker that is not let run fails the others too.

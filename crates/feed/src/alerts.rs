@@ -1,6 +1,6 @@
-//! Alerts to a topic, each at least once. A repeat has the same `superstep` and `id` as the first.
+//! Alerts to a topic, each at least once. A repeat has the same `cluster`, `superstep` and `id` as the first.
 //!
-//! The last superstep that Kafka has in full is noted beside a committed offset, where Kafka lets any text be kept.
+//! The place up to which Kafka has them all is noted beside a committed offset, where Kafka lets any text be kept.
 
 use std::convert::Infallible;
 
@@ -12,11 +12,11 @@ use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
 use rdkafka::util::Timeout;
 use rdkafka::{Offset, TopicPartitionList};
 use serde::Serialize;
-use tidewater_client::{AlertEvent, Client, Subscription, Wanted};
+use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Subscription, Wanted};
 use tidewater_model::{Position, Superstep};
 
 use crate::kafka::{QUESTION_LIMIT, insist};
-use crate::{Error, Kafka, persist};
+use crate::{Error, Figures, Kafka, persist};
 
 const SENDS_AT_ONCE: usize = 10_000;
 
@@ -27,11 +27,11 @@ type Alert = IndexMap<String, serde_json::Value>;
 ///
 /// ```no_run
 /// use tidewater_client::{Client, Subscription};
-/// use tidewater_feed::{AlertFeed, Kafka};
+/// use tidewater_feed::{AlertFeed, Figures, Kafka};
 ///
 /// # async fn example(kafka: Kafka, client: Client) -> Result<(), tidewater_feed::Error> {
 /// let feed = AlertFeed { kafka, topic: "alerts".into(), group: "alerts".into(), subscription: Subscription::at(500) };
-/// match feed.run(&client).await? {}
+/// match feed.run(&client, &Figures::default()).await? {}
 /// # }
 /// ```
 pub struct AlertFeed {
@@ -55,22 +55,33 @@ struct Crossing<'a> {
     alert: &'a Alert,
 }
 
+/// Superstep numbers repeat after a restore, so every record says whose they are.
+#[derive(Serialize)]
+struct OfCluster<T> {
+    #[serde(flatten)]
+    record: T,
+    cluster: Option<ClusterId>,
+}
+
 impl AlertFeed {
     /// Goes on through any outage of either side. A new group starts at the present.
-    pub async fn run(&self, client: &Client) -> Result<Infallible, Error> {
+    pub async fn run(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
         self.kafka.provide(&self.topic).await?;
         let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group, DefaultConsumerContext)?);
         let after = match insist(|| self.place(&group)).await? {
-            Some(superstep) => superstep,
-            None => persist(|| client.status(Wanted::LATEST)).await?.superstep,
+            Some(place) => place,
+            None => {
+                let present = persist(|| client.status(Wanted::LATEST)).await?;
+                AlertPlace { cluster: Some(present.value.cluster), superstep: present.superstep }
+            }
         };
         insist(|| self.keep_place(&group, after)).await?;
-        tracing::info!("sending the alerts after superstep {after} to {}", self.topic);
+        tracing::info!("sending the alerts after {after} to {}", self.topic);
 
         // The consumer reads no records, but its reports pile up unless they are taken.
         let reports = group.stream().for_each(async |_| ());
         tokio::select! {
-            outcome = self.relay(client, after, &producer, &group) => outcome,
+            outcome = self.relay(client, after, &producer, &group, figures) => outcome,
             () = reports => Err(Error::Kafka("the consumer has closed".into())),
         }
     }
@@ -78,11 +89,12 @@ impl AlertFeed {
     async fn relay(
         &self,
         client: &Client,
-        after: Superstep,
+        after: AlertPlace,
         producer: &FutureProducer,
         group: &StreamConsumer,
+        figures: &Figures,
     ) -> Result<Infallible, Error> {
-        let mut alerts = client.alerts_for(self.subscription.clone(), after);
+        let mut alerts = client.resume_alerts(self.subscription.clone(), after);
         loop {
             let event = match alerts.next().await {
                 Err(error) if error.is_temporary() => {
@@ -91,13 +103,24 @@ impl AlertFeed {
                 }
                 event => event?,
             };
-            self.publish(producer, &event).await?;
-            insist(|| self.keep_place(group, event.superstep())).await?;
+            self.publish(producer, &event, alerts.place().cluster).await?;
+            insist(|| self.keep_place(group, alerts.place())).await?;
+            match event {
+                AlertEvent::Alerts { alerts, .. } => _ = figures.alerts.inc_by(alerts.len() as u64),
+                AlertEvent::Gap { .. } => _ = figures.alert_gaps.inc(),
+                AlertEvent::Progress { .. } | AlertEvent::Delayed { .. } => {}
+            }
+            figures.note_round();
         }
     }
 
     /// A subscriber's alerts share a partition, and so stay in order. A gap concerns the readers of every partition.
-    async fn publish(&self, producer: &FutureProducer, event: &AlertEvent<Alert>) -> Result<(), Error> {
+    async fn publish(
+        &self,
+        producer: &FutureProducer,
+        event: &AlertEvent<Alert>,
+        cluster: Option<ClusterId>,
+    ) -> Result<(), Error> {
         let records: Vec<_> = match *event {
             AlertEvent::Progress { .. } => Vec::new(),
             AlertEvent::Delayed { ref health, .. } => {
@@ -105,14 +128,17 @@ impl AlertFeed {
                 Vec::new()
             }
             AlertEvent::Alerts { superstep, cutoff, ref alerts } => {
-                let record =
-                    |alert: &Alert| (None, json(&alert.get("id")), json(&Crossing { superstep, cutoff, alert }));
+                let record = |alert: &Alert| {
+                    let crossing = OfCluster { record: Crossing { superstep, cutoff, alert }, cluster };
+                    (None, json(&alert.get("id")), json(&crossing))
+                };
                 alerts.iter().map(record).collect()
             }
             AlertEvent::Gap { .. } => {
                 let metadata = insist(|| producer.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT)).await?;
                 let partitions = metadata.topics().first().map_or(0, |topic| topic.partitions().len()).max(1);
-                (0..).take(partitions).map(|partition| (Some(partition), "gap".into(), json(event))).collect()
+                let gap = json(&OfCluster { record: event, cluster });
+                (0..).take(partitions).map(|partition| (Some(partition), "gap".into(), gap.clone())).collect()
             }
         };
         let sends = stream::iter(&records).map(|(partition, key, payload)| {
@@ -122,7 +148,7 @@ impl AlertFeed {
         sends.buffered(SENDS_AT_ONCE).map_ok(drop).map_err(|(error, _)| error.into()).try_collect().await
     }
 
-    fn place(&self, group: &StreamConsumer) -> Result<Option<Superstep>, KafkaError> {
+    fn place(&self, group: &StreamConsumer) -> Result<Option<AlertPlace>, KafkaError> {
         let mut wanted = TopicPartitionList::new();
         wanted.add_partition(&self.topic, 0);
         let committed = group.committed_offsets(wanted, QUESTION_LIMIT)?;
@@ -130,11 +156,11 @@ impl AlertFeed {
         note.error().map(|()| note.metadata().parse().ok())
     }
 
-    fn keep_place(&self, group: &StreamConsumer, superstep: Superstep) -> Result<(), KafkaError> {
+    fn keep_place(&self, group: &StreamConsumer, place: AlertPlace) -> Result<(), KafkaError> {
         let mut offsets = TopicPartitionList::new();
         let mut note = offsets.add_partition(&self.topic, 0);
         note.set_offset(Offset::Offset(0))?;
-        note.set_metadata(superstep.to_string());
+        note.set_metadata(place.to_string());
         group.commit(&offsets, CommitMode::Sync)
     }
 }

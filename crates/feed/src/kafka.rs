@@ -7,6 +7,7 @@ use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::{Client, DefaultClientContext};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::OwnedMessage;
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
 use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
@@ -21,6 +22,12 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const ROAMING_PAUSE: Duration = Duration::from_secs(3);
 /// Kafka's way of saying "as the brokers are set up".
 const BROKERS_CHOICE: i32 = -1;
+/// A record of a transaction that is aborted is no call.
+const CONSUMER_FIXED: &[(&str, &str)] = &[("enable.auto.commit", "false"), ("isolation.level", "read_committed")];
+/// A feed gives its consumer all its partitions' places at once, which only these protocols allow. The library must
+/// never choose a place by itself: it would pass over deleted records, and can do so even after it has been given one.
+const GROUP_MEMBER_FIXED: &[(&str, &str)] =
+    &[("group.protocol", "classic"), ("partition.assignment.strategy", "range"), ("auto.offset.reset", "error")];
 
 /// A Kafka cluster with a feed's topics. Using it needs tokio's multi-threaded runtime.
 pub struct Kafka(pub KafkaSpec);
@@ -33,18 +40,29 @@ impl Kafka {
     ) -> Result<Arc<StreamConsumer<C>>, Error> {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
         let tuned = [("session.timeout.ms", "10000"), ("check.crcs", "true")];
-        let fixed = [("group.id", group), ("enable.auto.commit", "false"), ("auto.offset.reset", "earliest")];
+        let fixed = [CONSUMER_FIXED, GROUP_MEMBER_FIXED, &[("group.id", group)]].concat();
         Ok(with_failover(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
+    }
+
+    /// A consumer that is assigned its partitions, and tells when it reaches the end of one. It never joins its group.
+    pub(crate) fn lone_consumer(&self) -> Result<Arc<StreamConsumer<EndsExpected>>, Error> {
+        let tuned = [("group.id", "tidewater-feed"), ("check.crcs", "true")];
+        let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", "earliest")]].concat();
+        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(EndsExpected)?, StreamConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.
     pub(crate) fn producer(&self) -> Result<Arc<FutureProducer>, Error> {
-        let config = self.config(&[], &[("enable.idempotence", "true"), ("message.timeout.ms", "0")]);
+        // A dead letter is as large as its record was, so only the topic may limit it.
+        let config = self.config(
+            &[("message.max.bytes", "1000000000")],
+            &[("enable.idempotence", "true"), ("message.timeout.ms", "0")],
+        );
         Ok(with_failover(config.create()?, FutureProducer::client))
     }
 
     /// How many partitions a topic has, if it exists.
-    pub(crate) fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
+    fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
         let admin = self.admin()?;
         let metadata = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT));
         let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.0.brokers)))?;
@@ -56,6 +74,11 @@ impl Kafka {
         }
     }
 
+    /// How many partitions a topic has, which must exist.
+    pub(crate) fn existing_partitions(&self, topic: &str) -> Result<usize, Error> {
+        self.partitions(topic)?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.0.brokers)))
+    }
+
     /// Makes a topic, unless it exists.
     pub(crate) async fn provide(&self, topic: &str) -> Result<(), Error> {
         if self.partitions(topic)?.is_some() {
@@ -64,13 +87,18 @@ impl Kafka {
         let (admin, new) = (self.admin()?, NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE)));
         match admin.create_topics([&new], &AdminOptions::new()).await?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
-                Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")))
+                return Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")));
             }
-            _ => Ok(()),
+            _ => {}
         }
+        // Brokers hear of a new topic a moment after it is made.
+        while self.partitions(topic)?.is_none() {
+            tokio::time::sleep(RETRY_PAUSE / 10).await;
+        }
+        Ok(())
     }
 
-    fn admin(&self) -> Result<AdminClient<DefaultClientContext>, Error> {
+    pub(crate) fn admin(&self) -> Result<AdminClient<DefaultClientContext>, Error> {
         Ok(self.config(&[], &[]).create()?)
     }
 
@@ -96,6 +124,19 @@ impl ConsumerContext for Rebalances {
         self.0.send_replace(());
     }
 }
+
+/// The library reports the end of a partition as an error, which must not be logged as one.
+pub(crate) struct EndsExpected;
+
+impl ClientContext for EndsExpected {
+    fn error(&self, error: KafkaError, reason: &str) {
+        if error.rdkafka_error_code() != Some(RDKafkaErrorCode::PartitionEOF) {
+            tracing::warn!("{error}: {reason}");
+        }
+    }
+}
+
+impl ConsumerContext for EndsExpected {}
 
 /// Calls [`contact_all_brokers`] now and then while a client is in use, so that it never trusts one broker for ever.
 fn with_failover<T: Send + Sync + 'static, C: ClientContext + 'static>(
@@ -123,11 +164,24 @@ pub(crate) async fn insist<T>(call: impl Fn() -> Result<T, KafkaError>) -> Resul
     }
 }
 
+/// The library gets over passing errors by itself.
+pub(crate) fn sift(arrived: Vec<Result<OwnedMessage, KafkaError>>) -> Result<Vec<OwnedMessage>, KafkaError> {
+    let mut records = Vec::new();
+    for arrival in arrived {
+        match arrival {
+            Ok(record) => records.push(record),
+            Err(error) if is_lasting(&error) => return Err(error),
+            Err(error) => tracing::warn!("waiting for Kafka: {error}"),
+        }
+    }
+    Ok(records)
+}
+
 /// Whether an error needs a person. Left to itself, the library would skip the records that it cannot unpack.
-pub(crate) fn is_lasting(error: &KafkaError) -> bool {
+fn is_lasting(error: &KafkaError) -> bool {
     use RDKafkaErrorCode as Code;
     let code = error.rdkafka_error_code();
-    matches!(code, Some(Code::BadCompression | Code::BadMessage | Code::NotImplemented))
+    matches!(code, Some(Code::BadCompression | Code::BadMessage | Code::NotImplemented | Code::LogTruncation))
         || matches!(code, Some(Code::GroupAuthorizationFailed | Code::TopicAuthorizationFailed))
         || matches!(error, KafkaError::MessageConsumptionFatal(_))
 }

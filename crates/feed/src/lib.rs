@@ -6,15 +6,23 @@
 mod alerts;
 mod calls;
 mod dead_letters;
+mod figures;
+mod follower;
+mod inserts;
 mod kafka;
+mod ledger;
 mod mapping;
 mod progress;
+mod recovery;
+mod topic;
 
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;
+pub use figures::Figures;
 pub use kafka::Kafka;
-pub use mapping::{Encoding, Mapping, TimeUnit};
+pub use mapping::Mapping;
 use rdkafka::error::KafkaError;
+pub use recovery::{Recovered, recover};
 use tidewater_storage::kafka::explain;
 
 /// Why a feed has stopped.
@@ -26,9 +34,19 @@ pub enum Error {
     /// Kafka refused something.
     #[error("Kafka: {0}")]
     Kafka(String),
+    /// Going on would drop calls. It says what an operator can do.
+    #[error("{0}")]
+    Stuck(String),
     /// The cluster refused something.
     #[error(transparent)]
     Cluster(#[from] tidewater_client::Error),
+}
+
+impl Error {
+    /// A feed's requests are well formed, so one that is refused as a whole has passed a budget of ids.
+    fn is_over_budget(&self) -> bool {
+        matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 422 && problem.detail.contains("gaps"))
+    }
 }
 
 impl From<KafkaError> for Error {

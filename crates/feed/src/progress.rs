@@ -1,7 +1,7 @@
 //! How far a feed has read a partition, and so which of its ids may be closed.
 //!
-//! Dead letters, transaction markers and compaction leave gaps in the ids. A feed closes those very ids and never a
-//! call's, so no closing can lose a call, even in a cluster that has gone back to a backup.
+//! Transaction markers and compaction leave offsets without records. A feed closes those very ids and never a
+//! record's, so no closing can lose a call.
 
 use std::ops::RangeInclusive;
 
@@ -9,44 +9,75 @@ use std::ops::RangeInclusive;
 const GAPS_MAX: usize = 1_000;
 
 pub(crate) struct Progress {
+    /// Where this feed began to read.
+    first: u64,
     /// Every record below this has been written or set aside.
     read_below: u64,
-    /// The ids below that which are no call's, and which this feed has yet to close. In order.
+    /// The same, as far as the cluster has been told.
+    settled_below: u64,
+    /// The offsets between those two that have no record. In order.
     gaps: Vec<RangeInclusive<u64>>,
+    /// How many records between them were set aside.
+    letters: usize,
+    has_had_record: bool,
 }
 
 impl Progress {
-    pub(crate) fn starting_at(lowest_open: u64) -> Self {
-        Self { read_below: lowest_open, gaps: Vec::new() }
-    }
-
-    /// Takes note of the next record, once it has been written or set aside.
-    pub(crate) fn note(&mut self, offset: u64, is_written: bool) {
-        let gap = self.read_below..offset + u64::from(!is_written);
-        self.read_below = self.read_below.max(offset + 1);
-        match self.gaps.last_mut() {
-            _ if gap.is_empty() => {}
-            Some(last) if last.end() + 1 == gap.start => *last = *last.start()..=gap.end - 1,
-            _ => self.gaps.push(gap.start..=gap.end - 1),
+    pub(crate) fn starting_at(offset: u64) -> Self {
+        Self {
+            first: offset,
+            read_below: offset,
+            settled_below: offset,
+            gaps: Vec::new(),
+            letters: 0,
+            has_had_record: false,
         }
     }
 
-    pub(crate) fn has_read(&self, offset: u64) -> bool {
-        offset < self.read_below
+    pub(crate) fn first(&self) -> u64 {
+        self.first
+    }
+
+    pub(crate) fn read_below(&self) -> u64 {
+        self.read_below
+    }
+
+    pub(crate) fn settled_below(&self) -> u64 {
+        self.settled_below
+    }
+
+    pub(crate) fn gaps(&self) -> &[RangeInclusive<u64>] {
+        &self.gaps
+    }
+
+    /// Takes note of the next record. It must be written or set aside before anything is settled.
+    pub(crate) fn note_record(&mut self, offset: u64) {
+        assert!(offset >= self.read_below, "a partition's offsets only rise");
+        self.has_had_record = true;
+        self.note_position(offset);
+        self.read_below += 1;
+    }
+
+    pub(crate) fn note_letter(&mut self) {
+        self.letters += 1;
+    }
+
+    /// Takes note that the consumer has passed everything below an offset, which may end with a marker. Until it has
+    /// delivered a record, its position may still be the one from before it was moved.
+    pub(crate) fn note_position(&mut self, offset: u64) {
+        if self.has_had_record && offset > self.read_below {
+            self.gaps.push(self.read_below..=offset - 1);
+            self.read_below = offset;
+        }
     }
 
     pub(crate) fn has_many_gaps(&self) -> bool {
-        self.gaps.len() >= GAPS_MAX
+        self.gaps.len() + self.letters >= GAPS_MAX
     }
 
-    /// Whether the cluster lacks what it once acknowledged, as one that has been restored does.
-    pub(crate) fn is_undone(&self, lowest_open: u64) -> bool {
-        lowest_open < self.gaps.first().map_or(self.read_below, |gap| *gap.start())
-    }
-
-    /// The caller must close them before it asks anything more.
-    pub(crate) fn take_gaps(&mut self) -> Vec<RangeInclusive<u64>> {
-        std::mem::take(&mut self.gaps)
+    /// Takes note that the cluster has been told all of this.
+    pub(crate) fn settle(&mut self) {
+        *self = Self { first: self.first, has_had_record: self.has_had_record, ..Self::starting_at(self.read_below) };
     }
 }
 
@@ -55,14 +86,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_closes_no_id_of_a_call_and_notices_a_cluster_that_has_gone_back() {
+    fn only_offsets_without_a_record_are_gaps() {
         let mut progress = Progress::starting_at(70);
-        for (offset, is_written) in [(3, false), (70, true), (71, false), (73, true), (74, true), (75, false)] {
-            progress.note(offset, is_written);
+        progress.note_position(90);
+        for offset in [70, 71, 73, 74] {
+            progress.note_record(offset);
         }
-        assert_eq!([70, 71].map(|lowest_open| progress.is_undone(lowest_open)), [true, false]);
-        assert_eq!(progress.take_gaps(), [71..=72, 75..=75]);
-        assert_eq!([74, 76].map(|lowest_open| progress.is_undone(lowest_open)), [true, false]);
+        progress.note_letter();
+        progress.note_position(76);
+        assert_eq!((progress.gaps(), progress.read_below()), (&[72..=72, 75..=75][..], 76));
     }
 
     #[test]
@@ -70,10 +102,10 @@ mod tests {
         let mut progress = Progress::starting_at(0);
         for number in 0..=GAPS_MAX as u64 {
             assert!(!progress.has_many_gaps());
-            progress.note(2 * number, true);
+            progress.note_record(2 * number);
         }
         assert!(progress.has_many_gaps());
-        progress.take_gaps();
+        progress.settle();
         assert!(!progress.has_many_gaps());
     }
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tidewater_api::{Contributor, Explanation, Profile};
+use tidewater_api::{Contributor, Explanation, Profile, Reason, RingParts};
 use tidewater_engine::{Contact, VertexResult};
 use tidewater_inquiry::{Inquiry, InquiryError};
 use tidewater_model::VertexId;
@@ -62,8 +62,39 @@ pub async fn explain(inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Ex
     let (degree, live_ties) = (degree as u64, contributors.len() as u64);
     // The sort is stable, and contacts come in the order of their numbers.
     contributors.sort_by(|first, second| second.points.total_cmp(&first.points));
+    let reasons = reasons(profile, ring.map(|ring| (ring, ring_share)), &contributors, limit);
     contributors.truncate(limit);
-    Ok(Explanation { profile, exposure, ring_share, ring, inside, total, degree, live_ties, contributors })
+    Ok(Explanation { profile, exposure, ring_share, ring, inside, total, degree, live_ties, contributors, reasons })
+}
+
+/// The two parts of a score in sentences. `ring` comes with the subscriber's share of its score.
+fn reasons(
+    profile: Profile,
+    ring: Option<(RingParts, u64)>,
+    contributors: &[Contributor],
+    limit: usize,
+) -> Vec<Reason> {
+    let reason = |text: String, points: u64, is_named: &dyn Fn(&Contributor) -> bool| {
+        let named = contributors.iter().filter(|it| is_named(it)).map(|it| it.contact.profile.id);
+        Reason { text, points: points as i64, contacts: named.take(limit).collect() }
+    };
+    let mut reasons = Vec::new();
+    if profile.flagged {
+        reasons.push(reason("An analyst has flagged it.".into(), profile.risk, &|_| false));
+    } else if profile.risk > 0 {
+        let near = contributors.iter().filter(|it| it.exposure > 0).count();
+        let text = format!("Of its {} live contacts, {near} are flagged or near a flag.", contributors.len());
+        reasons.push(reason(text, profile.risk, &|it| it.exposure > 0));
+    }
+    if let Some((RingParts { size, flagged, .. }, share)) = ring {
+        let text = format!("It is in a ring of {size} numbers, with {flagged} flagged.");
+        reasons.push(reason(text, share, &|it| it.contact.profile.community == profile.community));
+    }
+    if reasons.is_empty() {
+        reasons.push(reason("It is in no ring, and too far from any flag to be at risk.".into(), 0, &|_| false));
+    }
+    reasons.sort_by_key(|reason| -reason.points);
+    reasons
 }
 
 /// Fetches the contacts of `origin`, and of everyone near enough to have passed it risk that they had not started with.

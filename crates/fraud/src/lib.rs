@@ -7,7 +7,7 @@
 //! use tidewater_fraud::Fraud;
 //! use tidewater_inquiry::Scorers;
 //!
-//! let (catalog, scorers) = (Catalog::default().with(|_| Fraud), Scorers::default().with(Fraud));
+//! let (catalog, scorers) = (Catalog::default().with(Fraud::NAME, |_| Ok(Fraud)), Scorers::default().with(Fraud));
 //! let (schemas, names) = (catalog.schemas(&["fraud".into()]).unwrap(), scorers.schema("fraud").unwrap());
 //! assert_eq!(schemas[0].column(names.score), Some(2));
 //! ```

@@ -5,8 +5,8 @@
 //! to itself is a *ring*, and lends its score to its members.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_model::Weights;
 use tidewater_model::hash::{mix, unmix};
+use tidewater_model::{VertexId, Weights};
 
 use crate::rows::{RingRow, SubscriberRow};
 use crate::scoring::{
@@ -18,6 +18,9 @@ use tidewater_programs::{
 
 /// In this round labels may only fall, which ends the swaps between the two sides of a bipartite ring.
 const ONE_WAY_ROUND: usize = 4;
+
+/// A margin may always be understated. Few are larger than this, which is kept in four bits.
+const MARGIN_MAX: Margin = 15;
 
 const ORDINARY: u8 = 0;
 const BUSY: u8 = 1;
@@ -36,8 +39,8 @@ impl Fraud {
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Value {
-    /// The hash of the label, since draws go to the smallest hash.
-    label: u64,
+    /// It is 0 at the start, when every label is the subscriber's own number. Draws go to the smallest hash.
+    label: VertexId,
     risk: u8,
     class: u8,
 }
@@ -82,7 +85,7 @@ fn digits(calls: u64) -> u8 {
 
 #[inline]
 fn vote((calls, neighbour): Contact) -> Vote {
-    Vote { key: neighbour.label, amount: strength(calls) }
+    Vote { key: mix(neighbour.label), amount: strength(calls) }
 }
 
 #[inline]
@@ -99,25 +102,43 @@ fn strengths(label: u64, (calls, neighbour): Contact) -> (u16, u16) {
 
 /// The smallest label among the vertex and the neighbours that it calls most, to within a factor of two. The margin is
 /// the number of binary digits in those calls, since a contact with fewer has no say.
-fn first_label(vertex: &impl VertexContext<Value>) -> Winner {
-    let own = vertex.value().label;
+fn first_label(vertex: &impl VertexContext<Value>, sums: &mut Exposure) -> Winner {
+    let (own, class) = (mix(vertex.id()), vertex.value().class);
     // One number for both orders, since comparing pairs would take a branch that cannot be predicted.
-    let rank = |(calls, neighbour): Contact| u128::from(digits(calls)) << 64 | u128::from(!neighbour.label);
-    let closest = contacts(vertex).map(rank).fold(0, u128::max);
+    let rank = |(calls, neighbour, id)| {
+        let (calls, _) = sums.add(contact(class, calls, neighbour));
+        u128::from(digits(calls)) << 64 | u128::from(!mix(id))
+    };
+    let closest = vertex.neighbours_with_ids().map(rank).fold(0, u128::max);
     let (margin, label) = ((closest >> 64) as Margin, !(closest as u64));
     Winner { key: if margin == 0 { own } else { own.min(label) }, margin }
 }
 
-fn elected_label(vertex: &impl VertexContext<Value>) -> Winner {
-    let own = Vote { key: vertex.value().label, amount: 1 };
-    plurality(contacts(vertex).map(vote).chain([own])).expect("a vertex votes for itself")
+fn elected_label(vertex: &impl VertexContext<Value>, sums: &mut Exposure) -> Winner {
+    let own = Vote { key: mix(vertex.value().label), amount: 1 };
+    plurality(contacts(vertex).map(|contact| vote(sums.add(contact))).chain([own])).expect("a vertex votes for itself")
 }
 
-/// The risk, and whether the exposure is so slight that it would be 0 whatever the other contacts were.
-fn spread_risk(vertex: &impl VertexContext<Value>) -> (u8, bool) {
-    let (exposed, total) = contacts(vertex)
-        .fold((0, 0), |(exposed, total), contact| (exposed + exposure(contact), total + strength(contact.0)));
-    ((exposed / total.max(TOTAL_FLOOR)) as u8, exposed < TOTAL_FLOOR)
+/// The sums from which risk follows. They are added up while a label is chosen, so that contacts are read only once.
+#[derive(Default)]
+struct Exposure {
+    exposed: u64,
+    total: u64,
+}
+
+impl Exposure {
+    #[inline]
+    fn add(&mut self, contact: Contact) -> Contact {
+        self.exposed += exposure(contact);
+        self.total += strength(contact.0);
+        contact
+    }
+
+    /// The risk, and whether the exposure is so slight that it would be 0 whatever the other contacts were.
+    #[inline]
+    fn risk(&self) -> (u8, bool) {
+        if self.exposed < TOTAL_FLOOR { (0, true) } else { ((self.exposed / self.total.max(TOTAL_FLOOR)) as u8, false) }
+    }
 }
 
 impl Program for Fraud {
@@ -125,6 +146,7 @@ impl Program for Fraud {
     type Outcome = Outcome;
 
     const HUBS: Hubs = Hubs::IgnoredAbove(HUB_DEGREE);
+    const READS_IDS_FIRST: bool = true;
 
     fn schema(&self) -> Schema {
         let (columns, group_columns) = (SubscriberRow::columns(), RingRow::columns());
@@ -138,22 +160,22 @@ impl Program for Fraud {
             degree if degree > BUSY_DEGREE => BUSY,
             _ => ORDINARY,
         };
-        Value { label: mix(vertex.id()), risk: if vertex.is_flagged() { FLAGGED_RISK } else { 0 }, class }
+        Value { label: 0, risk: if vertex.is_flagged() { FLAGGED_RISK } else { 0 }, class }
     }
 
     fn step(&self, round: usize, vertex: &impl VertexContext<Value>) -> Value {
         let own = vertex.value();
         if own.class == HUB {
-            return own;
+            return Value { label: vertex.id(), ..own };
         }
-        let mut label = if round == 1 { first_label(vertex) } else { elected_label(vertex) };
-        if round == ONE_WAY_ROUND && label.key > own.label {
-            label = Winner { key: own.label, margin: 0 };
+        let mut sums = Exposure::default();
+        let mut label = if round == 1 { first_label(vertex, &mut sums) } else { elected_label(vertex, &mut sums) };
+        if round == ONE_WAY_ROUND && label.key > mix(own.label) {
+            label = Winner { key: mix(own.label), margin: 0 };
         }
-        let (risk, is_steady) =
-            if round > RISK_ROUNDS || vertex.is_flagged() { (own.risk, true) } else { spread_risk(vertex) };
-        vertex.set_margin(if is_steady { label.margin } else { 0 });
-        Value { label: label.key, risk, class: own.class }
+        let (risk, is_steady) = if round > RISK_ROUNDS || vertex.is_flagged() { (own.risk, true) } else { sums.risk() };
+        vertex.set_margin(if is_steady { label.margin.min(MARGIN_MAX) } else { 0 });
+        Value { label: unmix(label.key), risk, class: own.class }
     }
 
     fn finish(&self, vertex: &impl VertexContext<Value>) -> Outcome {
@@ -163,7 +185,7 @@ impl Program for Fraud {
             if class == HUB { (0, 0) } else { contacts(vertex).map(|it| strengths(label, it)).fold((0, 0), add) };
         // The sums can follow any change without a scan, given the class. So the margin holds that, and never falls.
         vertex.set_margin(class + 1);
-        Outcome { community: unmix(label), inside, total, risk, flagged: vertex.is_flagged().into() }
+        Outcome { community: label, inside, total, risk, flagged: vertex.is_flagged().into() }
     }
 
     #[inline]
@@ -210,13 +232,13 @@ impl Program for Fraud {
         } else if round == 1 {
             if digits(before.0.max(after.0)) < margin { margin } else { 0 }
         } else {
-            Winner { key: own.label, margin }.margin_after([before, after].map(vote))
+            Winner { key: mix(own.label), margin }.margin_after([before, after].map(vote)).min(MARGIN_MAX)
         }
     }
 
     #[inline]
     fn update_outcome(&self, outcome: &mut Outcome, margin: Margin, change: NeighbourChange<Value>) -> Margin {
-        let (label, class) = (mix(outcome.community), margin - 1);
+        let (label, class) = (outcome.community, margin - 1);
         let [before, after] = change.map(|calls, neighbour| strengths(label, contact(class, calls, neighbour)));
         outcome.inside = outcome.inside.wrapping_add(after.0).wrapping_sub(before.0);
         outcome.total = outcome.total.wrapping_add(after.1).wrapping_sub(before.1);

@@ -8,12 +8,15 @@ use tidewater_engine::{
     self as engine, Answer, ControlError, Epoch, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
 };
 use tidewater_host::{Host, Log};
+use tidewater_model::ClusterId;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 use crate::limits::WAIT_MAX;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
+use crate::replicas::{self, is_in_step};
+use crate::writes::deciding;
 
 /// How long a write waits for a cluster that is just starting.
 pub const START_WAIT: Duration = Duration::from_secs(5);
@@ -37,8 +40,18 @@ impl Cluster {
         Ok(reader)
     }
 
-    pub fn update_log(&self) -> &dyn Log {
-        &*self.host.updates
+    /// Unknown until this gateway has read the control log, and the cluster has had its first epoch.
+    pub fn id(&self) -> Option<ClusterId> {
+        self.reader.get()?.control().read(|state| state.cluster)
+    }
+
+    pub fn known_id(&self) -> Result<ClusterId, Refusal> {
+        self.id().ok_or_else(|| Refusal::unavailable("this gateway does not yet know which cluster it belongs to"))
+    }
+
+    /// Only the control log knows where its positions begin, so this waits for a gateway that is just starting.
+    pub async fn update_log(&self) -> Result<&dyn Log, Refusal> {
+        Ok(&*self.reader(START_WAIT).await?.control().host().updates)
     }
 
     pub fn control_log(&self) -> &dyn Log {
@@ -65,7 +78,7 @@ impl Cluster {
         let Wanted { min_superstep, min_cutoff, .. } = wanted;
         let wanted = engine::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
         question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
-            (ReadError::UnknownProgram(_), _) | (_, Health::Running) => error.into(),
+            (ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_), _) | (_, Health::Running) => error.into(),
             (_, health) => Refusal::unavailable(format!("{error}; {health}")),
         })
     }
@@ -88,22 +101,12 @@ impl Cluster {
     /// Each replica's figures and health, as of now.
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
         let (Some(reader), Some(monitor)) = (self.reader.get(), self.monitor.get()) else { return Vec::new() };
-        let describe = |(replica, health): (usize, &Health)| {
-            let stamp = reader.latest_of(replica).map(|latest| latest.stamp).unwrap_or_default();
-            let (epoch, worker_count) = reader
-                .control()
-                .read(|state| (state.replica(replica).epoch_number(), state.replica(replica).members().len()));
-            ReplicaStatus {
-                replica,
-                in_step: health.is_in_step(),
-                health: crate::health::describe(health),
-                epoch,
-                worker_count,
-                superstep: stamp.superstep,
-                cutoff: stamp.cutoff,
-            }
-        };
-        monitor.replicas().iter().enumerate().map(describe).collect()
+        monitor
+            .replicas()
+            .iter()
+            .enumerate()
+            .map(|(replica, health)| replicas::describe(reader, replica, health))
+            .collect()
     }
 
     /// How long the oldest update that no superstep has is known to have waited.
@@ -128,6 +131,26 @@ impl Cluster {
     /// The reader, if it has connected yet.
     pub fn connected(&self) -> Option<&Reader> {
         self.reader.get()
+    }
+
+    /// The superstep by whose memory writes are judged, and whether any replica is at work on the next one.
+    pub fn memory(&self) -> Option<(Arc<Summary>, bool)> {
+        let (reader, healths) = (self.reader.get()?, self.monitor.get()?.replicas());
+        let replicas = Vec::from_iter(healths.iter().enumerate().filter_map(|(replica, health)| {
+            Some((reader.latest_of(replica)?.value, is_in_step(reader, replica, health)))
+        }));
+        let is_at_work = healths.iter().any(|health| health.is_up_to_date() || matches!(health, Health::Stale(_)));
+        Some((deciding(replicas)?, is_at_work))
+    }
+
+    /// Whether inserts are refused because every replica that could take them is full.
+    pub fn is_memory_full(&self) -> bool {
+        self.memory().is_some_and(|(summary, _)| summary.is_memory_full)
+    }
+
+    /// Whether some replica has yet to recover from running out of memory, so that the room it last reported is not there.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.monitor.get().is_some_and(|monitor| monitor.replicas().iter().any(Health::is_out_of_memory))
     }
 
     pub fn ensure_running(&self) -> Result<(), Refusal> {

@@ -7,6 +7,7 @@ pub fn state(health: &Health) -> State {
     match health {
         Health::Halted(_) => State::Halted,
         Health::CutOff(_) => State::CutOff,
+        Health::Disputed => State::Disputed,
         Health::Starting => State::Starting,
         Health::Recovering { .. } => State::Recovering,
         Health::LogDown(_) | Health::WorkerDown { .. } => State::Degraded,

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request};
@@ -96,6 +97,7 @@ impl Received {
 
 impl Upload {
     pub async fn receive(self, limits: BodyLimits) -> Result<Received, Refusal> {
+        self.account.uploads.admit(Duration::ZERO).await;
         let late = || format!("the body did not arrive within {:?}; send less at a time", limits.arrival);
         let whole = tokio::time::timeout(limits.arrival, self.collect(limits)).await;
         whole.map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, late()))?
@@ -115,6 +117,7 @@ impl Upload {
         while let Some(part) = parts.next().await {
             let part = part.map_err(|_| Refusal::malformed("the body was cut short"))?;
             length += part.len();
+            self.account.charge_upload(part.len());
             if length > limits.bytes_max {
                 let detail = format!("the body is larger than {} bytes; split it", limits.bytes_max);
                 return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));

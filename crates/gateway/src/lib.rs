@@ -6,17 +6,21 @@
 mod background;
 mod budget;
 mod cluster;
+mod comparison;
 mod connections;
 mod entries;
 mod exported_log;
+mod front;
 mod health;
 mod http;
+mod identity;
 mod limits;
 mod metrics;
 mod parameters;
 mod parse;
 mod pins;
 mod refusal;
+mod replicas;
 mod routes;
 mod security;
 mod server;
@@ -33,10 +37,12 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use tidewater_engine::Catalog;
 use tidewater_engine::ControlError;
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Time;
+use tidewater_records::Numbering;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
@@ -59,6 +65,8 @@ pub struct GatewayConfig {
     pub audit_file: PathBuf,
     /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.
     pub insecure: bool,
+    /// How the numbers that people search for are read.
+    pub numbering: Numbering,
 }
 
 /// A file that the configuration names, and that cannot be used.
@@ -88,8 +96,9 @@ impl FileError {
 ///     token_request_rate: None,
 ///     audit_file: "audit.log".into(),
 ///     insecure: false,
+///     numbering: "GB".parse()?,
 /// };
-/// let gateway = Gateway::new(host, &config, Scorers::default())?;
+/// let gateway = Gateway::new(host, &config, Default::default(), Scorers::default())?;
 /// Err(gateway.serve(tokio::net::TcpListener::bind("127.0.0.1:7400").await?).await.into())
 /// # }
 /// ```
@@ -101,9 +110,13 @@ pub struct Gateway {
 
 impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
-    pub fn new(host: Host, config: &GatewayConfig, scorers: Scorers) -> Result<Self, FileError> {
+    pub fn new(host: Host, config: &GatewayConfig, catalog: Catalog, scorers: Scorers) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-        Ok(Self { state: GatewayState::new(host, Security::open(config)?, scorers), tls, insecure: config.insecure })
+        Ok(Self {
+            state: GatewayState::new(host, Security::open(config)?, catalog, scorers, config.numbering),
+            tls,
+            insecure: config.insecure,
+        })
     }
 
     /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up.

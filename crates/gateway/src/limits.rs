@@ -25,6 +25,10 @@ pub enum Resource {
     Exports,
     Pins,
     Feeds,
+    /// Feeds that are fetching their next events, whose size is not known until they have come.
+    AlertSearches,
+    /// Inquiries that are gathering evidence, which takes 300 MiB for a clique of a thousand.
+    Evidence,
 }
 
 /// How much there is of a [`Resource`].
@@ -38,7 +42,7 @@ pub struct Budget {
 }
 
 impl Resource {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Connections,
         Self::Waits,
         Self::BatchBytes,
@@ -49,6 +53,8 @@ impl Resource {
         Self::Exports,
         Self::Pins,
         Self::Feeds,
+        Self::AlertSearches,
+        Self::Evidence,
     ];
 
     pub const fn budget(self) -> Budget {
@@ -63,6 +69,8 @@ impl Resource {
             Self::Exports => (4, 16, "exports"),
             Self::Pins => (2, 8, "pins"),
             Self::Feeds => (16, 64, "feeds of alerts"),
+            Self::AlertSearches => (2, 16, "searches for alerts"),
+            Self::Evidence => (1, 2, "gatherings of evidence"),
         };
         Budget { share, total, unit }
     }
@@ -84,6 +92,50 @@ pub const FEED_COST: Duration = Duration::from_millis(50);
 pub const PIN_COST: Duration = Duration::from_millis(20);
 /// How far a token's costs may run ahead of the clock before its requests wait.
 pub const RATE_BURST: Duration = Duration::from_millis(50);
+
+/// The bytes of bodies and chunks that one token may make a gateway take in each second. Beyond that its uploads wait.
+/// A stream of 200,000 updates a second as JSON is a twentieth of it.
+pub const UPLOAD_BYTES_PER_SECOND: u32 = 512 << 20;
+/// What it costs of that second to have the leader judge one source of a write, on the thread that supersteps need,
+pub const JUDGED_SOURCE_COST: Duration = Duration::from_micros(5);
+/// and one run of its ids.
+pub const JUDGED_RUN_COST: Duration = Duration::from_nanos(500);
+/// What a page of the list of sources costs: the leader may have to pass over all of them.
+pub const SOURCE_PAGE_COST: Duration = Duration::from_millis(2);
+
+/// Something that is kept for ever, of which a token may add much at once and then only a trickle.
+#[derive(Clone, Copy, Debug)]
+pub enum Allowance {
+    AuditLog,
+    /// It binds analysts, and everyone's orders. Writers are otherwise trusted with the log's disk, since calls must
+    /// never be turned away.
+    UpdateLog,
+}
+
+impl Allowance {
+    pub const ALL: [Self; 2] = [Self::AuditLog, Self::UpdateLog];
+    /// What a token may add to each at once, which is about a million flags,
+    pub const BURST_BYTES: u32 = 128 << 20;
+    /// and from then on.
+    pub const BYTES_PER_SECOND: u32 = 16 << 10;
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::AuditLog => "the audit log",
+            Self::UpdateLog => "the update log",
+        }
+    }
+}
+
+/// What a log keeps for each record besides its payload, at most.
+pub const RECORD_OVERHEAD_BYTES: usize = 80;
+/// What the end of an import, a handover or a backup's marker costs of that allowance. No backlog holds these back, so
+/// a token may give only 8,192 at once, and then one a second.
+pub const ORDER_BYTES: usize = 16 << 10;
+/// The chunks that a token may have stored and not logged. `tidewater import` has six on their way.
+pub const UNLOGGED_CHUNKS_MAX: usize = 64;
+/// How long one counts.
+pub const UNLOGGED_CHUNK_SECONDS: u32 = 24 * 3600;
 
 /// Connections that have shown no token.
 pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;
@@ -129,19 +181,20 @@ pub const CHUNK_CHECKS_MAX: usize = 4;
 
 /// Writes are refused once one that this gateway acknowledged has waited this long for a superstep,
 pub const LAG_MAX: Duration = Duration::from_secs(30);
-/// or once this many updates are waiting.
+/// or once this many updates are waiting,
 pub const LAG_UPDATES_MAX: u64 = 16_000_000;
+/// or this many bytes of the log.
+pub const LAG_BYTES_MAX: u64 = 1 << 30;
+/// A gateway takes one part in so many of the workers' room before it looks what other gateways have taken.
+pub const TRUSTED_SHARES_OF_ROOM: u64 = 8;
+/// It looks sooner if a write would not fit beside one like it for each record that it has not read, and this many more.
+pub const UNSEEN_WRITES_ASSUMED: u64 = 128;
 /// Chunks wait in the store, and are best applied all at once.
-/// They are refused only once more rows are waiting than the graph has edges, and this many for each worker,
+/// They are refused only once more rows are waiting than the graph has edges, and this many for each worker.
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
-/// or once those of all gateways would fill the workers' memory, if each took this much of it. That is what a row with
-/// two new vertices takes at the peak. A call graph's rows take a quarter of it, which the next superstep shows.
-pub const ROW_BYTES: u64 = 1024;
-/// An import into a graph with no more edges than this is a first import. It has no results to keep fresh, and is placed
-/// best as a whole. So its batches count as chunks do,
-pub const FIRST_IMPORT_EDGES_MAX: u64 = 50_000;
-/// and it may run ahead by as many rows as the largest worker would hold.
-pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 100_000_000;
+/// An import that declares more rows than the graph has edges is a first import, and is best taken as a whole. So its
+/// batches count as chunks do, and it may run ahead by as many rows as the largest worker would hold.
+pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 250_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);
@@ -163,10 +216,11 @@ pub const INQUIRY_LIMIT: Duration = Duration::from_secs(30);
 /// The longest list in its answer.
 pub const INQUIRY_ITEMS_MAX: usize = 1024;
 
-/// What one token may add to the audit log at once, which is about a million flags,
-pub const AUDIT_BURST_BYTES: u64 = 128 << 20;
-/// and from then on.
-pub const AUDIT_BYTES_PER_SECOND: u64 = 16 << 10;
+/// The longest way of writing a subscriber's number.
+pub const WRITTEN_NUMBER_BYTES_MAX: usize = 100;
+
+/// The marks whose outcome a gateway waits for. Those beyond it get no line about theirs.
+pub const AUDIT_MARKS_AWAITED_MAX: usize = 250_000;
 /// How often the audit log gets a caller's counts. A gateway that is killed loses this much of them.
 pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 /// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.

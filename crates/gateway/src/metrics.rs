@@ -19,6 +19,7 @@ pub struct Metrics {
     registry: Registry,
     requests: Family<Outcome, Histogram>,
     updates: Counter,
+    appends: Histogram,
     freshness: Histogram,
     /// The newest checkpoint's cutoff, and when it was last seen to advance or to lack nothing.
     checkpoint: Mutex<(Position, Instant)>,
@@ -37,9 +38,11 @@ impl Metrics {
         let (mut registry, updates) = (Registry::with_prefix("tidewater_gateway"), Counter::default());
         registry.register("request_seconds", "Time until the head of the answer", requests.clone());
         registry.register("updates", "Updates acknowledged, retries included", updates.clone());
+        let appends = Histogram::new(exponential_buckets(0.001, 2.0, 14));
+        registry.register("append_seconds", "Time that the update log takes to make a write durable", appends.clone());
         let freshness = Histogram::new(exponential_buckets(0.001, SQRT_2, 33));
         registry.register("freshness_seconds", "Time from a write until a superstep shows it", freshness.clone());
-        Self { registry, requests, updates, freshness, checkpoint: Mutex::new((0, Instant::now())) }
+        Self { registry, requests, updates, appends, freshness, checkpoint: Mutex::new((0, Instant::now())) }
     }
 
     /// The control log has no clock, so a checkpoint's age is told by looking often.
@@ -63,8 +66,9 @@ impl Metrics {
         self.freshness.clone()
     }
 
-    pub fn note_updates(&self, updates: u64) {
+    pub fn note_append(&self, updates: u64, took: Duration) {
         self.updates.inc_by(updates);
+        self.appends.observe(took.as_secs_f64());
     }
 
     pub fn note_request(&self, route: String, status: u16, took: Duration) {

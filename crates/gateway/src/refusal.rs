@@ -59,8 +59,13 @@ impl From<LogError> for Refusal {
 
 impl From<ReadError> for Refusal {
     fn from(error: ReadError) -> Self {
-        match error {
+        match &error {
             ReadError::UnknownProgram(_) => Self::malformed(format!("{error}; /v1/status lists those that it does")),
+            // Not 503, since trying again does not help.
+            ReadError::SwitchedOff(off) => {
+                let advice = format!("`tidewater program on {}` has it tried again", off.program);
+                Self::new(StatusCode::CONFLICT, format!("{error}; {advice}"))
+            }
             _ => Self::unavailable(format!("{error}; try again")),
         }
     }
@@ -77,6 +82,7 @@ impl From<InquiryError> for Refusal {
                 Self { stamp: Some((stamp.superstep, stamp.cutoff)), ..Self::new(StatusCode::NOT_FOUND, error) }
             }
             InquiryError::TooLarge(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            InquiryError::Scorer(_) => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
             InquiryError::Inconsistent(_) => {
                 tracing::error!("a pinned superstep contradicts itself: {error}");
                 let detail = format!("{error}; please report this, and run `tidewater verify`");

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
-use tidewater_engine::{ControlError, Reader};
+use tidewater_engine::{Catalog, ControlError, Reader};
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
+use tidewater_records::Numbering;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -28,9 +29,11 @@ struct Owners {
     writes: Arc<Writes>,
     pins: Arc<Pins>,
     security: Arc<Security>,
+    catalog: Arc<Catalog>,
     scorers: Arc<Scorers>,
     metrics: Arc<Metrics>,
     timeline: Arc<Timeline>,
+    numbering: Arc<Numbering>,
 }
 
 macro_rules! extractable {
@@ -44,21 +47,31 @@ macro_rules! extractable {
 }
 
 extractable!(cluster: Cluster, writes: Writes, pins: Pins, security: Security);
-extractable!(scorers: Scorers, metrics: Metrics, timeline: Timeline);
+extractable!(catalog: Catalog, scorers: Scorers, metrics: Metrics, timeline: Timeline, numbering: Numbering);
 
 impl GatewayState {
-    pub fn new(host: Host, security: Security, scorers: Scorers) -> Self {
+    pub fn new(host: Host, security: Security, catalog: Catalog, scorers: Scorers, numbering: Numbering) -> Self {
         let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
             writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone())),
             pins: Arc::new(Pins::new(cluster.clone())),
             security: Arc::new(security),
+            catalog: Arc::new(catalog),
             scorers: Arc::new(scorers),
+            numbering: Arc::new(numbering),
             cluster,
             metrics,
             timeline,
         }))
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.0.cluster
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
     }
 
     pub fn security(&self) -> &Arc<Security> {
@@ -73,6 +86,7 @@ impl GatewayState {
         };
         tokio::select! {
             failure = self.0.timeline.follow(&reader) => failure,
+            never = self.0.security.audit().keep_writing_outcomes(&reader) => match never {},
             never = self.clean_up(&reader) => match never {},
         }
     }

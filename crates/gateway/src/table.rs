@@ -10,6 +10,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use tidewater_api::ExportFormat;
+use tidewater_programs::ABSENT;
 
 const ROW_GROUP_ROWS: usize = 1 << 19;
 
@@ -17,13 +18,22 @@ const ROW_GROUP_ROWS: usize = 1 << 19;
 #[derive(Clone, Debug)]
 pub struct Column {
     pub name: String,
-    /// If given, the column holds fractions: its integers over this.
-    pub divisor: Option<f64>,
+    pub form: Form,
+}
+
+/// How a column's integers are shown.
+#[derive(Clone, Copy, Debug)]
+pub enum Form {
+    Integer,
+    /// As integers, but [`ABSENT`] as nothing.
+    Optional,
+    /// As fractions of this.
+    Over(f64),
 }
 
 impl Column {
     pub fn integer(name: &str) -> Self {
-        Self { name: name.into(), divisor: None }
+        Self { name: name.into(), form: Form::Integer }
     }
 }
 
@@ -84,9 +94,10 @@ impl Encoder {
 
 fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
     for (column, &cell) in columns.iter().zip(row) {
-        match column.divisor {
-            None => text.extend(itoa::Buffer::new().format(cell).as_bytes()),
-            Some(divisor) => text.extend(format!("{:e}", cell as f64 / divisor).as_bytes()),
+        match column.form {
+            Form::Optional if cell == ABSENT => {}
+            Form::Integer | Form::Optional => text.extend(itoa::Buffer::new().format(cell).as_bytes()),
+            Form::Over(divisor) => text.extend(format!("{:e}", cell as f64 / divisor).as_bytes()),
         }
         text.push(b',');
     }
@@ -95,9 +106,10 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
 }
 
 fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
-    let field = |Column { name, divisor }: &Column| match divisor {
-        None => format!("required int64 {name} (integer(64, false));"),
-        Some(_) => format!("required double {name};"),
+    let field = |Column { name, form }: &Column| match form {
+        Form::Integer => format!("required int64 {name} (integer(64, false));"),
+        Form::Optional => format!("optional int64 {name} (integer(64, false));"),
+        Form::Over(_) => format!("required double {name};"),
     };
     let schema =
         parse_message_type(&format!("message export {{ {} }}", columns.iter().map(field).collect::<String>()))?;
@@ -114,12 +126,17 @@ fn write_row_group(
     for (index, column) in columns.iter().enumerate() {
         let values = cells[index..].iter().step_by(columns.len());
         let mut sink = group.next_column()?.expect("the schema was made from these columns");
-        match column.divisor {
-            None => {
+        match column.form {
+            Form::Optional => {
+                let levels: Vec<_> = values.clone().map(|&cell| i16::from(cell != ABSENT)).collect();
+                let values: Vec<_> = values.filter(|&&cell| cell != ABSENT).map(|cell| cell.cast_signed()).collect();
+                sink.typed::<Int64Type>().write_batch(&values, Some(&levels), None)?
+            }
+            Form::Integer => {
                 let values: Vec<_> = values.map(|cell| cell.cast_signed()).collect();
                 sink.typed::<Int64Type>().write_batch(&values, None, None)?
             }
-            Some(divisor) => {
+            Form::Over(divisor) => {
                 let values: Vec<_> = values.map(|&cell| cell as f64 / divisor).collect();
                 sink.typed::<DoubleType>().write_batch(&values, None, None)?
             }

@@ -86,7 +86,7 @@ impl Timeline {
                 .latest_of(epoch.replica)
                 .filter(|latest| latest.layout.epoch.number == known)
                 .map(|_| claimed_ms);
-            let info = EpochInfo { epoch: known, reason, worker_count, claimed_ms, ready_ms };
+            let info = EpochInfo { epoch: known, replica: epoch.replica, reason, worker_count, claimed_ms, ready_ms };
             keep(&mut self.state.lock().epochs, info, EPOCHS_KEPT);
         }
     }
@@ -111,7 +111,13 @@ impl Timeline {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            let Some(Answer { stamp, layout, value: summary }) = reader.latest() else { continue };
+            // A shadow, or a replica that is never ahead, answers no request for a summary.
+            for info in self.state.lock().epochs.iter_mut().filter(|info| info.ready_ms.is_none()) {
+                if reader.latest_of(info.replica).is_some_and(|latest| latest.layout.epoch.number == info.epoch) {
+                    info.ready_ms = Some(unix_ms());
+                }
+            }
+            let Some(Answer { stamp, layout, value: summary }) = reader.steady() else { continue };
             let mut delays = std::mem::take(&mut self.state.lock().delays);
             delays.iter().for_each(|(delay, _)| self.freshness.observe(delay.as_secs_f64()));
             delays.sort_unstable();

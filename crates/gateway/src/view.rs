@@ -1,12 +1,12 @@
 //! How a program's rows of integers are shown to clients.
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use tidewater_engine::{Layout, ReadError, Stamp};
+use tidewater_engine::{Control, Layout, ReadError, Stamp};
 use tidewater_inquiry::Scorers;
-use tidewater_programs::{self as programs, Meaning, Row};
+use tidewater_programs::{self as programs, ABSENT, Meaning, Row};
 
 use crate::refusal::Refusal;
-use crate::table::Column;
+use crate::table::{Column, Form};
 
 /// The first columns of some rows, as a client sees them.
 pub struct View {
@@ -18,6 +18,7 @@ pub struct View {
 impl View {
     /// Of the rows that a program publishes for vertices. Without a name it is the cluster's first.
     pub fn of_vertices(
+        control: &Control,
         layout: &Layout,
         stamp: Stamp,
         scorers: &Scorers,
@@ -25,6 +26,7 @@ impl View {
         raw: bool,
     ) -> Result<Self, Refusal> {
         let program = name.map_or(Ok(0), |name| find(layout, name))?;
+        control.ensure_on(layout, program)?;
         let schema = &layout.schemas[program];
         let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_columns);
         Ok(Self { program, columns: schema.columns.iter().take(shown).map(|it| show(it, stamp, raw)).collect() })
@@ -32,6 +34,7 @@ impl View {
 
     /// Of the rows of its ranking. Without a name it is the first that has one.
     pub fn of_groups(
+        control: &Control,
         layout: &Layout,
         stamp: Stamp,
         scorers: &Scorers,
@@ -39,6 +42,7 @@ impl View {
         raw: bool,
     ) -> Result<Self, Refusal> {
         let program = name.map_or(Ok(first_with_groups(layout)), |name| find(layout, name))?;
+        control.ensure_on(layout, program)?;
         let schema = &layout.schemas[program];
         if schema.group_columns.is_empty() {
             return Err(Refusal::malformed(format!("the program {} finds no rings", schema.name)));
@@ -53,9 +57,11 @@ impl View {
     }
 }
 
-/// The first program that finds rings, or else the first.
+/// The first program that finds rings, or else the first. One that is switched off may be such a program, and
+/// another's rings must not be passed off as its own.
 pub fn first_with_groups(layout: &Layout) -> usize {
-    layout.schemas.iter().position(|schema| !schema.group_columns.is_empty()).unwrap_or(0)
+    let mut programs = layout.schemas.iter().zip(&layout.epoch.settings.programs);
+    programs.position(|(schema, spec)| spec.is_off || !schema.group_columns.is_empty()).unwrap_or(0)
 }
 
 fn find(layout: &Layout, name: &str) -> Result<usize, ReadError> {
@@ -63,11 +69,13 @@ fn find(layout: &Layout, name: &str) -> Result<usize, ReadError> {
 }
 
 fn show(column: &programs::Column, stamp: Stamp, raw: bool) -> Column {
-    let divisor = match column.meaning {
-        Meaning::Share { one } if !raw => Some(one as f64 * stamp.vertices as f64),
-        _ => None,
+    let form = match column.meaning {
+        Meaning::Share { one } if !raw => Form::Over(one as f64 * stamp.vertices as f64),
+        Meaning::Fraction { one } if !raw => Form::Over(one as f64),
+        Meaning::Optional if !raw => Form::Optional,
+        _ => Form::Integer,
     };
-    Column { name: column.name.clone(), divisor }
+    Column { name: column.name.clone(), form }
 }
 
 struct Object<'a> {
@@ -79,9 +87,10 @@ impl Serialize for Object<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut object = serializer.serialize_map(Some(self.columns.len()))?;
         for (column, &value) in self.columns.iter().zip(self.row) {
-            match column.divisor {
-                None => object.serialize_entry(&column.name, &value)?,
-                Some(divisor) => object.serialize_entry(&column.name, &(value as f64 / divisor))?,
+            match column.form {
+                Form::Integer => object.serialize_entry(&column.name, &value)?,
+                Form::Optional => object.serialize_entry(&column.name, &(value != ABSENT).then_some(value))?,
+                Form::Over(divisor) => object.serialize_entry(&column.name, &(value as f64 / divisor))?,
             }
         }
         object.end()

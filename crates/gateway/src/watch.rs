@@ -3,23 +3,35 @@
 use std::sync::Arc;
 
 use tidewater_api::Subscription;
-use tidewater_engine::{Crossing, Layout, ReadError, Threshold};
+use tidewater_engine::{Control, Crossing, Layout, ReadError, Threshold};
 use tidewater_inquiry::{Alert, InquiryError, Scorers};
 use tidewater_programs::{Meaning, Schema};
 
 use crate::refusal::Refusal;
 
-/// A subscription with its defaults filled in. It keeps to its program even if a later epoch has them in another order.
+/// A subscription with its defaults filled in.
+#[derive(Clone)]
 pub struct Watch {
     schema: Arc<Schema>,
     column: usize,
     value: u64,
+    /// The program that the client named, if any, and what chooses one otherwise.
+    named: Option<String>,
+    scorers: Scorers,
+    control: Control,
 }
 
 impl Watch {
     /// By default it watches the first score, or else the first program's first column that holds no ids.
-    pub fn new(subscription: &Subscription, layout: &Layout, scorers: &Scorers) -> Result<Self, Refusal> {
-        let schema = &layout.schemas[scorers.choose(layout, subscription.program.as_deref())?];
+    pub fn new(
+        subscription: &Subscription,
+        layout: &Layout,
+        scorers: &Scorers,
+        control: &Control,
+    ) -> Result<Self, Refusal> {
+        let program = scorers.choose(layout, subscription.program.as_deref())?;
+        control.ensure_on(layout, program)?;
+        let schema = &layout.schemas[program];
         let score = scorers.schema(&schema.name);
         let column = match subscription.column.as_deref().or(score.map(|score| score.score)) {
             Some(name) => schema
@@ -38,14 +50,26 @@ impl Watch {
         if !(1..=value_max).contains(&subscription.threshold) {
             return Err(Refusal::malformed(format!("threshold is from 1 to {value_max}")));
         }
-        Ok(Self { schema: Arc::new(schema.clone()), column, value: subscription.threshold })
+        Ok(Self {
+            schema: Arc::new(schema.clone()),
+            column,
+            value: subscription.threshold,
+            named: subscription.program.clone(),
+            scorers: scorers.clone(),
+            control: control.clone(),
+        })
     }
 
-    /// The threshold in an epoch with this layout, provided that it still has the program and its columns.
+    /// The threshold in an epoch with this layout, provided that the subscription still means the same program and columns.
+    /// Otherwise the feed must end here, where the client gets a gap, or it would change programs unseen when resumed.
     pub fn threshold(&self, layout: &Layout) -> Result<Threshold, ReadError> {
         let Schema { name, columns, .. } = &*self.schema;
-        let program = layout.program(name).filter(|&program| layout.schemas[program].columns == *columns);
-        let program = program.ok_or_else(|| ReadError::UnknownProgram(name.clone()))?;
+        let program = self.scorers.choose(layout, self.named.as_deref())?;
+        self.control.ensure_on(layout, program)?;
+        let chosen = &layout.schemas[program];
+        if chosen.name != *name || chosen.columns != *columns {
+            return Err(ReadError::UnknownProgram(name.clone()));
+        }
         Ok(Threshold { program, column: self.column, value: self.value })
     }
 

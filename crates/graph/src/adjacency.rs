@@ -147,8 +147,28 @@ impl Adjacency {
         self.common.set(&self.packed, slot, other, count);
     }
 
+    /// Adds to some of a vertex's counts, and appends each neighbour whose count has changed, with the old and the new.
+    /// Returns whether they are neighbours, and the sums are counts.
+    pub(crate) fn add_common(
+        &mut self,
+        slot: Slot,
+        differences: impl Iterator<Item = (Slot, i32)>,
+        changed: &mut Vec<(Slot, u16, u16)>,
+    ) -> bool {
+        self.common.add(&self.packed, slot, differences, changed).is_some()
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_common(&self, slots: &[Slot]) {
+        self.common.prefetch(slots);
+    }
+
     pub(crate) fn forget_common(&mut self) {
         self.common = CommonCounts::default();
+    }
+
+    pub(crate) fn defragment(&mut self) {
+        self.packed.defragment();
     }
 
     /// Lets go of a slot's neighbours, once all before it have gone.

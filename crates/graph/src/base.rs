@@ -11,7 +11,7 @@ mod reverse_edges;
 
 use tidewater_model::format::FormatError;
 
-pub(crate) use self::decoder::decode;
+pub(crate) use self::decoder::{decode, slot_count};
 pub(crate) use self::encoder::Encoder;
 
 pub(crate) const MALFORMED: FormatError = FormatError::Malformed("graph");

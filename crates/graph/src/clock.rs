@@ -54,7 +54,7 @@ impl Clock {
     /// Whether these calls count, or have ended already.
     #[inline]
     pub(crate) fn counts(self, calls: Edge) -> bool {
-        self.window.is_none_or(|window| window.end(calls.src, calls.time) > self.now.into())
+        self.window.is_none_or(|window| window.counts(calls.src, calls.time, self.now))
     }
 
     /// Adds calls that [count](Clock::counts), and are no later than stream time.
@@ -69,6 +69,16 @@ impl Clock {
         let weight = &mut ring[index(window.last_tick(calls.src, calls.time))];
         *weight = weight.saturating_add(calls.weight);
         TimedWeight::ByTick(ring)
+    }
+
+    /// The weight that ends at each tick, with the earliest time that has that end. Without a window it is all one.
+    pub(crate) fn calls(self, caller: VertexId, made: TimedWeight) -> Vec<(u32, Time)> {
+        let (TimedWeight::ByTick(ring), Some(window)) = (made, self.window) else {
+            return Vec::from_iter(self.latest(caller, made).map(|time| (made.weight(), time)));
+        };
+        let next = window.next_tick(caller, self.now.into());
+        let ticks = (next..next + Window::TICKS as u64).filter(|&tick| ring[index(tick)] > 0);
+        ticks.map(|tick| (ring[index(tick)], window.earliest_call(caller, tick))).collect()
     }
 
     /// The time of the latest call, rounded down to a minute, or to the earliest time that has the same end.

@@ -1,48 +1,39 @@
 //! A vector in pages that are copied on write.
 
-use std::ops::Index;
+use std::iter::repeat_n;
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-/// The counts that an [`Arc`] keeps before its contents.
-pub(crate) const ARC_BYTES: usize = 2 * size_of::<usize>();
+use crate::Pages;
+use crate::pages::ARC_BYTES;
 
-/// With its counts, a page just fits a power of two. Any larger, the allocator would round it up by a quarter.
-const PAGE_ITEMS: usize = (2048 - ARC_BYTES) / size_of::<u32>();
-
-/// A vector whose clones share every page that neither has changed.
+/// A vector whose clones share every page that neither has changed. It never moves its items as it grows.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Column<T> {
-    pages: Vec<Arc<[T; PAGE_ITEMS]>>,
-}
+pub(crate) struct Column<T>(Pages<T>);
 
 impl<T: Copy + Default> Column<T> {
+    /// One of `length` default items, once `fill` has written all over it without asking each time whether a page is
+    /// shared.
+    pub(crate) fn filled(length: usize, fill: impl FnOnce(&mut Draft<'_, T>)) -> Self {
+        let mut pages = Vec::from_iter((0..length.div_ceil(page_items::<T>())).map(|_| new_page()));
+        fill(&mut Draft(pages.iter_mut().map(Arc::make_mut).collect()));
+        Self(pages.into_iter().collect())
+    }
+
+    /// One with these items, and perhaps default ones after them.
+    pub(crate) fn of(items: impl ExactSizeIterator<Item = T>) -> Self {
+        Self::filled(items.len(), |draft| items.enumerate().for_each(|(index, item)| *draft.item(index) = item))
+    }
+
     /// Makes room for at least `length` items. New ones have the default value.
     pub(crate) fn grow(&mut self, length: usize) {
-        while self.pages.len() * PAGE_ITEMS < length {
-            self.pages.push(Arc::new([T::default(); PAGE_ITEMS]));
+        while self.0.len() * page_items::<T>() < length {
+            self.0.push(new_page());
         }
     }
 
-    pub(crate) fn set(&mut self, index: usize, item: T) {
-        Arc::make_mut(&mut self.pages[index / PAGE_ITEMS])[index % PAGE_ITEMS] = item;
-    }
-
     pub(crate) fn catch_up(&mut self, source: &Self) {
-        share_pages(&mut self.pages, &source.pages);
-    }
-
-    /// For writing all over a column, without asking each time whether the page is shared.
-    pub(crate) fn edit(&mut self) -> Editor<'_, T> {
-        Editor(self.pages.iter_mut().map(Arc::make_mut).collect())
-    }
-}
-
-pub(crate) struct Editor<'a, T>(Vec<&'a mut [T; PAGE_ITEMS]>);
-
-impl<T> Editor<'_, T> {
-    #[inline]
-    pub(crate) fn item(&mut self, index: usize) -> &mut T {
-        &mut self.0[index / PAGE_ITEMS][index % PAGE_ITEMS]
+        self.0.catch_up(&source.0);
     }
 }
 
@@ -51,16 +42,32 @@ impl<T> Index<usize> for Column<T> {
 
     #[inline]
     fn index(&self, index: usize) -> &T {
-        &self.pages[index / PAGE_ITEMS][index % PAGE_ITEMS]
+        &self.0[index / page_items::<T>()][index % page_items::<T>()]
     }
 }
 
-/// Makes `pages` a clone of `source`, touching only the pages that differ.
-/// A plain clone misses the cache for each page.
-pub fn share_pages<Page: ?Sized>(pages: &mut Vec<Arc<Page>>, source: &[Arc<Page>]) {
-    pages.truncate(source.len());
-    for (page, new) in pages.iter_mut().zip(source).filter(|(page, new)| !Arc::ptr_eq(page, new)) {
-        *page = Arc::clone(new);
+impl<T: Clone> IndexMut<usize> for Column<T> {
+    #[inline]
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        &mut self.0.edit(index / page_items::<T>())[index % page_items::<T>()]
     }
-    pages.extend_from_slice(&source[pages.len()..]);
+}
+
+/// A column that nothing shares yet.
+pub(crate) struct Draft<'a, T>(Vec<&'a mut [T]>);
+
+impl<T> Draft<'_, T> {
+    #[inline]
+    pub(crate) fn item(&mut self, index: usize) -> &mut T {
+        &mut self.0[index / page_items::<T>()][index % page_items::<T>()]
+    }
+}
+
+/// With its counts, a page just fits a power of two. Any larger, the allocator would round it up by a quarter.
+const fn page_items<T>() -> usize {
+    (4096 - ARC_BYTES) / size_of::<T>()
+}
+
+fn new_page<T: Copy + Default>() -> Arc<[T]> {
+    repeat_n(T::default(), page_items::<T>()).collect()
 }

@@ -5,11 +5,12 @@ use std::borrow::Cow;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Edge, Mark, Rank, VertexId, Weights};
+use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
 
 use crate::adjacency::Adjacency;
 use crate::base::{self, Encoder, MALFORMED};
 use crate::clock::Clock;
+use crate::column::Column;
 use crate::lists::{Item, Lists};
 use crate::marks::Marks;
 use crate::order::owned_by_closeness;
@@ -36,7 +37,7 @@ use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef
 pub struct Graph {
     rank: Rank,
     index: IdIndex,
-    places: Vec<Place>,
+    places: Column<Place>,
     /// The vertices whose edges are here. It agrees with `places` except while vertices are being handed over.
     owned: FixedBitSet,
     marks: Marks,
@@ -129,6 +130,11 @@ impl Graph {
         self.marks.has(slot, Mark::Cleared)
     }
 
+    /// How many owned slots are flagged or cleared.
+    pub fn mark_count(&self) -> u64 {
+        self.marks.count()
+    }
+
     /// Whether an owned slot has what makes a vertex: an edge or a flag.
     #[inline]
     pub fn exists(&self, slot: Slot) -> bool {
@@ -200,6 +206,12 @@ impl Graph {
         self.adjacency.common(slot, other)
     }
 
+    /// For a loop that is at the first of these vertices, fetches the counts of later ones.
+    #[inline]
+    pub fn prefetch_common(&self, slots: &[Slot]) {
+        self.adjacency.prefetch_common(slots);
+    }
+
     /// All of an owned vertex's counts, [clipped](crate::clip_common), in the order of its neighbours. Zeros at the end
     /// may be left out.
     #[inline]
@@ -237,6 +249,20 @@ impl Graph {
         })
     }
 
+    /// Inserts that would make the same edge, with each part of its weight ending when it does here. A graph
+    /// that has only been read from a checkpoint knows neither its window nor stream time, so they are given.
+    pub fn calls(
+        &self,
+        slot: Slot,
+        neighbour: Neighbour,
+        window: Option<Window>,
+        now: Time,
+    ) -> impl Iterator<Item = Edge> {
+        let (src, dst) = (self.id(slot), self.id(neighbour.other));
+        let calls = Clock { window, now }.calls(src, neighbour.edges.made);
+        calls.into_iter().map(move |(weight, time)| Edge { src, dst, weight, time })
+    }
+
     /// An owned vertex, packed for another worker.
     pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
         let neighbours =
@@ -245,23 +271,12 @@ impl Graph {
         MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common }
     }
 
-    /// Fits a graph from an earlier epoch to new workers, given each vertex's new owner. Every vertex that does not go
-    /// to the worker that takes this graph over, if one does, is handed to `evict`. Nothing is a hub afterwards.
-    pub fn reassign(
-        &mut self,
-        successor: Option<Rank>,
-        new_owner: impl Fn(VertexId, Rank) -> Rank,
-        mut evict: impl FnMut(MigratedVertex),
-    ) {
-        self.rank = successor.unwrap_or(self.rank);
-        for slot in self.index.slots_from(0) {
-            let place = &mut self.places[slot as usize];
-            *place = Place::new(new_owner(self.index.id(slot), place.owner()), false);
-        }
-        for slot in self.owned().filter(|&slot| Some(self.place(slot).owner()) != successor).collect::<Vec<_>>() {
-            evict(self.pack_vertex(slot));
-            self.disown(slot);
-        }
+    /// Fits a graph from an earlier epoch to the worker `rank`, given each mirror's new owner. Nothing is a hub
+    /// afterwards.
+    pub fn reassign(&mut self, rank: Rank, new_owner: impl Fn(VertexRef) -> Rank) {
+        self.rank = rank;
+        let owner = |slot| if self.owns(slot) { rank } else { new_owner(self.vertex_ref(slot)) };
+        self.places = Column::of((0..self.index.slot_count()).map(|slot| Place::new(owner(slot), false)));
     }
 
     /// The graph without its free slots, as bytes in parts of about `part_bytes`: the base of a checkpoint. Most of the
@@ -278,6 +293,11 @@ impl Graph {
         base::decode(parts)
     }
 
+    /// How many slots [`Graph::from_parts`] would make, without making them.
+    pub fn slot_count_in(parts: &[&[u8]]) -> Result<Slot, FormatError> {
+        base::slot_count(parts)
+    }
+
     /// Does again what a [`Journal`](crate::Journal) recorded: one part of a checkpoint's delta.
     pub fn replay(&mut self, part: &[u8]) -> Result<(), FormatError> {
         journal::replay(self, part)
@@ -285,7 +305,7 @@ impl Graph {
 
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
     pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
-        let mut last_seen_by = vec![Slot::MAX; self.places.len()];
+        let mut last_seen_by = vec![Slot::MAX; self.owned.len()];
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
             last_seen_by[slot as usize] = slot;
@@ -314,15 +334,19 @@ impl Graph {
         self.clock = clock;
     }
 
+    pub(crate) fn reserve(&mut self, count: usize) {
+        self.index.reserve(count);
+    }
+
     /// The slot of a vertex, made if need be, with its place brought up to date.
     pub(crate) fn admit(&mut self, vertex: VertexRef) -> Slot {
         let (slot, _) = self.index.insert(vertex.id);
-        if slot as usize == self.places.len() {
-            self.places.push(vertex.place);
-            self.owned.grow(self.places.len());
+        if slot as usize == self.owned.len() {
+            self.owned.grow(slot as usize + 1);
+            self.places.grow(slot as usize + 1);
             self.adjacency.grow(slot + 1);
         }
-        self.places[slot as usize] = vertex.place;
+        self.set_place(slot, vertex.place);
         slot
     }
 
@@ -334,6 +358,28 @@ impl Graph {
         self.adjacency.set_common(slot, other, count);
     }
 
+    /// See [`Adjacency::add_common`].
+    pub(crate) fn add_common(
+        &mut self,
+        slot: Slot,
+        differences: impl Iterator<Item = (Slot, i32)>,
+        changed: &mut Vec<(Slot, u16, u16)>,
+    ) -> bool {
+        self.adjacency.add_common(slot, differences, changed)
+    }
+
+    /// For a loop that is at the first of these vertices, fetches what [`Graph::add_common`] needs of later ones.
+    #[inline]
+    pub(crate) fn prefetch_for_recount(&self, slots: &[Slot]) {
+        slots.get(12).into_iter().for_each(|&slot| self.lists().prefetch_page(slot));
+        slots.get(6).into_iter().for_each(|&slot| self.lists().prefetch_items(slot));
+        self.prefetch_common(slots);
+    }
+
+    pub(crate) fn defragment(&mut self) {
+        self.adjacency.defragment();
+    }
+
     pub(crate) fn forget_common(&mut self) {
         self.adjacency.forget_common();
     }
@@ -342,9 +388,13 @@ impl Graph {
         self.adjacency.replace(slot, neighbours);
     }
 
+    /// Notes where a vertex is to be. It moves no edges.
     #[inline]
-    pub(crate) fn set_place(&mut self, slot: Slot, place: Place) {
-        self.places[slot as usize] = place;
+    pub fn set_place(&mut self, slot: Slot, place: Place) {
+        // It seldom differs, and a write would copy a page that a pinned view shares.
+        if self.place(slot) != place {
+            self.places[slot as usize] = place;
+        }
     }
 
     #[inline]
@@ -381,7 +431,7 @@ impl Graph {
         const UNSEEN: Slot = Slot::MAX;
         let mut old_slots = owned_by_closeness(&self);
         let owned_count = old_slots.len();
-        let mut new_slots = vec![UNSEEN; self.places.len()];
+        let mut new_slots = vec![UNSEEN; self.owned.len()];
         old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
@@ -425,7 +475,7 @@ impl Graph {
         Self {
             rank,
             index: IdIndex::from_ids(vertices.clone().map(|vertex| vertex.id)),
-            places: vertices.clone().map(|vertex| vertex.place).collect(),
+            places: Column::of(vertices.map(|vertex| vertex.place)),
             owned: owned_bits,
             marks,
             adjacency,

@@ -4,10 +4,12 @@
 //! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash. The hash is keyed, since
 //! outsiders choose the ids.
 
-use fixedbitset::FixedBitSet;
+mod ids;
+
 use tidewater_model::VertexId;
 use tidewater_model::hash::TableKey;
 
+use self::ids::Ids;
 use crate::column::Column;
 use crate::{PREFETCH_BATCH, Slot, prefetch};
 
@@ -15,7 +17,12 @@ pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
 const EMPTY: u32 = 0;
 const BUCKETS_MIN: usize = 16;
+/// How full the buckets are when they are made, and when they are made again. There may be any number of them: with a
+/// power of two they would take a third more memory on average.
+const FILL_PERCENT_MIN: usize = 64;
+const FILL_PERCENT_MAX: usize = 80;
 const FREE_SLOTS_TOLERATED: usize = 32;
+const WORD_SLOTS: usize = u32::BITS as usize;
 
 /// A two-way map between ids and slots, copied on write.
 ///
@@ -27,14 +34,16 @@ const FREE_SLOTS_TOLERATED: usize = 32;
 /// ```
 #[derive(Clone, Debug)]
 pub struct IdIndex {
-    ids: Column<VertexId>,
+    ids: Ids,
     buckets: Column<u32>,
-    bucket_mask: usize,
+    bucket_count: usize,
     key: TableKey,
-    used: FixedBitSet,
+    /// A bit for each slot.
+    free: Column<u32>,
+    slot_count: Slot,
     length: usize,
     /// No slot below this one is free.
-    search_from: usize,
+    search_from: Slot,
 }
 
 impl Default for IdIndex {
@@ -46,25 +55,39 @@ impl Default for IdIndex {
 impl IdIndex {
     /// Gives distinct ids the slots 0, 1, 2 and so on.
     pub fn from_ids(source: impl ExactSizeIterator<Item = VertexId>) -> Self {
-        let (length, mut ids) = (source.len(), Column::default());
-        ids.grow(length);
-        let mut editor = ids.edit();
-        source.enumerate().for_each(|(slot, id)| *editor.item(slot) = id);
-        let mut used = FixedBitSet::with_capacity(length);
-        used.insert_range(..);
-        let (buckets, key) = (Column::default(), TableKey::default());
-        let mut index = Self { ids, buckets, bucket_mask: 0, key, used, length, search_from: length };
-        index.rehash();
+        let length = source.len();
+        let mut index = Self {
+            ids: Ids::new(source),
+            buckets: Column::default(),
+            bucket_count: 0,
+            key: TableKey::default(),
+            free: Column::filled(length.div_ceil(WORD_SLOTS), |_| {}),
+            slot_count: length as Slot,
+            length,
+            search_from: length as Slot,
+        };
+        index.rehash(length);
         index
     }
 
     /// Becomes a clone of `source`, at a cost that depends on how much they differ.
     pub fn catch_up(&mut self, source: &Self) {
-        self.ids.catch_up(&source.ids);
-        self.buckets.catch_up(&source.buckets);
-        self.used.clone_from(&source.used);
-        self.key = source.key;
-        (self.bucket_mask, self.length, self.search_from) = (source.bucket_mask, source.length, source.search_from);
+        let Self { ref ids, ref buckets, bucket_count, key, ref free, slot_count, length, search_from } = *source;
+        self.ids.catch_up(ids);
+        self.buckets.catch_up(buckets);
+        self.free.catch_up(free);
+        self.bucket_count = bucket_count;
+        self.key = key;
+        self.slot_count = slot_count;
+        self.length = length;
+        self.search_from = search_from;
+    }
+
+    /// Makes room for `count` ids in all, so that the buckets are not made anew again and again as they come.
+    pub fn reserve(&mut self, count: usize) {
+        if count * 100 > self.bucket_count * FILL_PERCENT_MAX {
+            self.rehash(count);
+        }
     }
 
     /// The number of slots in use.
@@ -75,24 +98,33 @@ impl IdIndex {
     /// Every slot is below this.
     #[inline]
     pub fn slot_count(&self) -> Slot {
-        self.used.len() as Slot
+        self.slot_count
     }
 
     /// The slots in use, from `first` upwards.
     pub fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        (first..self.slot_count()).filter(|&slot| self.is_used(slot))
+        (first..self.slot_count).filter(|&slot| self.is_used(slot))
+    }
+
+    /// The slots below [`IdIndex::slot_count`] that are not in use.
+    pub(crate) fn free_slots(&self) -> impl Iterator<Item = Slot> {
+        let words =
+            (0..self.slot_count).step_by(WORD_SLOTS).filter(|&first| self.free[first as usize / WORD_SLOTS] != 0);
+        words
+            .flat_map(|first| first..self.slot_count.min(first + WORD_SLOTS as Slot))
+            .filter(|&slot| !self.is_used(slot))
     }
 
     /// Whether a slot holds an id.
     #[inline]
     pub fn is_used(&self, slot: Slot) -> bool {
-        self.used.contains(slot as usize)
+        slot < self.slot_count && self.free[slot as usize / WORD_SLOTS] >> (slot as usize % WORD_SLOTS) & 1 == 0
     }
 
     /// The id in a slot.
     #[inline]
     pub fn id(&self, slot: Slot) -> VertexId {
-        self.ids[slot as usize]
+        self.ids.get(slot)
     }
 
     /// The slot of an id.
@@ -104,11 +136,10 @@ impl IdIndex {
     /// Prepares for lookups of a batch of ids, and calls `also` with the slots that they probably have.
     #[inline]
     pub fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone, mut also: impl FnMut(Slot)) {
-        ids.clone().for_each(|id| prefetch(&self.buckets[self.key.hash(id) as usize & self.bucket_mask]));
+        ids.clone().for_each(|id| self.prefetch_bucket(id));
         for id in ids {
             let hash = self.key.hash(id);
-            let run = (hash as usize..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
-            if let Some(entry) = run.take_while(|&entry| entry != EMPTY).find(|entry| entry & !SLOT_MASK == tag(hash)) {
+            if let Some(entry) = self.run(hash).find(|entry| entry & !SLOT_MASK == tag(hash)) {
                 self.prefetch_id(slot_of(entry));
                 also(slot_of(entry));
             }
@@ -118,7 +149,7 @@ impl IdIndex {
     /// Prepares for [`IdIndex::id`].
     #[inline]
     pub fn prefetch_id(&self, slot: Slot) {
-        prefetch(&self.ids[slot as usize]);
+        self.ids.prefetch(slot);
     }
 
     /// The slot of an id, and whether it has only now been given one. The lowest free slot is used first.
@@ -128,11 +159,9 @@ impl IdIndex {
             return (slot, false);
         }
         let slot = self.take_free_slot();
-        self.ids.set(slot as usize, id);
-        self.buckets.set(bucket, entry(self.key.hash(id), slot));
-        if self.length * 4 > self.bucket_mask * 3 {
-            self.rehash();
-        }
+        self.ids.set(slot, id);
+        self.buckets[bucket] = entry(self.key.hash(id), slot);
+        self.reserve(self.length);
         (slot, true)
     }
 
@@ -141,29 +170,27 @@ impl IdIndex {
         let (mut hole, found) = self.probe(self.id(slot));
         assert_eq!(found, Some(slot), "a slot is freed only once");
         // Later entries of the run move up, so that no tombstones pile up under churn.
-        let mut next = (hole + 1) & self.bucket_mask;
+        let mut next = self.after(hole);
         while self.buckets[next] != EMPTY {
-            let ideal = self.key.hash(self.id(slot_of(self.buckets[next]))) as usize;
-            if next.wrapping_sub(ideal) & self.bucket_mask >= next.wrapping_sub(hole) & self.bucket_mask {
-                self.buckets.set(hole, self.buckets[next]);
+            let ideal = self.ideal(self.key.hash(self.id(slot_of(self.buckets[next]))));
+            if self.distance(ideal, next) >= self.distance(hole, next) {
+                self.buckets[hole] = self.buckets[next];
                 hole = next;
             }
-            next = (next + 1) & self.bucket_mask;
+            next = self.after(next);
         }
-        self.buckets.set(hole, EMPTY);
-        self.used.remove(slot as usize);
+        self.buckets[hole] = EMPTY;
+        self.free[slot as usize / WORD_SLOTS] |= 1 << (slot as usize % WORD_SLOTS);
         self.length -= 1;
-        self.search_from = self.search_from.min(slot as usize);
+        self.search_from = self.search_from.min(slot);
     }
 
     /// Frees many slots, having fetched their buckets and the ids of those that may move up.
     pub fn remove_all(&mut self, slots: &[Slot]) {
         for batch in slots.chunks(PREFETCH_BATCH) {
-            let ideals = || batch.iter().map(|&slot| self.key.hash(self.id(slot)) as usize);
-            ideals().for_each(|bucket| prefetch(&self.buckets[bucket & self.bucket_mask]));
-            for ideal in ideals() {
-                let run = (ideal..).map(|bucket| self.buckets[bucket & self.bucket_mask]);
-                run.take_while(|&entry| entry != EMPTY).for_each(|entry| self.prefetch_id(slot_of(entry)));
+            batch.iter().for_each(|&slot| self.prefetch_bucket(self.id(slot)));
+            for &slot in batch {
+                self.run(self.key.hash(self.id(slot))).for_each(|entry| self.prefetch_id(slot_of(entry)));
             }
             batch.iter().for_each(|&slot| self.remove(slot));
         }
@@ -171,8 +198,8 @@ impl IdIndex {
 
     /// Gives back the memory of the free slots, if they are over half. Returns then, for each new slot, the old one.
     pub fn shrink(&mut self) -> Option<Vec<Slot>> {
-        (self.used.len() > 2 * self.length + FREE_SLOTS_TOLERATED).then(|| {
-            let old_slots: Vec<Slot> = self.used.ones().map(|slot| slot as Slot).collect();
+        (self.slot_count as usize > 2 * self.length + FREE_SLOTS_TOLERATED).then(|| {
+            let old_slots: Vec<Slot> = self.slots_from(0).collect();
             *self = Self::from_ids(old_slots.iter().map(|&slot| self.id(slot)));
             old_slots
         })
@@ -182,51 +209,82 @@ impl IdIndex {
     #[inline]
     fn probe(&self, id: VertexId) -> (usize, Option<Slot>) {
         let hash = self.key.hash(id);
-        let (mut bucket, tag) = (hash as usize & self.bucket_mask, tag(hash));
+        let (mut bucket, tag) = (self.ideal(hash), tag(hash));
         loop {
             match self.buckets[bucket] {
                 EMPTY => return (bucket, None),
                 entry if entry & !SLOT_MASK == tag && self.id(slot_of(entry)) == id => {
                     return (bucket, Some(slot_of(entry)));
                 }
-                _ => bucket = (bucket + 1) & self.bucket_mask,
+                _ => bucket = self.after(bucket),
             }
         }
+    }
+
+    /// The entries among which one with this hash would be.
+    #[inline]
+    fn run(&self, hash: u64) -> impl Iterator<Item = u32> {
+        let buckets = std::iter::successors(Some(self.ideal(hash)), |&bucket| Some(self.after(bucket)));
+        buckets.map(|bucket| self.buckets[bucket]).take_while(|&entry| entry != EMPTY)
+    }
+
+    #[inline]
+    fn prefetch_bucket(&self, id: VertexId) {
+        prefetch(&self.buckets[self.ideal(self.key.hash(id))]);
+    }
+
+    #[inline]
+    fn ideal(&self, hash: u64) -> usize {
+        ((u64::from(hash as u32) * self.bucket_count as u64) >> u32::BITS) as usize
+    }
+
+    #[inline]
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.bucket_count { 0 } else { bucket + 1 }
+    }
+
+    fn distance(&self, from: usize, to: usize) -> usize {
+        if from <= to { to - from } else { to + self.bucket_count - from }
     }
 
     fn take_free_slot(&mut self) -> Slot {
-        const BLOCK_BITS: usize = usize::BITS as usize;
-        let slot = if self.length == self.used.len() {
+        let slot = if self.length == self.slot_count as usize {
             assert!(self.length < SLOT_MASK as usize, "one worker cannot hold over 134 million vertices");
-            self.used.grow(self.length + 1);
-            self.ids.grow(self.length + 1);
+            self.slot_count += 1;
+            self.free.grow(self.length / WORD_SLOTS + 1);
             self.length
         } else {
-            let mut blocks = self.used.as_slice().iter().enumerate().skip(self.search_from / BLOCK_BITS);
-            let (number, block) = blocks.find(|(_, block)| **block != usize::MAX).expect("some slot is free");
-            number * BLOCK_BITS + block.trailing_ones() as usize
+            let word = (self.search_from as usize / WORD_SLOTS..).find(|&word| self.free[word] != 0);
+            let word = word.expect("some slot is free");
+            let bit = self.free[word].trailing_zeros();
+            self.free[word] &= !(1 << bit);
+            word * WORD_SLOTS + bit as usize
         };
-        self.used.insert(slot);
         self.length += 1;
-        self.search_from = slot;
+        self.search_from = slot as Slot;
         slot as Slot
     }
 
-    fn rehash(&mut self) {
-        self.bucket_mask = (self.length * 3 / 2).next_power_of_two().max(BUCKETS_MIN) - 1;
+    /// Makes the buckets anew, for `count` ids.
+    fn rehash(&mut self, count: usize) {
+        self.bucket_count = (count * 100 / FILL_PERCENT_MIN).max(BUCKETS_MIN);
+        // The old ones go first, so that the new can have their memory.
         self.buckets = Column::default();
-        self.buckets.grow(self.bucket_mask + 1);
-        let mut buckets = self.buckets.edit();
-        for slot in self.used.ones() {
-            let (id, ahead) = (self.ids[slot], self.ids[(slot + PREFETCH_BATCH).min(self.used.len() - 1)]);
-            prefetch(buckets.item(self.key.hash(ahead) as usize & self.bucket_mask));
-            let hash = self.key.hash(id);
-            let mut bucket = hash as usize & self.bucket_mask;
-            while *buckets.item(bucket) != EMPTY {
-                bucket = (bucket + 1) & self.bucket_mask;
+        self.buckets = Column::filled(self.bucket_count, |buckets| {
+            let mut slots = self.slots_from(0).peekable();
+            let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+            while slots.peek().is_some() {
+                batch.extend(slots.by_ref().take(PREFETCH_BATCH).map(|slot| (slot, self.key.hash(self.id(slot)))));
+                batch.iter().for_each(|&(_, hash)| prefetch(buckets.item(self.ideal(hash))));
+                for (slot, hash) in batch.drain(..) {
+                    let mut bucket = self.ideal(hash);
+                    while *buckets.item(bucket) != EMPTY {
+                        bucket = self.after(bucket);
+                    }
+                    *buckets.item(bucket) = entry(hash, slot);
+                }
             }
-            *buckets.item(bucket) = entry(hash, slot as Slot);
-        }
+        });
     }
 }
 
@@ -258,17 +316,18 @@ mod tests {
     fn probes(ids: impl Iterator<Item = VertexId>) -> f64 {
         let mut index = IdIndex::default();
         ids.for_each(|id| _ = index.insert(id));
-        let visited = |id| (index.probe(id).0.wrapping_sub(index.key.hash(id) as usize) & index.bucket_mask) + 1;
+        index.rehash(2 * index.length * FILL_PERCENT_MIN / 100);
+        let visited = |id| index.distance(index.ideal(index.key.hash(id)), index.probe(id).0) + 1;
         let total: usize = index.slots_from(0).map(|slot| visited(index.id(slot))).sum();
         total as f64 / index.used_count() as f64
     }
 
-    /// The table ends up half full, where a perfect hash takes 1.5 probes.
+    /// The table is made half full, where a perfect hash takes 1.5 probes.
     #[test]
     fn chosen_numbers_take_no_more_probes_than_others() {
         const COUNT: u64 = 1 << 13;
         TableKey::set_default(0x1234_5678_9ABC_DEF1);
-        let crowded = (447_000_000_000..).filter(|&number| mix(number) % (2 * COUNT) < COUNT / 16);
+        let crowded = (447_000_000_000..).filter(|&number| (mix(number) as u32) < u32::MAX / 32);
         assert!(probes(crowded.take(COUNT as usize)) < 1.7);
         for shift in 0..=51 {
             // In a row; with published hashes in a row; and differing only where the hash's first step leaves them

@@ -22,6 +22,7 @@ mod marks;
 mod mirrors;
 mod neighbour;
 mod order;
+mod pages;
 mod partition;
 mod parts;
 mod prefetch;
@@ -29,13 +30,15 @@ mod schedule;
 mod slot_set;
 
 pub use adjacency::{NeighbourSlice, clip_common};
-pub use column::share_pages;
 pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};
 pub use index::IdIndex;
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
-pub use partition::{Changes, CommonChange, Compacted, EdgeExpiry, Partition, VertexRef, WeightChange};
+pub use pages::Pages;
+pub use partition::{
+    Changes, Compacted, EdgeExpiry, Partition, Recount, Renumbering, StagedCalls, VertexRef, WeightChange,
+};
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use slot_set::SlotSet;
 

@@ -7,6 +7,7 @@
 mod bytes;
 mod long;
 mod page;
+mod table;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -16,10 +17,11 @@ use tidewater_model::hash::Map;
 pub(crate) use self::bytes::ByteLists;
 use self::long::LongList;
 use self::page::{PAGE_SLOTS, Page};
+use self::table::PageTable;
 use crate::Slot;
 use crate::prefetch::prefetch_all;
 
-const SHORT_ITEMS_MAX: usize = 128;
+pub(crate) const SHORT_ITEMS_MAX: usize = 128;
 const LONG_ITEMS_MIN: usize = SHORT_ITEMS_MAX / 2;
 const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 
@@ -41,27 +43,26 @@ impl Item for Slot {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lists<T> {
-    pages: Vec<Page<T>>,
+    pages: PageTable<T>,
     long: Map<Slot, Arc<LongList<T>>>,
 }
 
 impl<T> Default for Lists<T> {
     fn default() -> Self {
-        Self { pages: Vec::new(), long: Map::default() }
+        Self { pages: PageTable::default(), long: Map::default() }
     }
 }
 
 impl<T: Item> Lists<T> {
     /// Makes room for `slot_count` lists.
     pub(crate) fn grow(&mut self, slot_count: Slot) {
-        while self.pages.len() * PAGE_SLOTS < slot_count as usize {
-            self.pages.push(Page::empty());
-        }
+        self.pages.grow(slot_count);
     }
 
     /// Builds all lists at once. `fill` appends a slot's items.
     pub(crate) fn build(slot_count: Slot, mut fill: impl FnMut(Slot, &mut Vec<T>)) -> Self {
         let (mut lists, mut items) = (Self::default(), Vec::new());
+        lists.grow(slot_count);
         for first in (0..slot_count).step_by(PAGE_SLOTS) {
             let (mut starts, mut long) = ([0; PAGE_SLOTS + 1], 0);
             for (offset, slot) in (first..first + PAGE_SLOTS as Slot).enumerate() {
@@ -76,7 +77,9 @@ impl<T: Item> Lists<T> {
                 }
                 starts[offset + 1] = items.len() as u16;
             }
-            lists.pages.push(Page::new(&items, starts, long));
+            if !items.is_empty() || long != 0 {
+                lists.pages[first] = Page::new(&items, starts, long);
+            }
             items.clear();
         }
         lists
@@ -101,8 +104,7 @@ impl<T: Item> Lists<T> {
     /// A slot's items, or none if its list is long.
     #[inline]
     pub(crate) fn short(&self, slot: Slot) -> &[T] {
-        let (number, offset) = locate(slot);
-        self.pages[number].list(offset)
+        self.pages[slot].list(offset(slot))
     }
 
     /// Where an item is in a short list. Its position changes only when one before it is removed.
@@ -113,8 +115,7 @@ impl<T: Item> Lists<T> {
 
     #[inline]
     pub(crate) fn is_long(&self, slot: Slot) -> bool {
-        let (number, offset) = locate(slot);
-        self.pages[number].is_long(offset)
+        self.pages[slot].is_long(offset(slot))
     }
 
     /// Whether one more change could make a short list long, or a long one short.
@@ -125,14 +126,13 @@ impl<T: Item> Lists<T> {
     /// Whether room has been made for a slot's list.
     #[inline]
     pub(crate) fn reaches(&self, slot: Slot) -> bool {
-        locate(slot).0 < self.pages.len()
+        self.pages.reaches(slot)
     }
 
     /// The first step of fetching a list: where it is.
     #[inline]
     pub(crate) fn prefetch_page(&self, slot: Slot) {
-        let (number, offset) = locate(slot);
-        self.pages[number].prefetch(offset);
+        self.pages[slot].prefetch(offset(slot));
     }
 
     /// The second step: its items.
@@ -144,8 +144,8 @@ impl<T: Item> Lists<T> {
     /// The second step for a list that is to grow or shrink: its items, and the others that will shift.
     #[inline]
     pub(crate) fn prefetch_for_change(&self, slot: Slot) {
-        let (number, offset) = locate(slot);
-        self.pages[number].prefetch_for_change(offset);
+        self.pages.prefetch_for_change(slot);
+        self.pages[slot].prefetch_for_change(offset(slot));
     }
 
     #[inline]
@@ -167,12 +167,12 @@ impl<T: Item> Lists<T> {
 
     /// Adds, replaces or (given `None`) removes the item with this key. Returns the one that was there.
     pub(crate) fn set(&mut self, slot: Slot, key: Slot, item: Option<T>) -> Option<T> {
-        let (number, offset) = locate(slot);
-        let (old, is_misfit) = if self.pages[number].is_long(offset) {
+        let offset = offset(slot);
+        let (old, is_misfit) = if self.pages[slot].is_long(offset) {
             let long = Arc::make_mut(self.long.get_mut(&slot).expect("a page knows its long lists"));
             (long.set(key, item), long.length() < LONG_ITEMS_MIN)
         } else {
-            let page = &mut self.pages[number];
+            let page = &mut self.pages[slot];
             let list = page.list(offset);
             let found = list.iter().position(|item| item.key() == key);
             let old = found.map(|index| list[index]);
@@ -188,8 +188,11 @@ impl<T: Item> Lists<T> {
 
     /// Replaces a slot's whole list.
     pub(crate) fn replace(&mut self, slot: Slot, items: &[T]) {
-        let (number, offset) = locate(slot);
-        let page = &mut self.pages[number];
+        let offset = offset(slot);
+        if items.is_empty() && self.length(slot) == 0 {
+            return;
+        }
+        let page = &mut self.pages[slot];
         if page.is_long(offset) {
             self.long.remove(&slot);
         }
@@ -202,28 +205,31 @@ impl<T: Item> Lists<T> {
         }
     }
 
-    /// Lets go of a list, once all before it have gone. A page goes with its last list.
+    /// Does a little towards closing the gaps that pinned views have left in memory.
+    pub(crate) fn defragment(&mut self) {
+        self.pages.defragment();
+    }
+
+    /// Lets go of a list, once all before it have gone. Pages go with the last list of their group.
     pub(crate) fn release(&mut self, slot: Slot) {
-        let (number, offset) = locate(slot);
-        if self.pages[number].is_long(offset) {
+        if self.pages[slot].is_long(offset(slot)) {
             self.long.remove(&slot);
         }
-        if offset == PAGE_SLOTS - 1 {
-            self.pages[number] = Page::empty();
-        }
+        self.pages.release(slot);
     }
 
     #[inline]
     fn parts(&self, slot: Slot) -> (&[T], Option<&LongList<T>>) {
-        let (number, offset) = locate(slot);
-        let page = &self.pages[number];
+        let offset = offset(slot);
+        let page = &self.pages[slot];
         (page.list(offset), page.is_long(offset).then(|| &*self.long[&slot]))
     }
 }
 
+/// Which of its page's lists a slot has.
 #[inline]
-fn locate(slot: Slot) -> (usize, usize) {
-    (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
+fn offset(slot: Slot) -> usize {
+    slot as usize % PAGE_SLOTS
 }
 
 #[inline]
@@ -250,17 +256,17 @@ mod tests {
     }
 
     fn contents(lists: &Lists<(Slot, u32)>) -> BTreeMap<(Slot, Slot), u32> {
-        (0..40).flat_map(|slot| lists.iter(slot).map(move |&(key, value)| ((slot, key), value))).collect()
+        (0..2_000).flat_map(|slot| lists.iter(slot).map(move |&(key, value)| ((slot, key), value))).collect()
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(40))]
         #[test]
         fn lists_grow_long_and_shrink_back_without_disturbing_a_clone(
-            steps in prop::collection::vec((prop_oneof![Just(31), 0..40_u32], 0..900_u32, prop::option::weighted(0.9, 0..100_u32)), 0..4000),
+            steps in prop::collection::vec((prop_oneof![Just(31), 0..40_u32, 1_000..1_050_u32], 0..900_u32, prop::option::weighted(0.9, 0..100_u32)), 0..4000),
         ) {
             let (mut lists, mut model) = (Lists::default(), BTreeMap::new());
-            lists.grow(40);
+            lists.grow(2_000);
             for (slot, key, value) in steps {
                 let old = model.remove(&(slot, key)).map(|value| (key, value));
                 prop_assert_eq!(lists.get(slot, key), old);

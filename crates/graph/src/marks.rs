@@ -10,6 +10,7 @@ use crate::Slot;
 pub(crate) struct Marks {
     flagged: FixedBitSet,
     cleared: FixedBitSet,
+    count: u64,
 }
 
 impl Marks {
@@ -26,6 +27,7 @@ impl Marks {
     }
 
     pub(crate) fn set(&mut self, slot: Slot, mark: Option<Mark>) {
+        self.count = self.count + u64::from(mark.is_some()) - u64::from(self.get(slot).is_some());
         for (bits, kind) in [(&mut self.flagged, Mark::Flagged), (&mut self.cleared, Mark::Cleared)] {
             if mark == Some(kind) {
                 bits.grow_and_insert(slot as usize);
@@ -33,6 +35,10 @@ impl Marks {
                 bits.remove(slot as usize);
             }
         }
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
     }
 
     /// The slots that have one mark, in order.

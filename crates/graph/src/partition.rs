@@ -3,17 +3,19 @@
 mod changes;
 mod compaction;
 mod expiry;
+mod staging;
 
 use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
 
-pub use self::changes::{Changes, CommonChange, WeightChange};
-pub use self::compaction::Compacted;
+pub use self::changes::{Changes, Recount, WeightChange};
+pub use self::compaction::{Compacted, Renumbering};
 use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::EdgeExpiry;
 use self::expiry::expiring;
+pub use self::staging::StagedCalls;
 use crate::clock::{Clock, TimedWeight};
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -102,6 +104,11 @@ impl Partition {
             highest_owner: 0,
             pending: None,
         }
+    }
+
+    /// Makes room for about so many vertices and mirrors.
+    pub fn reserve(&mut self, count: usize) {
+        self.graph.reserve(count);
     }
 
     /// The running totals.
@@ -217,24 +224,34 @@ impl Partition {
         }
     }
 
-    /// Changes the count of neighbours that an owned vertex has in common with another. Returns whether there is such
-    /// an edge pair, and such a count.
+    /// Adds to the counts of neighbours that owned vertices have in common with others. It is quickest if each vertex's
+    /// differences follow each other, in the order of its neighbours. Returns whether there are such edge pairs, and
+    /// such counts.
     #[must_use]
-    pub fn add_common(&mut self, slot: Slot, other: Slot, difference: i32) -> bool {
-        let before = self.common(slot, other);
-        let after = i32::from(before).checked_add(difference).and_then(|count| u16::try_from(count).ok());
-        let Some(after) = after.filter(|_| self.are_neighbours(slot, other)) else { return false };
-        self.changes.note_common(CommonChange { slot, other, before });
-        self.set_common(slot, other, after);
+    pub fn add_common(&mut self, differences: &[(Slot, Slot, i32)]) -> bool {
+        let by_vertex = || differences.chunk_by(|a, b| a.0 == b.0);
+        let (slots, mut changed) = (Vec::from_iter(by_vertex().map(|run| run[0].0)), Vec::new());
+        for (index, run) in by_vertex().enumerate() {
+            let (slot, differences) = (slots[index], run.iter().map(|&(_, other, difference)| (other, difference)));
+            self.graph.prefetch_for_recount(&slots[index..]);
+            if !self.graph.add_common(slot, differences, &mut changed) {
+                return false;
+            }
+            if let Some(lowest) = changed.iter().map(|&(_, before, after)| before.min(after)).min() {
+                self.changes.note_recount(Recount { slot, lowest: crate::clip_common(lowest) });
+            }
+            changed.drain(..).for_each(|(other, _, after)| self.note_common_for_copy(slot, other, after));
+        }
         true
     }
 
     /// Gives the edge pairs that this superstep has removed and made again the counts that they had. This comes before
     /// any [`Partition::add_common`].
     pub fn restore_common(&mut self) {
-        for CommonChange { slot, other, before } in self.changes.common.clone() {
+        for (slot, other, count) in std::mem::take(&mut self.changes.dropped_common) {
             if self.are_neighbours(slot, other) {
-                self.set_common(slot, other, before);
+                self.graph.set_common(slot, other, count);
+                self.note_common_for_copy(slot, other, count);
             }
         }
     }
@@ -335,6 +352,7 @@ impl Partition {
         }
         let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
         self.graph.free(&unused);
+        self.graph.defragment();
         self.note_for_copy(|_| MissedChange::Commit);
         touched
     }
@@ -349,12 +367,13 @@ impl Partition {
         self.counts.load().saturating_sub(self.ordered_load).max(self.arrived_load)
     }
 
-    /// Compacts a committed partition on the spot, which takes less memory. Returns, for each new slot, the old one.
-    pub fn compact(&mut self) -> Vec<Slot> {
+    /// Compacts a committed partition on the spot, which takes less memory.
+    pub fn compact(&mut self) -> Renumbering {
         (self.mirrors, self.schedule) = Default::default();
-        let (copy, old_slots) = Compacted::new(std::mem::take(&mut self.graph), self.counts).finish();
+        let slot_count = self.index().slot_count();
+        let (copy, renumbering) = Compacted::new(std::mem::take(&mut self.graph), self.counts).finish(slot_count);
         self.replace_with(copy);
-        old_slots
+        renumbering
     }
 
     /// Returns the work of making a compacted copy of this committed partition.
@@ -387,14 +406,14 @@ impl Partition {
         self.pending.as_mut().expect("a compaction has begun").apply_to(compacted, extra)
     }
 
-    /// Makes this committed partition its compacted copy. Returns what it was, and for each new slot the old one; for
-    /// a free slot that is any. `None` if the copy's checksums differ.
-    pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Vec<Slot>)> {
+    /// Makes this committed partition its compacted copy. Returns what it was, and how the slots have changed.
+    /// `None` if the copy's checksums differ.
+    pub fn adopt(&mut self, mut compacted: Compacted) -> Option<(Self, Renumbering)> {
         self.update_copy(&mut compacted, usize::MAX);
-        let (mut copy, old_slots) = compacted.finish();
+        let (mut copy, renumbering) = compacted.finish(self.index().slot_count());
         copy.graph.set_clock(self.clock());
         let contents = |partition: &Self| (partition.counts, partition.index().used_count());
-        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), old_slots))
+        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), renumbering))
     }
 
     fn replace_with(&mut self, mut copy: Self) -> Self {
@@ -413,8 +432,8 @@ impl Partition {
         self.weights(slot, other) != Weights::default()
     }
 
-    fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
-        self.graph.set_common(slot, other, count);
+    #[inline]
+    fn note_common_for_copy(&mut self, slot: Slot, other: Slot, count: u16) {
         let original = |graph: &Graph, slot| (graph.vertex_ref(slot), slot);
         self.note_for_copy(|graph| MissedChange::Common(original(graph, slot), original(graph, other), count));
     }
@@ -515,7 +534,7 @@ impl Partition {
         if after.is_empty()
             && let before @ 1.. = self.common(slot, other)
         {
-            self.changes.note_common(CommonChange { slot, other, before });
+            self.changes.note_dropped_common(slot, other, before);
         }
         self.graph.set_edge_pair(slot, other, after);
         self.counts.count_weights(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);

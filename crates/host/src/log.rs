@@ -9,7 +9,7 @@ use tidewater_model::Position;
 pub struct Entry {
     /// Positions start at 1 and have no gaps.
     pub position: Position,
-    /// What was appended.
+    /// What was appended. It is empty at a position that the log has used for itself, as Kafka does for markers.
     pub payload: Bytes,
 }
 

@@ -1,6 +1,6 @@
 //! Why an inquiry has no answer.
 
-use tidewater_engine::{ReadError, Stamp};
+use tidewater_engine::{ReadError, Stamp, SwitchOff};
 
 /// Why an inquiry has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +24,9 @@ pub enum InquiryError {
     /// The answer would take too much of the graph. It says what to ask instead.
     #[error("{0}")]
     TooLarge(String),
+    /// The scorer panicked. It keeps nothing, so only this inquiry fails, and the program stays on.
+    #[error("the scorer of {0}")]
+    Scorer(#[from] SwitchOff),
     /// A superstep's results do not follow from its graph. That is a bug, and no answer is better than a wrong one.
     #[error("{0}")]
     Inconsistent(&'static str),

@@ -5,17 +5,24 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use tidewater_api::{Community, Contact, Contacts, Edge, Found, Neighbourhood, Neighbourhoods, Suspects};
-use tidewater_engine::{self as engine, Pin, ReadError, Selection, Stamp, VertexResult};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_api::{Community, Contact, Contacts, Edge, Found, Member, Neighbourhood, Neighbourhoods, Suspects};
+use tidewater_engine::{self as engine, Pin, ReadError, Selection, Stamp, VertexResult, containment};
 use tidewater_model::VertexId;
-use tidewater_programs::{Row, Schema};
+use tidewater_programs::{ProgramSpec, Row, Schema};
 
-use crate::{InquiryError, Json, Profile, Scorer, Scorers};
+use crate::{InquiryError, Json, Profile, ScoreSchema, Scorer, Scorers};
+
+/// How many members are explained at once. Each explanation is several round trips to the workers.
+const EXPLANATIONS_AT_ONCE: usize = 4;
+/// The contacts that each reason of a member names.
+const CONTACTS_NAMED: usize = 5;
 
 /// One score's results in one superstep, and the graph that they come from. [`Scorer`] has an example.
 pub struct Inquiry {
     pin: Pin,
     scorer: Arc<dyn Scorer>,
+    names: ScoreSchema,
     program: usize,
     schema: Arc<Schema>,
     community_column: usize,
@@ -27,13 +34,15 @@ impl Inquiry {
     /// Into the named program, or else the first that has a scorer.
     pub fn new(pin: Pin, scorers: &Scorers, name: Option<&str>) -> Result<Self, InquiryError> {
         let program = scorers.choose(pin.layout(), name)?;
+        pin.control().ensure_on(pin.layout(), program)?;
         let schema = Arc::new(pin.layout().schemas[program].clone());
-        let scorer = scorers.get(&schema.name).ok_or_else(|| InquiryError::NoScorer(schema.name.clone()))?.clone();
+        let (names, scorer) =
+            scorers.get(&schema.name).ok_or_else(|| InquiryError::NoScorer(schema.name.clone()))?.clone();
         let missing = |column: &str| InquiryError::NoColumn { program: schema.name.clone(), column: column.into() };
-        let (column, names) = (|name| schema.column(name).ok_or_else(|| missing(name)), scorer.schema());
+        let column = |name| schema.column(name).ok_or_else(|| missing(name));
         let (community_column, score_column, mark_column) =
             (column(names.community)?, column(names.score)?, column(names.mark)?);
-        Ok(Self { pin, scorer, program, schema, community_column, score_column, mark_column })
+        Ok(Self { pin, scorer, names, program, schema, community_column, score_column, mark_column })
     }
 
     /// The superstep.
@@ -51,13 +60,9 @@ impl Inquiry {
         self.program
     }
 
-    /// Many subscribers at once.
-    pub async fn lookup(&self, ids: &[VertexId]) -> Result<Found<Profile>, InquiryError> {
-        let results = self.pin.lookup(ids).await?;
-        Ok(Found {
-            subscribers: results.iter().flatten().map(|result| self.profile(result)).collect(),
-            missing: ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id).collect(),
-        })
+    /// The parameters and the model with which it computed this superstep.
+    pub fn spec(&self) -> &ProgramSpec {
+        &self.pin.layout().epoch.settings.programs[self.program]
     }
 
     /// The unmarked subscribers with the highest scores.
@@ -86,12 +91,30 @@ impl Inquiry {
 
     /// Why a subscriber's score is what it is, in the scorer's own terms.
     pub async fn explain(&self, id: VertexId, limit: usize) -> Result<Json, InquiryError> {
-        self.scorer.explain(self, id, limit).await
+        let explaining = async { self.scorer.explain(self, id, limit).await.map(tried) };
+        containment::call_async(self.names.program, explaining).await?
     }
 
     /// The community that a subscriber is in.
     pub async fn community_of(&self, id: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
-        self.community(self.row(&self.find(id).await?)[self.community_column], limit).await
+        self.community(self.label_of(id).await?, limit).await
+    }
+
+    /// The label of that community.
+    pub async fn label_of(&self, id: VertexId) -> Result<VertexId, InquiryError> {
+        Ok(self.row(&self.find(id).await?)[self.community_column])
+    }
+
+    /// Members with the reasons for their scores. One that is too costly to explain does not spoil the rest.
+    pub async fn explain_all(&self, members: Vec<Profile>) -> Result<Vec<Member<Profile, Json>>, InquiryError> {
+        let explained = stream::iter(members).map(|profile| async move {
+            match self.explain(profile.id(), CONTACTS_NAMED).await {
+                Ok(explanation) => Ok(Member { profile, explanation: Some(explanation) }),
+                Err(InquiryError::TooLarge(_)) => Ok(Member { profile, explanation: None }),
+                Err(error) => Err(error),
+            }
+        });
+        explained.buffered(EXPLANATIONS_AT_ONCE).try_collect().await
     }
 
     /// A community's members, and the calls among them.
@@ -104,17 +127,18 @@ impl Inquiry {
         let truncated = members.len() > limit;
         members.truncate(limit);
 
-        let contacts = self.pin.contacts(&Vec::from_iter(&members), 0, self.scorer.schema().member_degree_max).await?;
+        let contacts = self.pin.contacts(&Vec::from_iter(&members), 0, self.names.member_degree_max).await?;
         let listed: HashSet<_> = members.iter().map(|member| member.id).collect();
         let mut edges = Vec::new();
         for (member, page) in members.iter().zip(contacts) {
             let among = page.contacts.into_iter().filter(|contact| listed.contains(&contact.id));
-            edges.extend(among.filter_map(|engine::Contact { id, calls, last_called }| {
+            edges.extend(among.filter_map(|engine::Contact { id, calls, last_called, .. }| {
                 Some(Edge { src: member.id, dst: id, weight: calls.made, time: last_called? })
             }));
         }
         edges.sort_unstable();
-        let ring = summary.map(|summary| self.scorer.describe_ring(&summary));
+        let describe = || summary.map(|summary| tried(self.scorer.describe_ring(&summary)));
+        let ring = containment::call(self.names.program, describe)?;
         let members = members.iter().map(|member| self.profile(member)).collect();
         Ok(Community { label, ring, members, truncated, edges })
     }
@@ -164,8 +188,27 @@ impl Inquiry {
     }
 
     fn profile(&self, result: &VertexResult) -> Profile {
-        Profile::new(&self.schema, result.id, self.row(result))
+        Profile::new(&self.schema, result.id, self.row(result), self.stamp().has_converged(self.program))
     }
+}
+
+/// Serialising is the scorer's code too, so it is tried while a panic can still be contained.
+fn tried(json: Json) -> Json {
+    serde_json::to_writer(std::io::sink(), &json).expect("a scorer's answer can be written as JSON");
+    json
+}
+
+/// One program's results for many subscribers at once. It needs no scorer.
+pub async fn lookup(pin: &Pin, program: usize, ids: &[VertexId]) -> Result<Found<Profile>, ReadError> {
+    pin.control().ensure_on(pin.layout(), program)?;
+    let schema = Arc::new(pin.layout().schemas[program].clone());
+    let has_converged = pin.stamp().has_converged(program);
+    let profile = |result: &VertexResult| Profile::new(&schema, result.id, result.rows[program], has_converged);
+    let results = pin.lookup(ids).await?;
+    Ok(Found {
+        subscribers: results.iter().flatten().map(profile).collect(),
+        missing: ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id).collect(),
+    })
 }
 
 /// The degrees of many subscribers, and the first `limit` contacts of each. It needs no program.
@@ -177,6 +220,7 @@ pub async fn neighbourhoods(pin: &Pin, ids: &[VertexId], limit: usize) -> Result
         degree: page.degree as u64,
         contacts: page.contacts.iter().map(|contact| contact.id).collect(),
         calls: page.contacts.iter().map(|contact| contact.calls.total()).collect(),
+        calls_made: page.contacts.iter().map(|contact| contact.calls.made).collect(),
     });
     Ok(Neighbourhoods { subscribers: subscribers.collect() })
 }

@@ -10,6 +10,6 @@ mod profile;
 mod scorer;
 
 pub use error::InquiryError;
-pub use inquiry::{Inquiry, neighbourhoods};
+pub use inquiry::{Inquiry, lookup, neighbourhoods};
 pub use profile::{Alert, Profile};
 pub use scorer::{Json, ScoreSchema, Scorer, Scorers};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use tidewater_engine::Crossing;
 use tidewater_model::VertexId;
-use tidewater_programs::{Meaning, Row, Schema};
+use tidewater_programs::{ABSENT, Meaning, Row, Schema};
 
-/// A subscriber's `id`, and every column of one program.
+/// A subscriber's `id`, and every column of one program. If that reached its limit on rounds, `converged` is false.
 ///
 /// ```
 /// use tidewater_inquiry::Profile;
@@ -15,7 +15,7 @@ use tidewater_programs::{Meaning, Row, Schema};
 ///
 /// let columns = vec![Column::new("hops", Meaning::Number, 1), Column::new("near", Meaning::Boolean, 1)];
 /// let schema = Schema { name: "hops".into(), rounds: 3, columns, group_columns: Vec::new() };
-/// let profile = Profile::new(&schema.into(), 7, row([2, 1]));
+/// let profile = Profile::new(&schema.into(), 7, row([2, 1]), true);
 /// assert_eq!(serde_json::to_string(&profile)?, r#"{"id":7,"hops":2,"near":true}"#);
 /// # Ok::<(), serde_json::Error>(())
 /// ```
@@ -24,16 +24,25 @@ pub struct Profile {
     schema: Arc<Schema>,
     id: VertexId,
     row: Row,
+    has_converged: bool,
 }
 
 impl Profile {
     /// A subscriber with a row of this schema.
-    pub fn new(schema: &Arc<Schema>, id: VertexId, row: Row) -> Self {
-        Self { schema: Arc::clone(schema), id, row }
+    pub fn new(schema: &Arc<Schema>, id: VertexId, row: Row, has_converged: bool) -> Self {
+        Self { schema: Arc::clone(schema), id, row, has_converged }
+    }
+
+    /// Whose it is.
+    pub fn id(&self) -> VertexId {
+        self.id
     }
 
     fn write<Object: SerializeMap>(&self, object: &mut Object) -> Result<(), Object::Error> {
         object.serialize_entry("id", &self.id)?;
+        if !self.has_converged {
+            object.serialize_entry("converged", &false)?;
+        }
         let mut cells = self.schema.columns.iter().zip(self.row);
         cells.try_for_each(|(column, value)| object.serialize_entry(&column.name, &Cell(column.meaning, value)))
     }
@@ -58,7 +67,8 @@ pub struct Alert {
 impl Alert {
     /// A crossing of a threshold in one column of this schema.
     pub fn new(schema: &Arc<Schema>, column: usize, crossing: &Crossing) -> Self {
-        Self { profile: Profile::new(schema, crossing.id, crossing.after), column, previous: crossing.before[column] }
+        let profile = Profile::new(schema, crossing.id, crossing.after, crossing.has_converged);
+        Self { profile, column, previous: crossing.before }
     }
 }
 
@@ -77,6 +87,8 @@ impl Serialize for Cell {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match *self {
             Self(Meaning::Boolean, value) => serializer.serialize_bool(value != 0),
+            Self(Meaning::Optional, ABSENT) => serializer.serialize_none(),
+            Self(Meaning::Fraction { one }, value) => serializer.serialize_f64(value as f64 / one as f64),
             Self(_, value) => serializer.serialize_u64(value),
         }
     }

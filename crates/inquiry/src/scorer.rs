@@ -90,18 +90,19 @@ pub trait Scorer: Send + Sync + 'static {
 
 /// The scorers that a binary knows, by the names of their programs. It starts empty.
 #[derive(Clone, Default)]
-pub struct Scorers(BTreeMap<&'static str, Arc<dyn Scorer>>);
+pub struct Scorers(BTreeMap<&'static str, (ScoreSchema, Arc<dyn Scorer>)>);
 
 impl Scorers {
-    /// Adds a scorer.
+    /// Adds a scorer. It is asked for its schema only now, so that cannot fail while a gateway is serving.
     pub fn with(mut self, scorer: impl Scorer) -> Self {
-        self.0.insert(scorer.schema().program, Arc::new(scorer));
+        let schema = scorer.schema();
+        self.0.insert(schema.program, (schema, Arc::new(scorer)));
         self
     }
 
     /// What a program's columns mean, if it has a scorer.
     pub fn schema(&self, program: &str) -> Option<ScoreSchema> {
-        self.get(program).map(|scorer| scorer.schema())
+        self.get(program).map(|&(schema, _)| schema)
     }
 
     /// The number of the program with this name. Without a name it is the first that has a scorer, or else the first.
@@ -112,7 +113,7 @@ impl Scorers {
         }
     }
 
-    pub(crate) fn get(&self, program: &str) -> Option<&Arc<dyn Scorer>> {
+    pub(crate) fn get(&self, program: &str) -> Option<&(ScoreSchema, Arc<dyn Scorer>)> {
         self.0.get(program)
     }
 }

@@ -10,6 +10,7 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use rustix::process::{Pid, Signal, kill_process};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -125,6 +126,8 @@ impl Node {
             Role::Controller => ["-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
             Role::Broker => ["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
         });
+        // A node that has lost one of its threads would otherwise run on, and nothing would start it again.
+        java.arg("-XX:+ExitOnOutOfMemoryError");
         java.arg(format!("-Dtidewater.folder={}", self.folder.display()));
         java.arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
         java.arg("kafka.Kafka").arg(self.write_settings()?);
@@ -199,13 +202,18 @@ fn escaped(text: &str) -> String {
     })
 }
 
-/// A running node. Dropping it kills the node: every append is synced, so there is only the one way to stop.
+/// A running node. Dropping it kills the node, which loses nothing, since every append is synced.
 pub struct Process(Child);
 
 impl Process {
     /// The Java process's id.
     pub fn pid(&self) -> u32 {
         self.0.id()
+    }
+
+    /// Asks it to hand over whatever it leads and then end, so that nobody has to wait until it is missed.
+    pub fn ask_to_stop(&self) -> io::Result<()> {
+        Ok(kill_process(Pid::from_child(&self.0), Signal::TERM)?)
     }
 
     /// How it ended, if it has.

@@ -9,7 +9,11 @@
 //! assert!(Format { version: 2, ..GREETING }.decode::<String>(&bytes).is_err());
 //! ```
 
+use std::borrow::Cow;
+use std::sync::OnceLock;
+
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::checksum;
@@ -26,6 +30,57 @@ pub struct Format {
     pub tag: [u8; 4],
     /// Raised whenever the layout of the payload changes.
     pub version: u8,
+}
+
+/// A second version of a format, which this process converts to and from the one that its code is written for.
+///
+/// Nodes of two releases run side by side during an upgrade, and an upgrade may be undone. So a format that replicas
+/// share changes in two releases: the first reads both versions and still writes the old one, and the second writes the
+/// new one and still reads the old.
+///
+/// ```
+/// use tidewater_model::format::{Format, OtherVersion, append, take};
+///
+/// // Version 2 has gained a count.
+/// const VISIT: Format = Format { name: "visit", tag: *b"TWvi", version: 2 };
+/// let old = Format { version: 1, ..VISIT }.encode(&"Ann");
+/// OtherVersion::accept(vec![OtherVersion {
+///     tag: VISIT.tag,
+///     version: 1,
+///     read: |mut old| {
+///         let mut new = Vec::new();
+///         append(&mut new, &(take::<&str>(&mut old)?, 1_u8));
+///         Ok(new)
+///     },
+///     write: None,
+/// }]);
+/// assert_eq!(VISIT.decode(&old), Ok((String::from("Ann"), 1_u8)));
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct OtherVersion {
+    /// The format's tag.
+    pub tag: [u8; 4],
+    /// The version.
+    pub version: u8,
+    /// Converts a payload of this version to the format's own.
+    pub read: fn(&[u8]) -> Result<Vec<u8>, FormatError>,
+    /// Converts the other way. If it is given, this is the version that is written.
+    pub write: Option<Writer>,
+}
+
+type Writer = fn(&[u8]) -> Vec<u8>;
+
+static OTHER_VERSIONS: OnceLock<Vec<OtherVersion>> = OnceLock::new();
+
+impl OtherVersion {
+    /// Makes this process accept these versions. A release calls this once, before it reads or writes anything.
+    pub fn accept(versions: Vec<Self>) {
+        OTHER_VERSIONS.set(versions).expect("a process chooses its formats once");
+    }
+
+    fn of(format: &Format) -> Option<&'static Self> {
+        OTHER_VERSIONS.get()?.iter().find(|other| other.tag == format.tag)
+    }
 }
 
 /// Why some bytes are not what they should be. Each variant names the format that was expected.
@@ -49,12 +104,15 @@ impl Format {
         bytes.extend(self.tag);
         bytes.push(self.version);
         write(&mut bytes);
+        if let Some(&OtherVersion { version, write: Some(convert), .. }) = OtherVersion::of(self) {
+            bytes = [&self.tag[..], &[version], &convert(&bytes[HEADER_BYTES..])].concat();
+        }
         bytes.extend(checksum(0, &bytes).to_le_bytes());
         bytes.into()
     }
 
-    /// Checks the envelope and returns what is inside.
-    pub fn open<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
+    /// Checks the envelope and returns what is inside, converted if it is of an [`OtherVersion`].
+    pub fn open<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, [u8]>, FormatError> {
         if bytes.len() < HEADER_BYTES + CHECKSUM_BYTES || !bytes.starts_with(&self.tag) {
             return Err(FormatError::Foreign(self.name));
         }
@@ -62,9 +120,14 @@ impl Format {
         if sum != checksum(0, covered).to_le_bytes() {
             return Err(FormatError::Checksum(self.name));
         }
-        match covered[self.tag.len()] {
-            found if found == self.version => Ok(&covered[HEADER_BYTES..]),
-            found => Err(FormatError::Version { name: self.name, found, expected: self.version }),
+        let found = covered[self.tag.len()];
+        let payload = &covered[HEADER_BYTES..];
+        if found == self.version {
+            return Ok(Cow::Borrowed(payload));
+        }
+        match OtherVersion::of(self).filter(|other| other.version == found) {
+            Some(other) => (other.read)(payload).map(Cow::Owned),
+            None => Err(FormatError::Version { name: self.name, found, expected: self.version }),
         }
     }
 
@@ -74,8 +137,8 @@ impl Format {
     }
 
     /// The inverse of [`Format::encode`].
-    pub fn decode<'a, T: Deserialize<'a>>(&self, bytes: &'a [u8]) -> Result<T, FormatError> {
-        postcard::from_bytes(self.open(bytes)?).map_err(|_| FormatError::Malformed(self.name))
+    pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, FormatError> {
+        postcard::from_bytes(&self.open(bytes)?).map_err(|_| FormatError::Malformed(self.name))
     }
 }
 

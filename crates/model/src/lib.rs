@@ -2,15 +2,19 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cluster_id;
 pub mod export;
 pub mod format;
 pub mod hash;
+mod import;
 mod omission;
 mod record;
 mod source_change;
 mod update;
 mod window;
 
+pub use cluster_id::{ClusterId, InvalidClusterId};
+pub use import::{FileSamples, FileVersion, Import, KnownFile, RowSample};
 pub use omission::Omission;
 pub use record::{BulkChunk, Record};
 pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};

@@ -4,8 +4,8 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-use crate::BulkChunk;
 use crate::format::FormatError;
+use crate::{BulkChunk, ClusterId};
 
 /// What is known of a record that cannot be read. As a [`Record`](crate::Record) it stands in for that one and changes
 /// nothing, so that exports and backups keep every position, and say for ever what they lack.
@@ -27,9 +27,10 @@ impl Omission {
     }
 
     /// Of a chunk whose object is missing or damaged.
-    pub fn of_chunk(chunk: &BulkChunk, error: impl Display) -> Self {
+    pub fn of_chunk(chunk: &BulkChunk, cluster: ClusterId, error: impl Display) -> Self {
         let BulkChunk { source, seq, rows, .. } = chunk;
-        let reason = format!("it needs the import {} ({rows} rows of {source}, from {seq}), but {error}", chunk.key());
+        let key = chunk.key(cluster);
+        let reason = format!("it needs the import {key} ({rows} rows of {source}, from {seq}), but {error}");
         Self { reason, may_lose_updates: true, is_accepted: false }
     }
 }

@@ -5,12 +5,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Format, FormatError};
+use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
-use crate::{Batch, Edge, Omission, Source, SourceChange, Time};
+use crate::{Batch, ClusterId, Edge, Omission, Source, SourceChange, Time};
 
 const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2 };
-const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 1 };
+const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 2 };
+/// A chunk is read six times on its way into two replicas, so its rows are compressed, at zstd's quickest level.
+const CHUNK_LEVEL: i32 = 1;
+/// The most that its rows may take before that. A million of the largest fit.
+const CHUNK_PLAIN_BYTES_MAX: usize = 32 << 20;
 
 /// One record of the update log.
 ///
@@ -33,6 +37,10 @@ pub enum Record {
     Source(SourceChange),
     /// Nothing, in place of a record that could not be read. Only a restore logs it.
     Omitted(Omission),
+    /// Changes nothing. Every replica ends a superstep here, so that their results can be compared.
+    Meeting,
+    /// Changes nothing. It begins a restored cluster's own log, which is then never taken for a whole history.
+    Restored,
 }
 
 impl Record {
@@ -46,21 +54,24 @@ impl Record {
         match self {
             Self::Batch(batch) => batch.updates.len() as u64,
             Self::Bulk(chunk) => chunk.rows,
-            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) => 0,
+            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) | Self::Meeting | Self::Restored => 0,
         }
     }
 
-    /// Whether it is part of an import: a bulk chunk, or a batch that [says so](Batch::is_import).
-    pub fn is_import(&self) -> bool {
+    /// The source of its first update. A record is part of an import if that source is.
+    pub fn first_source(&self) -> Option<&Source> {
         match self {
-            Self::Batch(batch) => batch.is_import(),
-            Self::Bulk(_) => true,
-            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) => false,
+            Self::Batch(batch) => batch.updates.first().map(|update| &batch.sources[usize::from(update.source)]),
+            Self::Bulk(chunk) => Some(&chunk.source),
+            _ => None,
         }
     }
 
-    /// Reads and checks a logged record.
+    /// Reads and checks a logged record. A position with no bytes at all reads as a record that changes nothing.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        if bytes.is_empty() {
+            return Ok(Self::Advance(0));
+        }
         match RECORD.decode(bytes)? {
             Self::Batch(batch) if !batch.is_well_formed() => Err(FormatError::Malformed(RECORD.name)),
             Self::Bulk(chunk) if chunk.seqs().is_none() => Err(FormatError::Malformed(RECORD.name)),
@@ -90,18 +101,44 @@ pub struct BulkChunk {
     pub seq: u64,
     /// The digest of the object.
     pub digest: Digest,
+    /// The generation of chunks that it was stored in, which the gateway fills in. Generations are collected whole.
+    pub generation: u64,
     /// How many inserts it holds.
     pub rows: u64,
     /// The greatest time of an insert that is not a self-call, so that stream time is known without reading it.
     pub latest: Option<Time>,
+    /// By which gateways estimate the memory that its rows take, without reading them. It may be empty.
+    pub sketch: Vec<u8>,
 }
 
 impl BulkChunk {
     /// Packs inserts into an object, to be stored under [`BulkChunk::key`] before the chunk is logged.
     pub fn pack(source: Source, seq: u64, edges: &[Edge]) -> (Self, Bytes) {
-        let object = CHUNK.encode(&edges);
+        let mut plain = Vec::new();
+        append(&mut plain, &edges);
+        let compressed = zstd::bulk::compress(&plain, CHUNK_LEVEL).expect("any bytes can be compressed");
+        let object = CHUNK.seal(compressed.len() + size_of::<u64>(), |bytes| {
+            append(bytes, &plain.len());
+            bytes.extend_from_slice(&compressed);
+        });
         let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
-        (Self { source, seq, digest: Digest::of(&object), rows: edges.len() as u64, latest }, object)
+        (
+            Self {
+                source,
+                seq,
+                digest: Digest::of(&object),
+                generation: 0,
+                rows: edges.len() as u64,
+                latest,
+                sketch: Vec::new(),
+            },
+            object,
+        )
+    }
+
+    /// The record as workers need it. Only gateways read the sketch, which is nearly all of its bytes.
+    pub fn without_sketch(&self) -> Self {
+        Self { source: self.source.clone(), sketch: Vec::new(), ..*self }
     }
 
     /// The numbers of its rows, unless they run out of 64 bits. A chunk in the log always has them.
@@ -110,8 +147,13 @@ impl BulkChunk {
     }
 
     /// Where the object is in the store. Only the same bytes have the same key, so storing one never harms another.
-    pub fn key(&self) -> String {
-        format!("imports/{}", self.digest)
+    pub fn key(&self, cluster: ClusterId) -> String {
+        format!("log/{cluster}/{}/imports/{}", self.generation, self.digest)
+    }
+
+    /// Where an empty object is put before the chunk is logged. Without one, it is collected as never logged.
+    pub fn marker_key(&self, cluster: ClusterId) -> String {
+        format!("log/{cluster}/{}/logged/{}", self.generation, self.digest)
     }
 
     /// Checks that `object` is the one that was logged.
@@ -121,10 +163,31 @@ impl BulkChunk {
 
     /// Checks `object`, and reads it.
     pub fn unpack(&self, object: &[u8]) -> Result<Vec<Edge>, FormatError> {
-        self.check(object)?;
-        let edges: Vec<Edge> = CHUNK.decode(object)?;
-        if edges.iter().all(|edge| edge.weight > 0) { Ok(edges) } else { Err(FormatError::Malformed(CHUNK.name)) }
+        self.unpack_up_to(usize::MAX, object).map(Option::unwrap_or_default)
     }
+
+    /// The same, or `None` if it has more rows than this. They are then not read, since each can take six times its bytes.
+    pub fn unpack_up_to(&self, rows_max: usize, object: &[u8]) -> Result<Option<Vec<Edge>>, FormatError> {
+        self.check(object)?;
+        let plain = decompress(object)?;
+        if take::<usize>(&mut &*plain).is_ok_and(|rows| rows > rows_max) {
+            return Ok(None);
+        }
+        let edges: Vec<Edge> = take(&mut &*plain).map_err(|_| FormatError::Malformed(CHUNK.name))?;
+        if edges.iter().all(|edge| edge.weight > 0) { Ok(Some(edges)) } else { Err(FormatError::Malformed(CHUNK.name)) }
+    }
+
+    /// How many bytes [`BulkChunk::unpack`] would have to go through. A small object may stand for many.
+    pub fn plain_bytes(object: &[u8]) -> usize {
+        CHUNK.open(object).and_then(|payload| take(&mut &*payload)).unwrap_or(0).min(CHUNK_PLAIN_BYTES_MAX)
+    }
+}
+
+fn decompress(object: &[u8]) -> Result<Vec<u8>, FormatError> {
+    let payload = CHUNK.open(object)?;
+    let compressed = &mut &*payload;
+    let plain_bytes = take::<usize>(compressed)?.min(CHUNK_PLAIN_BYTES_MAX);
+    zstd::bulk::decompress(compressed, plain_bytes).map_err(|_| FormatError::Malformed(CHUNK.name))
 }
 
 #[cfg(test)]
@@ -140,9 +203,50 @@ mod tests {
         let (source, edge) = (Source::new("switch-7").unwrap(), Edge { src: 1, dst: u64::MAX, weight: 300, time: 4 });
         let changes = [Change::Insert(edge), Change::Expire { src: 5, dst: 6 }, Change::Flag(7), Change::Unflag(8)];
         let (chunk, object) = BulkChunk::pack(source.clone(), 9, &[edge]);
+        // Another release of zstd may compress the same rows differently. This is the object as version 1 had it.
+        let object = Format { version: 1, ..CHUNK }.seal(0, |bytes| bytes.extend(decompress(&object).unwrap()));
+        let chunk = BulkChunk { digest: Digest::of(&object), ..chunk };
         let records = [Record::Batch(Batch::numbered(source, 10, changes)), Record::Bulk(chunk), Record::Advance(11)];
         let bytes = [records.map(|record| record.encode()).concat(), object.into()].concat();
-        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (2, 1, 0x2A97_2B28_EE66_DE9D));
+        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (2, 2, 0xFA65_8891_BA66_A459));
+    }
+
+    #[test]
+    fn a_small_object_cannot_make_its_reader_hold_more_than_it_says_or_than_the_limit() {
+        let unpack = |rows: usize, stated_bytes: usize| {
+            let mut plain = Vec::new();
+            append(&mut plain, &rows);
+            plain.resize(plain.len() + 4 * rows, 1);
+            let object = CHUNK.seal(0, |bytes| {
+                append(bytes, &stated_bytes);
+                bytes.extend(zstd::bulk::compress(&plain, CHUNK_LEVEL).unwrap());
+            });
+            let empty = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
+            BulkChunk { digest: Digest::of(&object), ..empty }.unpack(&object).map(|edges| edges.len())
+        };
+        assert_eq!(unpack(100, 401), Ok(100));
+        assert!(unpack(100, 400).is_err());
+        assert!(unpack(CHUNK_PLAIN_BYTES_MAX / 4, usize::MAX).is_err());
+    }
+
+    #[test]
+    fn a_chunk_with_too_many_rows_is_not_read() {
+        // Reading its rows would find them malformed.
+        let rows = [Edge { src: 1, dst: 2, weight: 0, time: 0 }; 3];
+        let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &rows);
+        assert_eq!(chunk.unpack_up_to(2, &object), Ok(None));
+        assert!(chunk.unpack_up_to(3, &object).is_err());
+    }
+
+    /// Chunks gained two fields within version 2, whose batches stayed as they were.
+    #[test]
+    fn a_chunk_as_it_was_logged_before_generations_is_refused_and_never_misread() {
+        for latest in [None, Some(0), Some(1), Some(127), Some(256), Some(1_700_000_000), Some(Time::MAX)] {
+            for rows in [0_u64, 1, 1 << 20] {
+                let old = RECORD.encode(&(1_u8, Source::new("import").unwrap(), 9_u64, Digest::of(b""), rows, latest));
+                assert_eq!(Record::decode(&old), Err(FormatError::Malformed(RECORD.name)));
+            }
+        }
     }
 
     /// Where four bytes equal those of xxh3's published key, the next four are only added up, so two such can swap.
@@ -155,12 +259,37 @@ mod tests {
                 bytes[8..13].copy_from_slice(&[0x7C, 0x01, 0x81, 0x2C, first]);
                 bytes[72..77].copy_from_slice(&[0xDE, 0xD4, 0x6D, 0xE9, second]);
             });
-            BulkChunk::pack(Source::new("import").unwrap(), 0, &CHUNK.decode::<Vec<Edge>>(&crafted).unwrap())
+            let empty = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
+            (BulkChunk { digest: Digest::of(&crafted), ..empty }, crafted)
         });
-        assert_ne!(ours.unpack(&our_object).unwrap(), theirs.unpack(&their_object).unwrap());
+        assert_ne!(our_object, their_object);
+        assert_eq!(ours.check(&our_object), Ok(()));
         assert_eq!(checksum(0, &our_object), checksum(0, &their_object));
-        assert_ne!(ours.key(), theirs.key());
+        assert_ne!(ours.key(ClusterId::default()), theirs.key(ClusterId::default()));
         assert!(ours.check(&their_object).is_err());
+    }
+
+    #[test]
+    fn what_importers_log_keeps_its_layout() {
+        let source = || Source::new("f").unwrap();
+        let sample = |hash| crate::RowSample { smallest: vec![hash], first: vec![hash + 1], last: vec![hash + 2] };
+        let file = crate::KnownFile {
+            name: "n".into(),
+            versions: vec![crate::FileVersion { rows: 5, hash: [6, 7] }],
+            samples: Some(crate::FileSamples { calls: sample(10), lines: sample(20) }),
+        };
+        let changes = [
+            SourceChange::BeginImport(crate::Import { sources: vec![source()], rows: 300, latest: Some(2) }),
+            SourceChange::EndImport { began: 3 },
+            SourceChange::Files { based_on: 4, files: vec![(source(), file)] },
+        ];
+        let payloads = changes.map(|change| RECORD.open(&Record::Source(change).encode()).unwrap().to_vec());
+        assert_eq!(payloads[0], [3, 5, 1, 1, b'f', 0xAC, 2, 1, 2]);
+        assert_eq!(payloads[1], [3, 6, 3]);
+        assert_eq!(
+            payloads[2],
+            [3, 7, 4, 1, 1, b'f', 1, b'n', 1, 5, 6, 7, 1, 1, 10, 1, 11, 1, 12, 1, 20, 1, 21, 1, 22]
+        );
     }
 
     #[test]

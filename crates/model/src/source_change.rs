@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Source};
+use crate::{Import, KnownFile, Position, Source};
 
 /// The most ids that one reservation may hold.
 pub const RESERVED_IDS_MAX: u32 = 1_000_000;
@@ -31,6 +31,13 @@ pub enum SourceChange {
     HandOver { source: Source, token: String },
     /// The ids in these runs count as seen from here on, and no others. An empty run means nothing.
     CloseRuns { source: Source, runs: Vec<RangeInclusive<u64>> },
+    /// Says that the rows of these sources belong together, so that a full run waits for all of them.
+    BeginImport(Import),
+    /// Ends the import that was declared at this position.
+    EndImport { began: Position },
+    /// Says which files some sources stand for. It does nothing at all if another such record has had an effect after
+    /// the position `based_on`, so two importers cannot both continue a file, or both bring the same rows.
+    Files { based_on: Position, files: Vec<(Source, KnownFile)> },
 }
 
 /// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a

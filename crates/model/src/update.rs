@@ -109,12 +109,6 @@ impl Batch {
         runs.map(|run| (&self.sources[usize::from(run[0].source)], run[0].seq..=run[run.len() - 1].seq, run))
     }
 
-    /// Whether its sources' names all begin with `import:`, which asks an empty cluster to wait for the rest of the rows
-    /// and place them together. That changes when results show, and never what they are.
-    pub fn is_import(&self) -> bool {
-        !self.sources.is_empty() && self.sources.iter().all(|source| source.as_str().starts_with("import:"))
-    }
-
     pub(crate) fn is_well_formed(&self) -> bool {
         self.updates.iter().all(|update| {
             usize::from(update.source) < self.sources.len()

@@ -58,6 +58,12 @@ impl Window {
         self.time_of(caller, self.last_tick(caller, time))
     }
 
+    /// Whether a call still counts at stream time `now`. Only for the oldest does it take the caller's tick to tell.
+    #[inline]
+    pub fn counts(self, caller: VertexId, time: Time, now: Time) -> bool {
+        time.saturating_add(self.length) > now || self.end(caller, time) > now.into()
+    }
+
     /// The earliest time of a call that ends at this tick.
     pub fn earliest_call(self, caller: VertexId, tick: u64) -> Time {
         (self.time_of(caller, tick) + 1).saturating_sub(u64::from(self.length) + u64::from(self.step)) as Time

@@ -9,6 +9,7 @@
 mod adaptive;
 mod classic;
 mod partition;
+pub mod partitioner;
 mod policy;
 mod quota;
 mod rating_map;
@@ -16,5 +17,6 @@ mod rng;
 mod strategy;
 mod worklist;
 
+pub use adaptive::STEP_LOAD;
 pub use policy::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signal, Slot, Stationary};
 pub use strategy::{Strategy, UnknownStrategy};

@@ -15,6 +15,12 @@ impl LocalGraph for Partition {
         self.index().is_used(slot).then(|| self.place(slot).owner())
     }
 
+    /// Asking whether the slot is in use would miss the cache once more.
+    #[inline]
+    fn owner_of_neighbour(&self, slot: Slot) -> Option<Rank> {
+        Some(self.place(slot).owner())
+    }
+
     #[inline]
     fn id(&self, slot: Slot) -> VertexId {
         Graph::id(self, slot)

@@ -19,6 +19,12 @@ pub trait LocalGraph {
     /// Calls `visit` with each neighbour of an owned vertex, and the number of directed edges between them: 1 or 2.
     fn for_each_neighbour(&self, slot: Slot, visit: impl FnMut(Slot, u32));
 
+    /// The same as [`LocalGraph::owner`] for a vertex's neighbour, whose slot cannot be empty.
+    #[inline]
+    fn owner_of_neighbour(&self, slot: Slot) -> Option<Rank> {
+        self.owner(slot)
+    }
+
     /// Whether worker `rank` may offer the vertex in a slot in the ordinary way: it owns it, and it is no hub.
     #[inline]
     fn is_movable(&self, slot: Slot, rank: Rank) -> bool {

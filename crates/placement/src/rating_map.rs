@@ -35,7 +35,7 @@ impl RatingMap {
     pub(crate) fn count_edges(&mut self, graph: &impl LocalGraph, slot: Slot, workers: usize) {
         self.reset(workers);
         graph.for_each_neighbour(slot, |neighbour, edges| {
-            if let Some(owner) = graph.owner(neighbour) {
+            if let Some(owner) = graph.owner_of_neighbour(neighbour) {
                 self.add(owner, edges);
             }
         });

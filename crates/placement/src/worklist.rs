@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use crate::Slot;
 
+/// A list that has been longer than this gives its memory back when it is empty.
+const KEPT_SLOTS_MAX: usize = 1 << 18;
+
 /// A queue that holds each slot at most once.
 #[derive(Debug, Default)]
 pub(crate) struct Worklist {
@@ -29,6 +32,10 @@ impl Worklist {
     pub(crate) fn pop(&mut self) -> Option<Slot> {
         let slot = self.queue.pop_front()?;
         self.queued[slot as usize] = false;
+        // After an import every vertex has been here.
+        if self.queue.is_empty() && self.queue.capacity() > KEPT_SLOTS_MAX {
+            *self = Self::default();
+        }
         Some(slot)
     }
 }

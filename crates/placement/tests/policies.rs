@@ -172,6 +172,22 @@ fn a_new_epoch_leaves_a_good_placement_alone() {
 }
 
 #[test]
+fn a_new_epoch_tells_a_half_built_placement_from_a_good_one_by_a_sample() {
+    let mut cluster = Cluster::new(Strategy::Adaptive, 2, 1, &towns(&[1_000; 280]));
+    while cluster.superstep() && cluster.cut() > 0.2 {}
+    cluster.restart(Strategy::Adaptive, 2, 2);
+    settle(&mut cluster);
+    assert!(cluster.cut() < 0.05, "{}", cluster.cut());
+
+    // A partition has about 1,200,000 neighbours. At this effort a whole pass would read them all in one step.
+    let moves = cluster.moves;
+    (cluster.effort, cluster.neighbours_read_max) = (8.0, 0);
+    cluster.restart(Strategy::Adaptive, 2, 3);
+    settle(&mut cluster);
+    assert!(cluster.moves == moves && cluster.neighbours_read_max < 500_000, "{}", cluster.neighbours_read_max);
+}
+
+#[test]
 fn new_workers_fill_up() {
     for (before, after) in [(4, 8), (24, 25)] {
         let mut cluster = built(before, &small_towns());

@@ -16,9 +16,6 @@ pub type Margin = u8;
 pub struct NeighbourChange<Value> {
     pub before: (Weights, Value),
     pub after: (Weights, Value),
-    /// How many neighbours the two had in common before, and have after. Both are 0 unless the program
-    /// [reads them](crate::Program::READS_COMMON_NEIGHBOURS).
-    pub common: [u8; 2],
 }
 
 impl<Value> NeighbourChange<Value> {
@@ -26,11 +23,5 @@ impl<Value> NeighbourChange<Value> {
     #[inline]
     pub fn map<T>(self, of: impl Fn(Weights, Value) -> T) -> [T; 2] {
         [of(self.before.0, self.before.1), of(self.after.0, self.after.1)]
-    }
-
-    /// The same, given the count of common neighbours too.
-    #[inline]
-    pub fn map_with_common<T>(self, of: impl Fn(Weights, Value, u8) -> T) -> [T; 2] {
-        [of(self.before.0, self.before.1, self.common[0]), of(self.after.0, self.after.1, self.common[1])]
     }
 }

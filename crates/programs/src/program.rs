@@ -10,8 +10,9 @@ use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
 pub const HUB_DEGREE: usize = 1024;
 
 /// A vertex with more neighbours than this is in no triangle: it has no common neighbours with any vertex, and is not
-/// one for any pair. Results depend on it.
-pub const TRIANGLE_DEGREE_MAX: usize = 1024;
+/// one for any pair. Results depend on it. A vertex that crosses the limit changes up to its square of counts, so it is
+/// low.
+pub const TRIANGLE_DEGREE_MAX: usize = 64;
 
 /// Plain data that can be compared, stored and sent as it is.
 pub trait Word: Pod + PartialEq + Send + Sync {}
@@ -73,6 +74,8 @@ pub trait VertexContext<Value>: Vertex {
     fn value(&self) -> Value;
     /// Its neighbours' values, with the weights of its edges to and from each. Their order must not matter.
     fn neighbours(&self) -> impl Iterator<Item = (Weights, Value)>;
+    /// The same, each with its id, which a value therefore need not hold.
+    fn neighbours_with_ids(&self) -> impl Iterator<Item = (Weights, Value, VertexId)>;
     /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
     /// if there are more. See [`TRIANGLE_DEGREE_MAX`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
@@ -136,7 +139,8 @@ pub trait VertexContext<Value>: Vertex {
 /// # Ok::<(), tidewater_programs::Misfit>(())
 /// ```
 pub trait Program: Send + Sync + 'static {
-    /// What a vertex shows to its neighbours. One is kept for every round, so smaller is better.
+    /// What a vertex shows to its neighbours. One is kept for every round, so smaller is better. Of each eight bytes, the
+    /// engine keeps only the low bits in which vertices differ in that round, so an id takes less room than its hash.
     type Value: Word;
     /// What a vertex ends with.
     type Outcome: Word;
@@ -147,6 +151,12 @@ pub trait Program: Send + Sync + 'static {
     /// Whether the program calls [`VertexContext::neighbours_with_common`]. The engine counts common neighbours only
     /// if some program does.
     const READS_COMMON_NEIGHBOURS: bool = false;
+
+    /// Counts of common neighbours from this one up all look the same to the program, which saves work in dense groups.
+    const COMMON_MAX: u8 = u8::MAX;
+
+    /// Whether the first round calls [`VertexContext::neighbours_with_ids`]. It only has the ids fetched ahead.
+    const READS_IDS_FIRST: bool = false;
 
     /// The program's name, its number of rounds, and the columns that it publishes.
     fn schema(&self) -> Schema;
@@ -194,11 +204,6 @@ pub trait Program: Send + Sync + 'static {
         before != after
     }
 
-    /// The same for two counts of the neighbours that a vertex has in common with one that stays.
-    fn distinguishes_common(&self, before: u8, after: u8) -> bool {
-        before != after
-    }
-
     /// What is left of the margin with which a round gave a vertex its `value`, once a neighbour has changed, come or
     /// gone. Anything but 0 promises that the value still stands, even though the vertex's degrees may have changed
     /// too. A change to its own earlier value, its mark or the totals always has it recomputed.
@@ -212,7 +217,14 @@ pub trait Program: Send + Sync + 'static {
         0
     }
 
-    /// The same for the last round, where the program may also keep the promise by bringing the outcome up to date.
+    /// What is left of any round's margin once some of a vertex's counts of common neighbours have changed. That
+    /// includes a neighbour that comes or goes with a count above 0.
+    fn update_margin_for_counts(&self, _margin: Margin) -> Margin {
+        0
+    }
+
+    /// [`Program::update_margin`] for the last round, where the program may also keep the promise by bringing the
+    /// outcome up to date.
     fn update_outcome(
         &self,
         _outcome: &mut Self::Outcome,

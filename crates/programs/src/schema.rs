@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// The most columns that a row can have.
 pub const ROW_COLUMNS_MAX: usize = 6;
 
+/// What an [optional](Meaning::Optional) column holds for nothing.
+pub const ABSENT: u64 = u64::MAX;
+
 /// The values of some columns, followed by zeros.
 pub type Row = [u64; ROW_COLUMNS_MAX];
 
@@ -21,7 +24,7 @@ pub fn row<const N: usize>(values: [u64; N]) -> Row {
 pub struct Schema {
     /// What readers call the program.
     pub name: String,
-    /// How many times vertices look at their neighbours: from 1 to 255.
+    /// How many times vertices look at their neighbours: from 1 to 255. For a program that converges it is the limit.
     pub rounds: usize,
     /// What it publishes for each vertex.
     pub columns: Vec<Column>,
@@ -36,7 +39,7 @@ pub struct Column {
     pub name: String,
     /// How to show it.
     pub meaning: Meaning,
-    /// How many bytes its values need, from 1 to 8. A value that needs more halts the cluster.
+    /// How many bytes its values need, from 1 to 8. A value that needs more has the program switched off.
     pub bytes: usize,
 }
 
@@ -55,6 +58,14 @@ pub enum Meaning {
         /// The value of an even share.
         one: u64,
     },
+    /// A number in fixed point: the value over `one`.
+    Fraction {
+        /// The value that stands for 1.
+        one: u64,
+    },
+    /// A whole number, or [`ABSENT`], which is shown as empty and compares as the highest of all.
+    /// A vertex that is not in the graph counts as absent here, and as 0 in every other column.
+    Optional,
 }
 
 /// A value that is too large for its column. The value is not named, since it may be a subscriber's number.
@@ -78,6 +89,12 @@ impl Column {
         assert!((1..=8).contains(&bytes), "a column has 1 to 8 bytes");
         Self { name: name.to_owned(), meaning, bytes }
     }
+
+    /// What is added to a value while it is packed, so that zero bytes stand for [`ABSENT`] and not for a true 0.
+    #[inline]
+    fn bias(&self) -> u64 {
+        matches!(self.meaning, Meaning::Optional).into()
+    }
 }
 
 impl Schema {
@@ -95,6 +112,7 @@ impl Schema {
     #[inline]
     pub fn pack(&self, row: &Row, bytes: &mut Vec<u8>) -> Result<(), Misfit> {
         for (column, value) in self.columns.iter().zip(row) {
+            let value = value.wrapping_add(column.bias());
             if (value.leading_zeros() as usize) < 64 - 8 * column.bytes {
                 return Err(Misfit { column: column.clone() });
             }
@@ -105,11 +123,17 @@ impl Schema {
         Ok(())
     }
 
+    /// The row of a vertex that is not in the graph, which is the one that packs to zeros.
+    pub fn vacant_row(&self) -> Row {
+        self.unpack(&[0; size_of::<Row>()])
+    }
+
     /// The inverse of [`Schema::pack`].
     pub fn unpack(&self, mut bytes: &[u8]) -> Row {
         let mut row = Row::default();
         for (column, value) in self.columns.iter().zip(&mut row) {
-            *value = bytes[..column.bytes].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
+            let packed = bytes[..column.bytes].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
+            *value = packed.wrapping_sub(column.bias());
             bytes = &bytes[column.bytes..];
         }
         row

@@ -51,7 +51,8 @@ impl Winner {
 pub fn plurality(votes: impl Iterator<Item = Vote>) -> Option<Winner> {
     // Gathering first lets the reads of neighbours' values overlap.
     let mut cast = SmallVec::<[Vote; FEW_VOTES_MAX]>::new();
-    cast.extend(votes);
+    // `extend` would ask for one vote at a time, and a chain of iterators is then not inlined.
+    votes.for_each(|vote| cast.push(vote));
     if cast.len() <= FEW_VOTES_MAX { count_few(&mut cast) } else { count_many(&cast) }.winner()
 }
 

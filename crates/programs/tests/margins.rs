@@ -5,6 +5,7 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use proptest::test_runner::TestCaseResult;
 use tidewater_fraud::Fraud;
+use tidewater_model::hash::unmix;
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Cdlp, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Winner, plurality};
 
@@ -48,6 +49,11 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
 
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
         self.neighbours.into_iter().filter(|(weights, _)| weights.total() > 0)
+    }
+
+    fn neighbours_with_ids(&self) -> impl Iterator<Item = (Weights, P::Value, VertexId)> {
+        let all = self.neighbours.into_iter().zip(1..).map(|((weights, value), id)| (weights, value, id));
+        all.filter(|(weights, ..)| weights.total() > 0)
     }
 
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
@@ -106,7 +112,7 @@ fn follow<P: Program, T: PartialEq>(
         let after = (weights.unwrap_or(before.0), value.unwrap_or(before.1));
         star.neighbours[number] = after;
         if margin > 0 {
-            margin = update_margin(&mut result, margin, NeighbourChange { before, after, common: [0; 2] });
+            margin = update_margin(&mut result, margin, NeighbourChange { before, after });
         }
         let fresh = (compute(&star), star.margin.take());
         if margin == 0 {
@@ -127,7 +133,7 @@ fn fraud_value() -> impl Strategy<Value = <Fraud as Program>::Value> {
     let risk = prop_oneof![12 => Just(0), 4 => 1..20_u8, 1 => Just(250)];
     let class = prop_oneof![4 => Just(0), 1 => 1..3_u8];
     (label(), risk, class).prop_map(|(label, risk, class)| {
-        bytemuck::pod_read_unaligned(&[&label.to_ne_bytes()[..], &[risk, class]].concat())
+        bytemuck::pod_read_unaligned(&[&unmix(label).to_ne_bytes()[..], &[risk, class]].concat())
     })
 }
 

@@ -5,7 +5,7 @@ use tidewater_model::VertexId;
 use crate::Snapshot;
 
 /// A vertex with more neighbours than this is in no triangle.
-const DEGREE_MAX: usize = 1024;
+const DEGREE_MAX: usize = 64;
 
 /// A count for each edge pair of one [`Snapshot`], as programs see it: 255 stands for that many or more.
 #[derive(Clone, Debug)]
@@ -14,7 +14,7 @@ pub struct CommonNeighbours<'a> {
     by_vertex: Vec<Vec<u8>>,
 }
 
-/// Counts the triangles that each edge pair is in, ignoring directions and vertices of more than 1,024 neighbours.
+/// Counts the triangles that each edge pair is in, ignoring directions and vertices of more than 64 neighbours.
 ///
 /// ```
 /// use tidewater_model::{Change, Edge};

@@ -1,10 +1,11 @@
 //! The graph as of a cutoff: the log's records, applied one update at a time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Mark, Position, Record, Time, VertexId};
+use tidewater_model::{Change, Edge, Mark, Position, Record, Source, Time, VertexId};
 
 use crate::Snapshot;
 use crate::fraud::hash;
@@ -67,6 +68,19 @@ impl Graph {
         }
     }
 
+    /// Skips the log up to `position`, where stream time was `time` and these ids had been seen. The graph as of there
+    /// must be given through [`Graph::change`].
+    pub fn skip_to<'a>(
+        &mut self,
+        position: Position,
+        time: Time,
+        seen: impl IntoIterator<Item = (&'a Source, RangeInclusive<u64>)>,
+    ) {
+        self.position = position;
+        self.advance(time);
+        seen.into_iter().for_each(|(source, run)| self.ids.close(source, *run.start(), *run.end()));
+    }
+
     /// Applies the log's next record. `chunk_edges` is what a [`Record::Bulk`] names, and empty for other records.
     pub fn apply(&mut self, record: &Record, chunk_edges: &[Edge]) {
         self.position += 1;
@@ -92,7 +106,7 @@ impl Graph {
                 }
             }
             Record::Advance(time) => self.advance(*time),
-            Record::Omitted(_) => {}
+            Record::Omitted(_) | Record::Meeting | Record::Restored => {}
             Record::Source(change) => self.ids.apply(self.position, change),
         }
     }
@@ -160,7 +174,7 @@ impl Graph {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::{Batch, BulkChunk, Source};
+    use tidewater_model::{Batch, BulkChunk};
 
     use super::*;
 

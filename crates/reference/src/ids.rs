@@ -29,6 +29,10 @@ impl Ids {
         is_new
     }
 
+    pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
+        self.sources.entry(source.clone()).or_default().pass_over(first, last);
+    }
+
     pub(crate) fn apply(&mut self, position: Position, change: &SourceChange) {
         match change {
             SourceChange::Close { source, below } => {
@@ -47,6 +51,7 @@ impl Ids {
                 numbers.insert(ids.end);
             }
             SourceChange::Claim { .. } | SourceChange::HandOver { .. } => {}
+            SourceChange::BeginImport(_) | SourceChange::EndImport { .. } | SourceChange::Files { .. } => {}
         }
     }
 }

@@ -17,20 +17,28 @@
 //! ```
 
 mod cdlp;
+mod clustering;
 mod common;
+mod components;
 mod fraud;
 mod graph;
 mod ids;
 mod pagerank;
+mod paths;
 mod program;
 mod snapshot;
 mod suspicion;
+mod vicinity;
 
 pub use cdlp::cdlp;
+pub use clustering::{CLUSTERING_ONE, clustering};
 pub use common::{CommonNeighbours, common_neighbours};
+pub use components::{components, cores};
 pub use fraud::{Fraud, Ring, Subscriber, fraud};
 pub use graph::Graph;
 pub use pagerank::{RANK_ONE, pagerank};
+pub use paths::{Search, UNREACHABLE};
 pub use program::{Program, Results, UnknownProgram};
 pub use snapshot::Snapshot;
 pub use suspicion::{Suspect, Trees, suspicion};
+pub use vicinity::{Calls, Unknowns, Vicinity};

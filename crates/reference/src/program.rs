@@ -4,23 +4,23 @@ use std::str::FromStr;
 
 use tidewater_model::VertexId;
 
-use crate::{Ring, Snapshot, Trees, cdlp, fraud, pagerank, suspicion};
+use crate::{Search, Snapshot, Trees, cdlp, clustering, components, cores, fraud, pagerank, suspicion};
 
 const ROUNDS_DEFAULT: usize = 10;
 
-/// A program that has a reference, written `fraud`, `suspicion`, `cdlp[:rounds]` or `pagerank[:rounds]`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A program that has a reference, written `fraud`, `suspicion`, `cdlp[:rounds=N]`, `pagerank[:rounds=N]`, `wcc`,
+/// `bfs:source=ID[:limit=N]`, `sssp:source=ID[:limit=N]`, `lcc` or `kcore`.
+#[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum Program {
     Fraud,
-    /// With the built-in model.
-    Suspicion,
-    Cdlp {
-        rounds: usize,
-    },
-    PageRank {
-        rounds: usize,
-    },
+    Suspicion(Trees),
+    Cdlp { rounds: usize },
+    PageRank { rounds: usize },
+    Wcc,
+    Paths(Search),
+    Lcc,
+    KCore,
 }
 
 /// A name that is not a [`Program`].
@@ -32,10 +32,16 @@ impl FromStr for Program {
     type Err = UnknownProgram;
 
     fn from_str(text: &str) -> Result<Self, UnknownProgram> {
-        let (name, rounds) = text.split_once(':').map_or((text, Ok(ROUNDS_DEFAULT)), |(name, n)| (name, n.parse()));
+        let (name, rounds) = text
+            .split_once(':')
+            .map_or((text, Ok(ROUNDS_DEFAULT)), |(name, n)| (name, n.trim_start_matches("rounds=").parse()));
         match (name, rounds) {
             _ if text == "fraud" => Ok(Self::Fraud),
-            _ if text == "suspicion" => Ok(Self::Suspicion),
+            _ if text == "suspicion" => Ok(Self::Suspicion(Trees::built_in())),
+            _ if text == "wcc" => Ok(Self::Wcc),
+            _ if text == "lcc" => Ok(Self::Lcc),
+            _ if text == "kcore" => Ok(Self::KCore),
+            ("bfs" | "sssp", _) => search(text, name == "sssp").map(Self::Paths).ok_or(UnknownProgram(text.into())),
             ("cdlp", Ok(rounds)) => Ok(Self::Cdlp { rounds }),
             ("pagerank", Ok(rounds)) => Ok(Self::PageRank { rounds }),
             _ => Err(UnknownProgram(text.into())),
@@ -43,30 +49,64 @@ impl FromStr for Program {
     }
 }
 
+fn search(text: &str, is_weighted: bool) -> Option<Search> {
+    let (mut source, mut limit) = (None, u64::MAX);
+    for parameter in text.split(':').skip(1) {
+        match parameter.split_once('=')? {
+            ("source", value) => source = Some(value.parse().ok()?),
+            ("limit", value) => limit = value.parse().ok()?,
+            _ => return None,
+        }
+    }
+    Some(Search { source: source?, is_weighted, limit })
+}
+
 impl Program {
     /// The names of a row's values.
-    pub fn columns(self) -> &'static [&'static str] {
+    pub fn columns(&self) -> &'static [&'static str] {
         match self {
             Self::Fraud => &["community", "risk", "score", "flagged"],
-            Self::Suspicion => &["community", "score", "flagged"],
+            Self::Suspicion(_) => &["community", "score", "flagged", "cleared", "level"],
             Self::Cdlp { .. } => &["label"],
             Self::PageRank { .. } => &["rank"],
+            Self::Wcc => &["component"],
+            Self::Paths(Search { is_weighted: false, .. }) => &["depth"],
+            Self::Paths(Search { is_weighted: true, .. }) => &["distance"],
+            Self::Lcc => &["clustering"],
+            Self::KCore => &["core"],
         }
     }
 
     /// Computes from scratch.
-    pub fn run(self, graph: &Snapshot) -> Results {
+    pub fn run(&self, graph: &Snapshot) -> Results {
+        let mut has_converged = true;
         let (values, rings) = match self {
             Self::Fraud => {
                 let found = fraud(graph);
                 let rows = found.subscribers.iter().map(|it| [it.community, it.risk, it.score, it.flagged.into()]);
-                (rows.flatten().collect(), found.rings)
+                let rings = found.rings.iter().map(|it| [it.label, it.score, it.size, it.flagged, it.inside, it.total]);
+                (rows.flatten().collect(), rings.collect())
             }
-            Self::Suspicion => return Results::of_suspicion(graph, &Trees::built_in()),
-            Self::Cdlp { rounds } => (cdlp(graph, rounds), Vec::new()),
-            Self::PageRank { rounds } => (pagerank(graph, rounds), Vec::new()),
+            Self::Suspicion(trees) => {
+                let found = suspicion(graph, trees);
+                let rows = found.iter().enumerate().flat_map(|(v, it)| {
+                    [it.community, it.score, graph.flagged()[v].into(), graph.cleared()[v].into(), it.earlier_level]
+                });
+                let padded = |[label, score, size, flagged]: [u64; 4]| [label, score, size, flagged, 0, 0];
+                (rows.collect(), suspicion::rings(graph, &found).into_iter().map(padded).collect())
+            }
+            Self::Cdlp { rounds } => (cdlp(graph, *rounds), Vec::new()),
+            Self::PageRank { rounds } => (pagerank(graph, *rounds), Vec::new()),
+            Self::Wcc => (components(graph), Vec::new()),
+            Self::Paths(search) => {
+                let distances;
+                (distances, has_converged) = search.run(graph);
+                (distances, Vec::new())
+            }
+            Self::Lcc => (clustering(graph), Vec::new()),
+            Self::KCore => (cores(graph), Vec::new()),
         };
-        Results { vertices: graph.vertices().to_vec(), width: self.columns().len(), values, rings }
+        Results { vertices: graph.vertices().to_vec(), width: self.columns().len(), values, rings, has_converged }
     }
 }
 
@@ -76,20 +116,14 @@ pub struct Results {
     vertices: Vec<VertexId>,
     width: usize,
     values: Vec<u64>,
-    rings: Vec<Ring>,
+    rings: Vec<[u64; 6]>,
+    has_converged: bool,
 }
 
 impl Results {
-    /// Those of [`Program::Suspicion`], with any model.
-    pub fn of_suspicion(graph: &Snapshot, trees: &Trees) -> Self {
-        let suspects = suspicion(graph, trees).into_iter().zip(graph.flagged());
-        let values = suspects.flat_map(|(it, &flagged)| [it.community, it.score, flagged.into()]).collect();
-        Self {
-            vertices: graph.vertices().to_vec(),
-            width: Program::Suspicion.columns().len(),
-            values,
-            rings: Vec::new(),
-        }
+    /// False if the program reached its limit on rounds.
+    pub fn has_converged(&self) -> bool {
+        self.has_converged
     }
 
     /// The row of `id`, if it is a vertex.
@@ -102,8 +136,8 @@ impl Results {
         self.vertices.iter().copied().zip(self.values.chunks_exact(self.width))
     }
 
-    /// The ring list as label, score, size, flagged, inside and total. Only `fraud` has one.
+    /// The ring list, if the program has one: label, score, size, flagged, and `fraud`'s inside and total or two zeros.
     pub fn ranking(&self) -> impl ExactSizeIterator<Item = [u64; 6]> {
-        self.rings.iter().map(|ring| [ring.label, ring.score, ring.size, ring.flagged, ring.inside, ring.total])
+        self.rings.iter().copied()
     }
 }

@@ -1,4 +1,7 @@
-//! The learned score, straight from `docs/suspicion.md` and a model's file.
+//! The learned score, straight from `docs/scoring.md` and a model's file.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use tidewater_model::VertexId;
@@ -28,6 +31,15 @@ impl Trees {
     pub fn built_in() -> Self {
         Self::parse(include_str!("../../suspicion/default-model.json")).expect("the built-in model is well formed")
     }
+
+    /// How many rounds there are.
+    pub fn rounds(&self) -> usize {
+        self.rounds.len()
+    }
+
+    pub(crate) fn each_round(&self) -> impl Iterator<Item = Round<'_>> {
+        self.rounds.iter().enumerate().map(|(index, trees)| Round::new(index == 0, trees))
+    }
 }
 
 /// What the score says of one subscriber.
@@ -36,16 +48,22 @@ impl Trees {
 pub struct Suspect {
     pub community: VertexId,
     pub score: u64,
+    /// Its level before the round that gave this score.
+    pub earlier_level: u64,
 }
 
 impl Suspect {
-    fn level(self) -> u64 {
-        if self.score < 128 { 0 } else { self.score / 64 }
+    pub(crate) fn unscored(id: VertexId, earlier_level: u64) -> Self {
+        Self { community: id, score: 0, earlier_level }
+    }
+
+    pub(crate) fn level(self) -> u64 {
+        if self.score < 192 { 0 } else { self.score / 64 }
     }
 }
 
 /// What a subscriber sees of one contact.
-struct Seen {
+pub(crate) struct Seen {
     made: bool,
     received: bool,
     calls: u64,
@@ -57,10 +75,25 @@ struct Seen {
 }
 
 impl Seen {
+    pub(crate) fn new([made, received]: [u64; 2], common: u64, degree: usize, flagged: bool, last: Suspect) -> Self {
+        Self {
+            made: made > 0,
+            received: received > 0,
+            calls: made + received,
+            common: common.min(31),
+            degree,
+            flagged,
+            level: last.level(),
+            community: last.community,
+        }
+    }
+
     fn is(&self, kind: &str) -> bool {
         match kind {
             "all" => true,
             "mutual" => self.made && self.received,
+            "closed" => self.common > 0,
+            "suspect" => self.is_suspect(),
             "warm" => self.is("mutual") || self.calls >= 3,
             "knit" => self.common >= 2,
             "tight" => self.common >= 4,
@@ -81,49 +114,86 @@ impl Seen {
     }
 }
 
-/// Each vertex's community and score.
-pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
-    let common = common_neighbours(graph);
-    let mut last = graph.for_each_vertex(|v| Suspect { community: graph.vertices()[v], score: 0 });
-    for (round, trees) in trees.rounds.iter().enumerate() {
+/// One round's trees, with each feature that they ask about named once.
+pub(crate) struct Round<'a> {
+    is_first: bool,
+    trees: &'a [Tree],
+    names: Vec<&'a String>,
+    /// For each split of each tree, where its feature is among the names.
+    places: Vec<Vec<usize>>,
+}
+
+impl<'a> Round<'a> {
+    fn new(is_first: bool, trees: &'a [Tree]) -> Self {
         let mut names: Vec<_> = trees.iter().flat_map(|tree| &tree.splits).map(|(name, _)| name).collect();
         names.sort_unstable();
         names.dedup();
         let place = |(name, _): &(String, u64)| names.partition_point(|other| *other < name);
-        let places: Vec<Vec<_>> = trees.iter().map(|tree| tree.splits.iter().map(place).collect()).collect();
+        let places = trees.iter().map(|tree| tree.splits.iter().map(place).collect()).collect();
+        Self { is_first, trees, names, places }
+    }
+
+    /// The result of a subscriber that is not cleared, given its own result in the round before and all its contacts.
+    pub(crate) fn step(&self, id: VertexId, flagged: bool, last: Suspect, mut seen: Vec<Seen>) -> Suspect {
+        if seen.iter().filter(|it| it.degree > 64).count() > 128 {
+            for contact in seen.iter_mut().filter(|it| it.degree > 64) {
+                *contact = Seen { degree: 65, flagged: false, level: 0, ..*contact };
+            }
+        }
+        let mut next = Suspect::unscored(id, last.level());
+        let is_due = self.is_first || last.level() > 0 || seen.iter().any(|it| it.level >= 5 && it.calls >= 2);
+        if is_due && seen.len() <= 1024 {
+            let values: Vec<_> =
+                self.names.iter().map(|name| byte(feature(name, flagged, last.level(), &seen))).collect();
+            let points = self.trees.iter().zip(&self.places).map(|(tree, places)| {
+                let answers = tree.splits.iter().zip(places).map(|((_, limit), &place)| values[place] > *limit);
+                tree.leaves[answers.fold(0, |leaf, answer| 2 * leaf + usize::from(answer))]
+            });
+            let sum = 500 + points.sum::<i64>();
+            next.score = if sum > 800 { 800 + (sum - 800) / 4 } else { sum }.clamp(0, 1000) as u64;
+        }
+        if next.level() >= 6 {
+            let close = seen.iter().filter(|it| it.is_suspect() && (it.common > 0 || it.is("warm")));
+            let labels = close.map(|it| it.community).chain([last.community]);
+            next.community = labels.min_by_key(|&label| mix(label)).expect("it has a label of its own");
+        }
+        next
+    }
+}
+
+/// Each vertex's community and score.
+pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
+    let common = common_neighbours(graph);
+    let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
+    for round in trees.each_round() {
         last = graph.for_each_vertex(|v| {
-            let see = |(contact, &common): (&crate::snapshot::Contact, &u8)| Seen {
-                made: contact.weight_out > 0,
-                received: contact.weight_in > 0,
-                calls: u64::from(contact.weight_out) + u64::from(contact.weight_in),
-                common: common.min(31).into(),
-                degree: graph.contacts(contact.other()).len(),
-                flagged: graph.flagged()[contact.other()],
-                level: last[contact.other()].level(),
-                community: last[contact.other()].community,
+            if graph.cleared()[v] {
+                return Suspect::unscored(graph.vertices()[v], 0);
+            }
+            let see = |(contact, &common): (&crate::snapshot::Contact, &u8)| {
+                let (calls, other) = ([contact.weight_out, contact.weight_in].map(u64::from), contact.other());
+                Seen::new(calls, common.into(), graph.contacts(other).len(), graph.flagged()[other], last[other])
             };
-            let seen: Vec<_> = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
-            let mut next = Suspect { community: graph.vertices()[v], score: 0 };
-            let is_due = round == 0 || last[v].level() > 0 || seen.iter().any(|it| it.level >= 4 && it.calls >= 2);
-            if is_due && seen.len() <= 1024 && !graph.cleared()[v] {
-                let value = |name: &&String| byte(feature(name, graph.flagged()[v], last[v].level(), &seen));
-                let values: Vec<_> = names.iter().map(value).collect();
-                let points = trees.iter().zip(&places).map(|(tree, places)| {
-                    let answers = tree.splits.iter().zip(places).map(|((_, limit), &place)| values[place] > *limit);
-                    tree.leaves[answers.fold(0, |leaf, answer| 2 * leaf + usize::from(answer))]
-                });
-                let sum = 500 + points.sum::<i64>();
-                next.score = if sum > 800 { 800 + (sum - 800) / 4 } else { sum }.clamp(0, 1000) as u64;
-            }
-            if next.level() >= 6 {
-                let close = seen.iter().filter(|it| it.is_suspect() && (it.common > 0 || it.is("warm")));
-                let labels = close.map(|it| it.community).chain([last[v].community]);
-                next.community = labels.min_by_key(|&label| mix(label)).expect("it has a label of its own");
-            }
-            next
+            let seen = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
+            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen)
         });
     }
     last
+}
+
+/// The ring list, as label, score, size and flagged members, given what [`suspicion`] found.
+pub(crate) fn rings(graph: &Snapshot, found: &[Suspect]) -> Vec<[u64; 4]> {
+    let mut by_label = BTreeMap::<VertexId, Vec<(u64, bool)>>::new();
+    for (suspect, &flagged) in found.iter().zip(graph.flagged()).filter(|(it, _)| it.level() >= 6) {
+        by_label.entry(suspect.community).or_default().push((suspect.score, flagged));
+    }
+    let mut rings = Vec::new();
+    for (label, members) in by_label.into_iter().filter(|(_, members)| members.len() >= 3) {
+        let (size, flagged) = (members.len() as u64, members.iter().filter(|(_, flagged)| *flagged).count() as u64);
+        rings.push([label, members.iter().map(|(score, _)| score).sum::<u64>() / (size + 1), size, flagged]);
+    }
+    rings.sort_by_key(|&[label, score, ..]| (Reverse(score), label));
+    rings
 }
 
 fn byte(value: u64) -> u64 {
@@ -170,7 +240,30 @@ fn feature(name: &str, flagged: bool, level: u64, seen: &[Seen]) -> u64 {
             ratio(4, sum("all", |it| u64::from(it.is_suspect()) * it.common), count("all", Seen::is_suspect))
         }
         (_, "flagged_common") => sum("all", |it| u64::from(it.flagged) * it.common),
+        (_, "flagged_top_common") => top("all", |it| u64::from(it.flagged) * it.common),
         (_, "unknit") => all - size("knit"),
+        (_, "unclosed") => all - size("closed"),
+        (_, "repeated_share") => ratio(100, count("all", |it| it.calls >= 2), all),
+        (_, "unknit_mutual_share") => ratio(100, count("mutual", |it| !it.is("knit")), all - size("knit")),
+        (_, "cold_out_to_unclosed") => ratio(100, size("cold_out"), all - size("closed")),
+        (_, "busy_and_warm") => count("warm", |it| (65..=1024).contains(&it.degree)),
+        (_, "mean_digits") => ratio(10, sum("all", Seen::digits), all),
+        (_, "warm_levels") => sum("warm", |it| it.level),
+        (_, "second_level") => {
+            let mut levels =
+                Vec::from_iter(seen.iter().filter(|it| it.is("warm") || it.is("closed")).map(|it| it.level));
+            levels.sort_unstable();
+            levels.into_iter().nth_back(1).unwrap_or(0)
+        }
+        (_, "sure_suspects") => count("all", |it| it.level >= 9),
+        (_, "unsuspected") => all - size("suspect"),
+        (_, "suspect_share") => ratio(100, size("suspect"), all),
+        (_, "suspect_out_share") => ratio(100, count("suspect", |it| it.made), size("suspect")),
+        (_, "suspect_digits") => ratio(10, sum("suspect", Seen::digits), size("suspect")),
+        (_, "suspect_density") => ratio(100, sum("suspect", |it| it.common), pairs("suspect")),
+        (_, "other_common") => {
+            ratio(8, sum("all", |it| u64::from(!it.is_suspect()) * it.common), all - size("suspect"))
+        }
         _ => panic!("there is no feature {name}"),
     }
 }

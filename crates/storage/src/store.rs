@@ -72,6 +72,15 @@ impl FromStr for StoreSpec {
     }
 }
 
+impl StoreSpec {
+    /// Whether this is Amazon's own S3, which is known to keep at least three copies.
+    pub fn is_amazon(&self) -> bool {
+        let Self::S3 { endpoints, .. } = self else { return false };
+        let is_amazons = |url: &String| url.split('/').nth(2).is_some_and(|host| host.ends_with(".amazonaws.com"));
+        urls(&AmazonS3Builder::from_env(), endpoints).iter().all(is_amazons)
+    }
+}
+
 /// Opens the store that a cluster shares.
 ///
 /// ```
@@ -114,11 +123,7 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
         .with_retry(RetryConfig { max_retries: 2, retry_timeout: SILENCE_LIMIT, ..RetryConfig::default() })
         // The library's one limit cannot suit both small and large objects, so ours take its place.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
-    let inherited = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-    let urls = match endpoints {
-        [] => split_list(&inherited.iter().find_map(|key| base.get_config_value(key)).unwrap_or_default()),
-        given => given.to_vec(),
-    };
+    let urls = urls(&base, endpoints);
     if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
         return Err(OpenError::new(what, format!("the endpoint {url} must start with http:// or https://")));
     }
@@ -129,6 +134,15 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
         Err(error) => Err(OpenError::new(&what, error)),
     };
     builders.into_iter().map(build).collect()
+}
+
+/// The endpoints that were given, or else those of the environment.
+fn urls(from_env: &AmazonS3Builder, given: &[String]) -> Vec<String> {
+    let inherited = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    match given {
+        [] => split_list(&inherited.iter().find_map(|key| from_env.get_config_value(key)).unwrap_or_default()),
+        given => given.to_vec(),
+    }
 }
 
 fn split_list(list: &str) -> Vec<String> {

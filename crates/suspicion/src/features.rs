@@ -1,12 +1,18 @@
 //! What a subscriber counts about its contacts, in one pass over them.
 
+use std::sync::LazyLock;
+
 use tidewater_model::Weights;
 
-use crate::standing::Standing;
+use crate::standing::{LEVELS, SUSPECT_LEVEL, Standing};
 
-pub(crate) const FEATURES: usize = 64;
+pub(crate) const FEATURES: usize = 80;
 pub(crate) const COMMON_MAX: u32 = 31;
-const DIGITS_MAX: u32 = 8;
+/// More calls than this look the same.
+pub(crate) const CALLS_MAX: u64 = 128;
+const WARM_CALLS: u64 = 3;
+/// A contact at this level is more likely than not to be fraud, by a good margin.
+const SURE_LEVEL: u32 = 9;
 
 /// A byte for each feature, in the order of [`names`].
 pub(crate) type Features = [u8; FEATURES];
@@ -23,23 +29,39 @@ const OTHERS: [&str; FEATURES - KINDS.len() * COUNTS.len()] = [
     "cold_out_share",
     "knit_share",
     "closed_share",
+    "repeated_share",
     "knit_mutual_share",
+    "unknit_mutual_share",
+    "cold_out_to_unclosed",
     "warm_out",
     "warm_in",
+    "unknit",
+    "unclosed",
     "hubs",
     "busy",
+    "busy_and_warm",
     "top_common",
     "triangles",
     "clustering",
     "knit_density",
     "top_digits",
+    "mean_digits",
     "knit_digits",
     "other_digits",
     "level_by_common",
     "level_by_calls",
+    "warm_levels",
+    "second_level",
+    "sure_suspects",
+    "unsuspected",
+    "suspect_share",
+    "suspect_out_share",
+    "suspect_digits",
     "suspect_common",
+    "suspect_density",
+    "other_common",
     "flagged_common",
-    "unknit",
+    "flagged_top_common",
 ];
 
 /// What model files call the features.
@@ -59,18 +81,18 @@ pub(crate) struct Contact {
 
 #[inline]
 pub(crate) fn is_warm(weights: Weights) -> bool {
-    (weights.made > 0) & (weights.received > 0) | (weights.total() >= 3)
+    (weights.made > 0) & (weights.received > 0) | (weights.total() >= WARM_CALLS)
 }
 
 #[inline]
-fn digits(weights: Weights) -> u32 {
-    (u64::BITS - weights.total().leading_zeros()).min(DIGITS_MAX)
+fn digits(calls: u64) -> u32 {
+    u64::BITS - calls.min(CALLS_MAX).leading_zeros()
 }
 
 /// Whether anything in the definition can tell two weights of a contact apart.
 #[inline]
 pub(crate) fn distinguishes(before: Weights, after: Weights) -> bool {
-    let seen = |weights: Weights| (weights.made > 0, weights.received > 0, is_warm(weights), digits(weights));
+    let seen = |weights: Weights| (weights.made > 0, weights.received > 0, is_warm(weights), digits(weights.total()));
     seen(before) != seen(after)
 }
 
@@ -78,90 +100,163 @@ pub(crate) fn distinguishes(before: Weights, after: Weights) -> bool {
 /// to overflow them.
 type ByKind = [i16; KINDS.len()];
 
-/// For each set of kinds, given as bits, all ones in the lanes of those kinds.
-static LANES: [ByKind; 256] = {
-    let (mut lanes, mut index) = ([[0; KINDS.len()]; 256], 0);
-    while index < 256 * KINDS.len() {
-        let (set, kind) = (index / KINDS.len(), index % KINDS.len());
-        lanes[set][kind] = -((set >> kind & 1) as i16);
-        index += 1;
-    }
-    lanes
-};
-
-/// Sums over contacts. Adding one takes no branch.
-#[derive(Default)]
-struct Sums {
+/// What contacts add up to whatever their standing.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Ties {
     contacts: ByKind,
-    flagged: ByKind,
-    suspects: ByKind,
-    levels: ByKind,
-    top_level: ByKind,
-    mutual: ByKind,
-    called: ByKind,
-    common: ByKind,
-    digits: ByKind,
-    hubs: u32,
-    busy: u32,
-    closed: u32,
-    top_common: u32,
-    top_digits: u32,
-    levels_by_common: u32,
-    levels_by_digits: u32,
-    suspect_common: u32,
-    flagged_common: u32,
+    /// Mutual, knit and mutual, called, warm and called, closed, repeated, digits, and digits if knit.
+    others: [i16; 8],
 }
 
-impl Sums {
+/// One contact's [`Ties`], by its calls, by whether each end made any, and by its count of common contacts. Looking
+/// that up is far quicker than working it out.
+static TIES: LazyLock<Vec<[[Ties; 5]; 4]>> = LazyLock::new(|| {
+    let ties = |calls: u64, direction: usize, common: usize| {
+        let (is_out, is_in, digits) = (direction & 1 != 0, direction & 2 != 0, digits(calls) as i16);
+        let (is_mutual, is_knit) = (is_out && is_in, common >= 2);
+        let is_warm = is_mutual || calls >= WARM_CALLS;
+        let is_open = is_warm && common == 0;
+        let kinds = [true, is_warm, is_knit, common >= 4, calls >= 8, is_open, !is_warm && is_out, !is_warm && is_in];
+        let counted =
+            [is_mutual, is_mutual && is_knit, is_out, is_warm && is_out, common > 0, calls >= 2, true, is_knit];
+        let others = std::array::from_fn(|lane| i16::from(counted[lane]) * if lane < 6 { 1 } else { digits });
+        Ties { contacts: kinds.map(i16::from), others }
+    };
+    let by_calls = |calls| std::array::from_fn(|way| std::array::from_fn(|common| ties(calls, way, common)));
+    (0..=CALLS_MAX).map(by_calls).collect()
+});
+
+#[inline]
+fn add(sums: &mut [i16; 8], amounts: [i16; 8]) {
+    *sums = std::array::from_fn(|lane| sums[lane].wrapping_add(amounts[lane]));
+}
+
+impl Ties {
     #[inline]
-    fn add(&mut self, Contact { weights, common, standing }: Contact) {
-        let (calls, is_out, is_in) = (weights.total(), weights.made > 0, weights.received > 0);
-        let (common, digits) = (common.min(COMMON_MAX), digits(weights));
-        let (level, is_warm) = (u32::from(standing.level()), is_warm(weights));
-        let is_open = is_warm & (common == 0);
-        let kinds = [true, is_warm, common >= 2, common >= 4, calls >= 8, is_open, !is_warm & is_out, !is_warm & is_in];
-        let lanes = LANES[kinds.iter().rfold(0, |set, &is_kind| set << 1 | usize::from(is_kind))];
-        let add = |sums: &mut ByKind, amount: u32| {
-            *sums = std::array::from_fn(|kind| sums[kind].wrapping_add(lanes[kind] & amount as i16));
-        };
-        add(&mut self.contacts, 1);
-        add(&mut self.flagged, standing.is_flagged().into());
-        add(&mut self.suspects, standing.is_suspect().into());
-        add(&mut self.levels, level);
-        add(&mut self.mutual, (is_out & is_in).into());
-        add(&mut self.called, is_out.into());
-        add(&mut self.common, common);
-        add(&mut self.digits, digits);
-        self.top_level = std::array::from_fn(|kind| self.top_level[kind].max(lanes[kind] & level as i16));
-        self.hubs += u32::from(standing.is_hub());
-        self.busy += u32::from(standing.is_busy());
-        self.closed += u32::from(common > 0);
-        self.top_common = self.top_common.max(common);
-        self.top_digits = self.top_digits.max(digits);
-        self.levels_by_common += level * common;
-        self.levels_by_digits += level * digits;
-        self.suspect_common += common * u32::from(standing.is_suspect());
-        self.flagged_common += common * u32::from(standing.is_flagged());
+    fn add(&mut self, other: &Self) {
+        add(&mut self.contacts, other.contacts);
+        add(&mut self.others, other.others);
+    }
+}
+
+/// Sums over the contacts whose standing says anything, which among the honest is few.
+#[derive(Default)]
+struct Company {
+    flagged: ByKind,
+    hubs: u32,
+    busy: u32,
+    busy_and_warm: u32,
+    flagged_common: u32,
+    flagged_top_common: u32,
+    /// The ties with the contacts at each level, and the sum of their counts of common contacts. In a ring everyone
+    /// has a level, but few levels occur, so all else is worked out once for each of those.
+    ties_by_level: [Ties; LEVELS],
+    common_by_level: [u32; LEVELS],
+    /// A bit for each level above 0 that occurs.
+    levels_seen: u16,
+}
+
+impl Company {
+    #[inline(always)]
+    fn add(&mut self, standing: Standing, ties: &Ties, common: u32) {
+        if standing.is_large() {
+            let [_, warm, ..] = ties.contacts;
+            self.hubs += u32::from(standing.is_hub());
+            self.busy += u32::from(standing.is_busy());
+            self.busy_and_warm += warm as u32 * u32::from(standing.is_busy());
+        }
+        if standing.is_flagged() {
+            add(&mut self.flagged, ties.contacts);
+            self.flagged_common += common;
+            self.flagged_top_common = self.flagged_top_common.max(common);
+        }
+        let level = standing.level();
+        self.ties_by_level[usize::from(level)].add(ties);
+        self.common_by_level[usize::from(level)] += common;
+        self.levels_seen |= 1 << level & !1;
+    }
+}
+
+/// What follows from the contacts' levels.
+#[derive(Default)]
+struct Levels {
+    sums: ByKind,
+    tops: ByKind,
+    suspects: Ties,
+    suspect_common: u32,
+    sure: u32,
+    /// The two highest levels among contacts that are warm or closed.
+    close: [u32; 2],
+    by_common: u32,
+    by_digits: u32,
+}
+
+impl Levels {
+    #[inline]
+    fn of(company: &Company) -> Self {
+        let (mut found, mut left) = (Self::default(), company.levels_seen);
+        while left != 0 {
+            let level = left.trailing_zeros();
+            left &= left - 1;
+            let (ties, common) = (&company.ties_by_level[level as usize], company.common_by_level[level as usize]);
+            let ([all, .., open, _, _], [.., closed, _, digits, _]) = (ties.contacts, ties.others);
+            add(&mut found.sums, ties.contacts.map(|count| count.wrapping_mul(level as i16)));
+            // The levels come in rising order.
+            found.tops =
+                std::array::from_fn(|kind| if ties.contacts[kind] > 0 { level as i16 } else { found.tops[kind] });
+            found.close = match open + closed {
+                0 => found.close,
+                1 => [level, found.close[0]],
+                _ => [level, level],
+            };
+            if level >= SUSPECT_LEVEL.into() {
+                found.suspects.add(ties);
+                found.suspect_common += common;
+            }
+            found.sure += if level >= SURE_LEVEL { all as u32 } else { 0 };
+            found.by_common += level * common;
+            found.by_digits += level * digits as u32;
+        }
+        found
     }
 }
 
 /// The features of a subscriber that is no hub.
 #[inline]
 pub(crate) fn count(own: Standing, contacts: impl Iterator<Item = Contact>) -> Features {
-    let mut sums = Sums::default();
-    contacts.for_each(|contact| sums.add(contact));
-    features(own, &sums)
+    let (table, mut sums, mut company) = (&TIES[..=CALLS_MAX as usize], Ties::default(), Company::default());
+    let (mut all_common, mut top_common, mut top_calls) = (0_u32, 0, 0);
+    for Contact { weights, common, standing } in contacts {
+        let (calls, common) = (weights.total().min(CALLS_MAX), common.min(COMMON_MAX));
+        let direction = usize::from(weights.made > 0) | usize::from(weights.received > 0) << 1;
+        let ties = &table[calls as usize][direction][common.min(4) as usize];
+        sums.add(ties);
+        all_common += common;
+        top_common = top_common.max(common);
+        top_calls = top_calls.max(calls);
+        if !standing.is_plain() {
+            company.add(standing, ties, common);
+        }
+    }
+    features(own, &sums, &company, [all_common, top_common, digits(top_calls)])
 }
 
-fn features(own: Standing, sums: &Sums) -> Features {
-    let wide = |sums: ByKind| sums.map(|sum| sum as u32);
+fn features(own: Standing, sums: &Ties, company: &Company, [common, top_common, top_digits]: [u32; 3]) -> Features {
+    let wide = |sums: [i16; 8]| sums.map(|sum| sum as u32);
     let ratio = |scale: u32, part: u32, whole: u32| scale * part / whole.max(1);
-    let (contacts, levels, suspects) = (wide(sums.contacts), wide(sums.levels), wide(sums.suspects));
+    let pairs = |count: u32| count * count.saturating_sub(1);
+    let by_level = Levels::of(company);
+    let (contacts, levels) = (wide(sums.contacts), wide(by_level.sums));
     let [all, warm, knit, .., cold_out, _] = contacts;
-    let ([mutual, _, knit_mutual, ..], [called, warm_called, ..]) = (wide(sums.mutual), wide(sums.called));
-    let ([common, _, knit_common, ..], [digits, _, knit_digits, ..]) = (wide(sums.common), wide(sums.digits));
-    let mean_level = std::array::from_fn(|kind| ratio(8, levels[kind], contacts[kind]));
-    let by_kind = [contacts, wide(sums.flagged), suspects, mean_level, wide(sums.top_level)];
+    let [mutual, knit_mutual, called, warm_called, closed, repeated, digits, knit_digits] = wide(sums.others);
+    let ([suspects, ..], [_, _, suspects_called, .., suspect_digits, _]) =
+        (wide(by_level.suspects.contacts), wide(by_level.suspects.others));
+    // A closed contact that is not knit has one in common.
+    let knit_common = common - (closed - knit);
+    let mean_level =
+        if levels[0] == 0 { levels } else { std::array::from_fn(|kind| ratio(8, levels[kind], contacts[kind])) };
+    let by_kind = [contacts, wide(company.flagged), wide(by_level.suspects.contacts), mean_level, wide(by_level.tops)];
     let others: [u32; OTHERS.len()] = [
         own.is_flagged().into(),
         own.level().into(),
@@ -169,24 +264,40 @@ fn features(own: Standing, sums: &Sums) -> Features {
         ratio(100, mutual, all),
         ratio(100, cold_out, all),
         ratio(100, knit, all),
-        ratio(100, sums.closed, all),
+        ratio(100, closed, all),
+        ratio(100, repeated, all),
         ratio(100, knit_mutual, knit),
+        ratio(100, mutual - knit_mutual, all - knit),
+        ratio(100, cold_out, all - closed),
         warm_called - mutual,
         warm - warm_called,
-        sums.hubs,
-        sums.busy,
-        sums.top_common,
+        all - knit,
+        all - closed,
+        company.hubs,
+        company.busy,
+        company.busy_and_warm,
+        top_common,
         common / 2,
-        ratio(100, common, all * all.saturating_sub(1)),
-        ratio(100, knit_common, knit * knit.saturating_sub(1)),
-        sums.top_digits,
+        ratio(100, common, pairs(all)),
+        ratio(100, knit_common, pairs(knit)),
+        top_digits,
+        ratio(10, digits, all),
         ratio(10, knit_digits, knit),
         ratio(10, digits - knit_digits, all - knit),
-        ratio(8, sums.levels_by_common, common),
-        ratio(8, sums.levels_by_digits, digits),
-        ratio(4, sums.suspect_common, suspects[0]),
-        sums.flagged_common,
-        all - knit,
+        ratio(8, by_level.by_common, common),
+        ratio(8, by_level.by_digits, digits),
+        levels[1],
+        by_level.close[1],
+        by_level.sure,
+        all - suspects,
+        ratio(100, suspects, all),
+        ratio(100, suspects_called, suspects),
+        ratio(10, suspect_digits, suspects),
+        ratio(4, by_level.suspect_common, suspects),
+        ratio(100, by_level.suspect_common, pairs(suspects)),
+        ratio(8, common - by_level.suspect_common, all - suspects),
+        company.flagged_common,
+        company.flagged_top_common,
     ];
     let mut features = [0; FEATURES];
     let (first, last) = features.split_at_mut(FEATURES - others.len());

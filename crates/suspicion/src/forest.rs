@@ -3,7 +3,7 @@
 //! They are *oblivious*: a tree asks everyone the same questions, and the answers are the bits of a leaf's index.
 //! So scoring takes no branch, and no load waits for another.
 
-use crate::features::{FEATURES, Features};
+use crate::features::Features;
 use crate::standing::{ALERT_SCORE, SCORE_MAX};
 
 pub(crate) const DEPTH: usize = 5;
@@ -21,8 +21,8 @@ pub(crate) struct Split {
 
 impl Split {
     #[inline]
-    pub fn is_above(self, features: &Features) -> bool {
-        features[usize::from(self.feature) % FEATURES] > self.threshold
+    pub fn is_above<const COUNT: usize>(self, features: &[u8; COUNT]) -> bool {
+        features[usize::from(self.feature)] > self.threshold
     }
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct Tree {
 
 impl Tree {
     #[inline]
-    pub fn points(&self, features: &Features) -> i32 {
+    pub fn points<const COUNT: usize>(&self, features: &[u8; COUNT]) -> i32 {
         self.leaves[self.splits.iter().fold(0, |leaf, split| 2 * leaf + usize::from(split.is_above(features)))].into()
     }
 }
@@ -43,7 +43,10 @@ impl Tree {
 /// The trees' points, added up.
 #[inline]
 pub(crate) fn points(trees: &[Tree], features: &Features) -> i32 {
-    trees.iter().map(|tree| tree.points(features)).sum()
+    // With a place for any byte, no split has its feature's number checked.
+    let mut padded = [0; 1 << u8::BITS];
+    padded[..features.len()].copy_from_slice(features);
+    trees.iter().map(|tree| tree.points(&padded)).sum()
 }
 
 #[inline]

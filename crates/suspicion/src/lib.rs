@@ -1,7 +1,7 @@
-//! The learned score, `suspicion`. `docs/suspicion.md` defines it.
+//! The learned score, `suspicion`. `docs/scoring.md` defines it.
 //!
 //! In each of a few rounds, a subscriber counts features of its contacts and passes them through that round's trees.
-//! The trees are a [`Model`], which [`train`] fits to networks whose fraud is known. Scoring uses whole numbers only,
+//! The trees are a [`Model`], which is fitted to a network's [`Evidence`]. Scoring uses whole numbers only,
 //! so a score is a pure function of the graph, the marks and the model. [`Suspicion`] computes it on a cluster.
 //!
 //! ```
@@ -26,11 +26,15 @@ mod forest;
 mod model;
 mod network;
 mod program;
+mod reasons;
+mod rows;
+mod scorer;
 mod standing;
 mod training;
 
 pub use model::{MODEL_BYTES_MAX, Model, ModelError};
 pub use network::Network;
 pub use program::Suspicion;
+pub use scorer::SuspicionScorer;
 pub use standing::ALERT_SCORE;
-pub use training::{Labelled, Quality, Recall, Size, train};
+pub use training::{AlertChanges, Evidence, FOLDS, Labelled, NewAlert, Passes, Quality, Recall, Signs, train_anew};

@@ -1,5 +1,7 @@
 //! A model, and its file.
 
+use std::fmt;
+use std::str::FromStr;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
@@ -10,8 +12,8 @@ use crate::forest::{DEPTH, LEAVES, Split, Tree};
 
 /// The size of the largest file that can be a model.
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
-/// It covers the meaning of the features as well as the form of the file.
-const VERSION: u32 = 1;
+/// It covers the meaning of the features and the rule for who is scored, as well as the form of the file.
+const VERSION: u32 = 3;
 const ROUNDS_MAX: usize = 8;
 const TREES_MAX: usize = 256;
 
@@ -23,7 +25,7 @@ const TREES_MAX: usize = 256;
 /// let model = Model::built_in();
 /// assert_eq!(Model::decode(model.encode().as_bytes())?.digest(), model.digest());
 ///
-/// let refusal = Model::decode(br#"{"version": 1, "rounds": []}"#).unwrap_err();
+/// let refusal = Model::decode(br#"{"version": 3, "rounds": []}"#).unwrap_err();
 /// assert_eq!(refusal.to_string(), "it has 0 rounds, and a model has from 1 to 8");
 /// # Ok::<(), tidewater_suspicion::ModelError>(())
 /// ```
@@ -142,6 +144,20 @@ impl Model {
     }
 }
 
+impl FromStr for Model {
+    type Err = ModelError;
+
+    fn from_str(file: &str) -> Result<Self, ModelError> {
+        Self::decode(file.as_bytes())
+    }
+}
+
+impl fmt::Display for Model {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.encode())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -156,7 +172,7 @@ mod tests {
         assert!(matches!(refusal(file(ROUNDS_MAX + 1, 1)), ModelError::Rounds(9)));
         assert!(matches!(refusal(file(1, TREES_MAX + 1)), ModelError::Trees(257)));
         assert!(matches!(refusal(file(1, 1) + &" ".repeat(MODEL_BYTES_MAX)), ModelError::Bytes));
-        assert!(matches!(refusal(r#"{"version": 2, "rounds": 3}"#.into()), ModelError::Version(2)));
+        assert!(matches!(refusal(r#"{"version": 1, "rounds": 3}"#.into()), ModelError::Version(1)));
         assert!(matches!(refusal(file(1, 1).replace("all.contacts", "age")), ModelError::Feature(_)));
         assert!(matches!(refusal(file(1, 1).replacen("7,", "", 1)), ModelError::Malformed(_)));
         assert!(matches!(refusal(file(1, 1).replacen("7,", "40000,", 1)), ModelError::Malformed(_)));

@@ -1,14 +1,19 @@
 //! A whole graph on one machine, for training.
 
 use rayon::prelude::*;
+use tidewater_model::hash::Map;
 use tidewater_model::{Edge, VertexId, Weights};
+use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
 use crate::Model;
-use crate::features::{self, Contact, Features};
+use crate::features::{self, CALLS_MAX, Contact, Features};
 use crate::forest::{self, Tree};
-use crate::standing::{HUB_DEGREE, Standing};
+use crate::standing::{NOTABLE_LEVEL, Standing};
 
-/// A graph with its marks. Subscribers are numbered in order of id. It takes 16 bytes for each end of a contact.
+/// Handing fewer subscribers than this to a thread costs more than it saves.
+pub(crate) const TASK_MIN: usize = 4_096;
+
+/// A graph with its marks. Subscribers are numbered in order of id. It takes 8 bytes for each end of a contact.
 #[derive(Clone)]
 pub struct Network {
     ids: Vec<VertexId>,
@@ -18,31 +23,51 @@ pub struct Network {
     starts: Vec<usize>,
 }
 
+/// One end of a contact. The definition cannot tell apart any calls that a byte cannot.
 #[derive(Clone, Copy)]
-struct Link {
+pub(crate) struct Link {
     other: u32,
-    common: u32,
-    weights: Weights,
+    pub common: u8,
+    made: u8,
+    received: u8,
+}
+
+const _: () = assert!(CALLS_MAX <= u8::MAX as u64);
+
+impl Link {
+    pub fn other(&self) -> usize {
+        self.other as usize
+    }
+
+    pub fn weights(&self) -> Weights {
+        Weights { made: self.made.into(), received: self.received.into() }
+    }
+
+    /// Orders contacts by how many they have in common, and then by their calls.
+    pub fn closeness(&self) -> (u8, u8) {
+        (self.common, self.made.saturating_add(self.received))
+    }
 }
 
 impl Network {
     /// The weights of repeated edges add up. A number that is both flagged and cleared counts as cleared.
     pub fn new(mut edges: Vec<Edge>, flagged: &[VertexId], cleared: &[VertexId]) -> Self {
-        edges.retain(|edge| edge.src != edge.dst);
+        edges.retain(|edge| edge.src != edge.dst && edge.weight > 0);
         let ids = sorted(edges.iter().flat_map(|edge| [edge.src, edge.dst]).chain(flagged.iter().copied()).collect());
-        let number = |id| u32::try_from(ids.partition_point(|&other| other < id)).expect("subscribers fit in 32 bits");
+        let count = u32::try_from(ids.len()).expect("subscribers fit in 32 bits");
+        let numbers = Map::from_iter(ids.iter().copied().zip(0..count));
         let both_ends = |edge: Edge| {
-            let (src, dst) = (number(edge.src), number(edge.dst));
-            let link = |other, made, received| Link { other, common: 0, weights: Weights { made, received } };
-            [(src, link(dst, edge.weight, 0)), (dst, link(src, 0, edge.weight))]
+            let (src, dst, calls) = (numbers[&edge.src], numbers[&edge.dst], edge.weight.min(u8::MAX.into()) as u8);
+            let link = |other, made, received| Link { other, common: 0, made, received };
+            [(src, link(dst, calls, 0)), (dst, link(src, 0, calls))]
         };
         let mut ends = edges.into_par_iter().map(both_ends).collect::<Vec<_>>().into_flattened();
         ends.par_sort_unstable_by_key(|(own, link)| u64::from(*own) << 32 | u64::from(link.other));
         ends.dedup_by(|(own, link), (kept_own, kept)| {
             let is_same = (*own, link.other) == (*kept_own, kept.other);
             if is_same {
-                kept.weights.made = kept.weights.made.saturating_add(link.weights.made);
-                kept.weights.received = kept.weights.received.saturating_add(link.weights.received);
+                kept.made = kept.made.saturating_add(link.made);
+                kept.received = kept.received.saturating_add(link.received);
             }
             is_same
         });
@@ -54,25 +79,27 @@ impl Network {
         };
         let first_standings = ids.iter().enumerate().map(standing).collect();
         let mut network = Self { ids, first_standings, links: ends.iter().map(|&(_, link)| link).collect(), starts };
-        let common: Vec<_> =
-            ends.par_iter().map(|&(own, link)| network.common(own as usize, link.other as usize)).collect();
+        let common: Vec<_> = ends.par_iter().map(|&(own, link)| network.common(own as usize, link.other())).collect();
         network.links.iter_mut().zip(common).for_each(|(link, common)| link.common = common);
         network
     }
 
-    /// Hubs have no contacts in common with anyone, and are nobody's.
-    fn common(&self, one: usize, other: usize) -> u32 {
-        let mut lists = [self.links(one), self.links(other)];
-        lists.sort_by_key(|links| links.len());
-        let [short, long] = lists;
-        if long.len() > HUB_DEGREE {
+    /// Those with many contacts have none in common with anyone, and are nobody's.
+    fn common(&self, one: usize, other: usize) -> u8 {
+        let is_small = |subscriber| self.links(subscriber).len() <= TRIANGLE_DEGREE_MAX;
+        if !is_small(one) || !is_small(other) {
             return 0;
         }
-        let shared = short.iter().filter(|link| long.binary_search_by_key(&link.other, |it| it.other).is_ok());
-        shared.filter(|link| !self.first_standings[link.other as usize].is_hub()).count() as u32
+        let (mut ones, mut others, mut common) = (self.links(one), self.links(other), 0);
+        while let ([one, ..], [other, ..]) = (ones, others) {
+            common += u8::from(one.other == other.other && is_small(one.other()));
+            ones = &ones[usize::from(one.other <= other.other)..];
+            others = &others[usize::from(other.other <= one.other)..];
+        }
+        common
     }
 
-    fn links(&self, subscriber: usize) -> &[Link] {
+    pub(crate) fn links(&self, subscriber: usize) -> &[Link] {
         &self.links[self.starts[subscriber]..self.starts[subscriber + 1]]
     }
 
@@ -83,34 +110,58 @@ impl Network {
 
     /// Everyone's score, in the order of [`Network::ids`].
     pub fn scores(&self, model: &Model) -> Vec<u16> {
-        let (mut standings, mut scores) = (self.first_standings.clone(), Vec::new());
+        self.scores_from(model, self.first_standings.clone())
+    }
+
+    /// The same, had the marks been those of `standings`.
+    pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
+        let mut scores = Vec::new();
         for round in 1..=model.rounds() {
-            scores = self.advance(round, model.trees(round), &mut standings);
+            scores = self.advance(round, NOTABLE_LEVEL, model.trees(round), &mut standings);
         }
         scores
     }
 
-    pub(crate) fn first_standings(&self) -> &[Standing] {
-        &self.first_standings
+    pub(crate) fn is_flagged(&self, subscriber: usize) -> bool {
+        self.first_standings[subscriber].is_flagged()
     }
 
-    pub(crate) fn contacts(&self, subscriber: usize) -> impl Iterator<Item = usize> {
-        self.links(subscriber).iter().map(|link| link.other as usize)
+    pub(crate) fn is_cleared(&self, subscriber: usize) -> bool {
+        self.first_standings[subscriber].is_cleared()
     }
 
-    /// A subscriber's features, if the round scores it.
-    pub(crate) fn features(&self, round: usize, subscriber: usize, standings: &[Standing]) -> Option<Features> {
-        let contact =
-            |&Link { other, common, weights }| Contact { weights, common, standing: standings[other as usize] };
-        let (own, contacts) = (standings[subscriber], self.links(subscriber).iter().map(contact));
-        let is_scored = own.is_scored(round, contacts.clone().map(|it| (it.standing, it.weights.total())));
+    /// The standings before the first round, with some flags hidden and nobody cleared. A cleared number scores 0
+    /// whatever the model, so it would teach nothing, and the model would get the credit for it.
+    pub(crate) fn standings(&self, hides_flag: impl Fn(usize) -> bool) -> Vec<Standing> {
+        let standings = self.first_standings.iter().map(|own| own.uncleared()).enumerate();
+        standings.map(|(s, own)| if own.is_flagged() && hides_flag(s) { own.unflagged() } else { own }).collect()
+    }
+
+    /// A subscriber's features, if the round scores it when contacts are `notable` from that level on.
+    pub(crate) fn features(
+        &self,
+        round: usize,
+        notable: u8,
+        subscriber: usize,
+        standings: &[Standing],
+    ) -> Option<Features> {
+        let (own, links) = (standings[subscriber], self.links(subscriber));
+        let is_crowded = own.is_crowded(links.iter().map(|link| standings[link.other()]));
+        let contacts = links.iter().map(|link| Contact {
+            weights: link.weights(),
+            common: link.common.into(),
+            standing: standings[link.other()].seen(is_crowded),
+        });
+        let is_scored =
+            own.is_scored_near(notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())));
         is_scored.then(|| features::count(own, contacts))
     }
 
     /// Runs one round, and gives its scores.
-    pub(crate) fn advance(&self, round: usize, trees: &[Tree], standings: &mut [Standing]) -> Vec<u16> {
-        let score = |s| self.features(round, s, standings).map_or(0, |features| forest::score(trees, &features));
-        let scores: Vec<_> = (0..self.ids.len()).into_par_iter().map(score).collect();
+    pub(crate) fn advance(&self, round: usize, notable: u8, trees: &[Tree], standings: &mut [Standing]) -> Vec<u16> {
+        let score =
+            |s| self.features(round, notable, s, standings).map_or(0, |features| forest::score(trees, &features));
+        let scores: Vec<_> = (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect();
         standings.iter_mut().zip(&scores).for_each(|(standing, &score)| *standing = standing.after(score));
         scores
     }
@@ -128,15 +179,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hubs_are_left_out_of_common_contacts() {
+    fn busy_subscribers_are_left_out_of_common_contacts() {
         let call = |src, dst| Edge { src, dst, weight: 1, time: 0 };
-        let common = |hub_degree: usize| {
-            let spokes = (1..=hub_degree as u64).map(|dst| call(0, dst));
+        let common = |degree: usize| {
+            let spokes = (1..=degree as u64).map(|dst| call(0, dst));
             let network =
                 Network::new(spokes.chain([call(1, 2), call(2, 1), call(2, 3), call(3, 1)]).collect(), &[], &[]);
             network.links(1).iter().map(|link| link.common).collect::<Vec<_>>()
         };
-        assert_eq!(common(HUB_DEGREE), [2, 2, 2]);
-        assert_eq!(common(HUB_DEGREE + 1), [0, 1, 1]);
+        assert_eq!(common(TRIANGLE_DEGREE_MAX), [2, 2, 2]);
+        assert_eq!(common(TRIANGLE_DEGREE_MAX + 1), [0, 1, 1]);
     }
 }

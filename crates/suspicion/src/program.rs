@@ -1,18 +1,21 @@
 //! The score as a vertex program.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_model::Weights;
 use tidewater_model::hash::{mix, unmix};
-use tidewater_programs::{
-    Column, Hubs, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, row,
-};
+use tidewater_model::{VertexId, Weights};
+use tidewater_programs::{Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext};
 
 use crate::features::{self, Contact};
+use crate::rows::{RingRow, SubscriberRow};
 use crate::standing::{HUB_DEGREE, Standing};
 use crate::{Model, forest};
 
 /// The margin of a subscriber that a round did not score. It lasts until a contact becomes notable.
 const UNSCORED: Margin = 1;
+/// The margin of a crowded subscriber. It lasts while only the standings of its large contacts change.
+const CROWDED: Margin = 2;
+/// Fewer suspects than this are not listed as a ring.
+const RING_SIZE_MIN: u64 = 3;
 
 /// The program `suspicion`, with its model.
 #[derive(Clone, Debug)]
@@ -20,21 +23,51 @@ pub struct Suspicion {
     model: Model,
 }
 
-/// What a subscriber shows to its contacts.
+/// What a subscriber shows to its contacts: its standing, and above that its label.
+///
+/// The engine unpacks a value by words. Fields that lay across two would be put together in memory, with a stall for
+/// each contact.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Value {
-    /// The hash of the label, since the smallest hash wins.
-    label: u64,
-    standing: Standing,
+    low: u64,
+    high: u8,
+}
+
+impl Value {
+    /// Only a suspect keeps a label. Anyone else's is its own id, which would take room, and time to look up.
+    #[inline]
+    fn new(standing: Standing, label: Option<VertexId>) -> Self {
+        let label = label.unwrap_or(0);
+        Self { low: label << 8 | u64::from(bytemuck::cast::<_, u8>(standing)), high: (label >> 56) as u8 }
+    }
+
+    #[inline]
+    fn standing(self) -> Standing {
+        bytemuck::cast(self.low as u8)
+    }
+
+    #[inline]
+    fn label(self) -> Option<VertexId> {
+        self.standing().is_suspect().then_some(self.low >> 8 | u64::from(self.high) << 56)
+    }
 }
 
 /// What a subscriber ends with.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Outcome {
-    value: Value,
+    label: VertexId,
+    /// The standing with which it went into the round.
+    before: Standing,
     score: u16,
+}
+
+impl Outcome {
+    #[inline]
+    fn standing(self) -> Standing {
+        self.before.after(self.score)
+    }
 }
 
 impl Suspicion {
@@ -46,38 +79,48 @@ impl Suspicion {
         Self { model }
     }
 
-    fn round(&self, round: usize, vertex: &impl VertexContext<Value>) -> Outcome {
-        let own = vertex.value().standing;
-        let seen = || vertex.neighbours().map(|(weights, neighbour)| (neighbour.standing, weights.total()));
-        let score = if !own.is_exempt() && own.is_scored(round, seen()) {
-            let contact = |(weights, neighbour, common): (Weights, Value, u8)| Contact {
-                weights,
-                common: common.into(),
-                standing: neighbour.standing,
-            };
-            forest::score(self.model.trees(round), &features::count(own, vertex.neighbours_with_common().map(contact)))
-        } else {
+    /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to.
+    #[inline]
+    fn round(&self, round: usize, vertex: &impl VertexContext<Value>) -> (u16, Option<VertexId>) {
+        let own = vertex.value().standing();
+        if own.is_exempt() {
             vertex.set_margin(UNSCORED);
-            0
-        };
-        let standing = own.after(score);
-        let label = if standing.is_suspect() { shared_label(vertex) } else { mix(vertex.id()) };
-        Outcome { value: Value { label, standing }, score }
-    }
-}
+            return (0, None);
+        }
+        let is_crowded = own.is_crowded(vertex.neighbours().map(|(_, neighbour)| neighbour.standing()));
+        let seen = vertex.neighbours().map(|(weights, it)| (it.standing().seen(is_crowded), weights.total()));
+        let is_scored = own.is_scored(round, seen);
+        if is_crowded || !is_scored {
+            vertex.set_margin(if is_crowded { CROWDED } else { UNSCORED });
+        }
+        if !is_scored {
+            return (0, None);
+        }
 
-/// The smallest label among a suspect and the suspects that it is close to.
-fn shared_label(vertex: &impl VertexContext<Value>) -> u64 {
-    let close = vertex.neighbours_with_common().filter(|(weights, neighbour, common)| {
-        neighbour.standing.is_suspect() && (*common > 0 || features::is_warm(*weights))
-    });
-    close.map(|(_, neighbour, _)| neighbour.label).fold(vertex.value().label, u64::min)
+        // Labels are compared while features are counted, so that contacts are read only once.
+        let mut least_hash = u64::MAX;
+        let contacts = vertex.neighbours_with_common().map(|(weights, neighbour, common)| {
+            let standing = neighbour.standing().seen(is_crowded);
+            if standing.is_suspect() && (common > 0 || features::is_warm(weights)) {
+                least_hash = neighbour.label().map(mix).into_iter().fold(least_hash, u64::min);
+            }
+            Contact { weights, common: common.into(), standing }
+        });
+        let score = forest::score(self.model.trees(round), &features::count(own, contacts));
+        let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
+        (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
+    }
 }
 
 #[inline]
 fn margin_after(own: Standing, margin: Margin, change: NeighbourChange<Value>) -> Margin {
-    let (weights, neighbour) = change.after;
-    if own.is_exempt() || !neighbour.standing.is_notable(weights.total()) { margin } else { 0 }
+    let ((weights_before, before), (weights, after)) = (change.before, change.after);
+    let stands = if margin == CROWDED {
+        weights_before == weights && before.standing().is_large() && after.standing().is_large()
+    } else {
+        own.is_exempt() || !after.standing().is_notable(weights.total())
+    };
+    if stands { margin } else { 0 }
 }
 
 impl Program for Suspicion {
@@ -86,33 +129,55 @@ impl Program for Suspicion {
 
     const HUBS: Hubs = Hubs::IgnoredAbove(HUB_DEGREE);
     const READS_COMMON_NEIGHBOURS: bool = true;
+    const COMMON_MAX: u8 = features::COMMON_MAX as u8;
 
     fn schema(&self) -> Schema {
-        let columns = vec![
-            Column::new("community", Meaning::Id, 8),
-            Column::new("score", Meaning::Number, 2),
-            Column::new("flagged", Meaning::Boolean, 1),
-        ];
-        Schema { name: Self::NAME.into(), rounds: self.model.rounds(), columns, group_columns: Vec::new() }
+        let (columns, group_columns) = (SubscriberRow::columns(), RingRow::columns());
+        Schema { name: Self::NAME.into(), rounds: self.model.rounds(), columns, group_columns }
     }
 
     #[inline]
     fn start(&self, vertex: &impl Vertex) -> Value {
-        let standing = Standing::new(vertex.degree(), vertex.is_flagged(), vertex.is_cleared());
-        Value { label: mix(vertex.id()), standing }
+        Value::new(Standing::new(vertex.degree(), vertex.is_flagged(), vertex.is_cleared()), None)
     }
 
     fn step(&self, round: usize, vertex: &impl VertexContext<Value>) -> Value {
-        self.round(round, vertex).value
+        let (score, label) = self.round(round, vertex);
+        Value::new(vertex.value().standing().after(score), label)
     }
 
     fn finish(&self, vertex: &impl VertexContext<Value>) -> Outcome {
-        self.round(self.model.rounds(), vertex)
+        let (score, label) = self.round(self.model.rounds(), vertex);
+        Outcome { label: label.unwrap_or_else(|| vertex.id()), before: vertex.value().standing(), score }
     }
 
     #[inline]
-    fn row(&self, Outcome { value, score }: Outcome, _summary: &Row) -> Row {
-        row([unmix(value.label), score.into(), value.standing.is_flagged().into()])
+    fn row(&self, Outcome { label, before, score }: Outcome, _summary: &Row) -> Row {
+        let (flagged, cleared) = (before.is_flagged(), before.is_cleared());
+        let level = before.level().into();
+        SubscriberRow { community: label, score: score.into(), flagged, cleared, level }.to_row()
+    }
+
+    /// Only suspects are gathered, so the honest cost nothing here.
+    #[inline]
+    fn group(&self, outcome: Outcome) -> Option<u64> {
+        outcome.standing().is_suspect().then_some(outcome.label)
+    }
+
+    fn summarise(&self, label: u64, members: impl Iterator<Item = Outcome>) -> Row {
+        let (mut scores, mut size, mut flagged) = (0, 0, 0);
+        for member in members {
+            scores += u64::from(member.score);
+            size += 1;
+            flagged += u64::from(member.before.is_flagged());
+        }
+        let score = if size < RING_SIZE_MIN { 0 } else { scores / (size + 1) };
+        RingRow { label, score, size, flagged }.to_row()
+    }
+
+    #[inline]
+    fn rank(&self, summary: &Row) -> u64 {
+        RingRow::from_row(*summary).score
     }
 
     #[inline]
@@ -120,18 +185,32 @@ impl Program for Suspicion {
         features::distinguishes(before, after)
     }
 
+    /// Neither margin depends on counts: a crowded subscriber has none.
     #[inline]
-    fn distinguishes_common(&self, before: u8, after: u8) -> bool {
-        u32::from(before.min(after)) < features::COMMON_MAX && before != after
+    fn update_margin_for_counts(&self, margin: Margin) -> Margin {
+        margin
     }
 
     #[inline]
     fn update_margin(&self, _round: usize, own: Value, margin: Margin, change: NeighbourChange<Value>) -> Margin {
-        margin_after(own.standing, margin, change)
+        margin_after(own.standing(), margin, change)
     }
 
     #[inline]
     fn update_outcome(&self, outcome: &mut Outcome, margin: Margin, change: NeighbourChange<Value>) -> Margin {
-        margin_after(outcome.value.standing, margin, change)
+        margin_after(outcome.before, margin, change)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::standing::SCORE_MAX;
+
+    #[test]
+    fn a_value_keeps_every_bit_of_a_suspects_label() {
+        let (standing, label) = (Standing::new(100, true, false).after(SCORE_MAX), Some(0xfedc_ba98_7654_3211));
+        let value = Value::new(standing, label);
+        assert_eq!((value.standing(), value.label()), (standing, label));
     }
 }

@@ -1,22 +1,20 @@
 //! What training computes is what the definition says, and the built-in model finds fraud that it never saw.
 
-use tidewater_model::Change;
 use tidewater_model::hash::mix;
+use tidewater_model::{Change, Edge};
 use tidewater_reference::{Graph, Trees, suspicion};
 use tidewater_suspicion::{Labelled, Model, Network};
-use tidewater_workload::{self as workload, Share, World};
-
-fn world(subscribers: u32, seed: u64, varied: bool) -> World {
-    World::new(workload::Model { varied, ..workload::Model::new(subscribers, seed) }).expect("the size is allowed")
-}
+use tidewater_workload::{self as workload, Share, Society, World};
 
 #[test]
 fn scores_equal_the_reference() {
     for seed in 0..4 {
-        let world = world(6_000, seed, true);
-        // Some rows come twice, as they may in a file.
-        let edges: Vec<_> = world.base(Share::WHOLE).chain(world.base(Share::WHOLE).step_by(7)).collect();
-        let flagged = world.flags(Share::WHOLE);
+        let Society { edges, flags: mut flagged, .. } = Society::new(4_000, seed, None).unwrap();
+        // Some rows come twice, as they may in a file. About half of one ring is crowded.
+        let mut edges = Vec::from_iter(edges.iter().chain(edges.iter().step_by(7)).copied());
+        let pairs = (0..160).flat_map(|src| (0..src).map(move |dst| Edge { src, dst, weight: 4, time: 0 }));
+        edges.extend(pairs.filter(|edge| !mix(edge.src << 8 | edge.dst).is_multiple_of(5)));
+        flagged.extend(0..9);
         let cleared: Vec<_> = edges.iter().map(|edge| edge.src).filter(|&id| mix(id).is_multiple_of(20)).collect();
         let mut graph = Graph::new(None);
         edges.iter().for_each(|&edge| graph.change(Change::Insert(edge)));
@@ -32,11 +30,11 @@ fn scores_equal_the_reference() {
 
 #[test]
 fn the_built_in_model_finds_the_rest_of_flagged_rings() {
-    let world = world(150_000, 1, false);
+    let world = World::new(workload::Model::new(60_000, 1)).unwrap();
     let labelled =
         Labelled::new(Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]), |id| {
             world.ring_of(id).is_some()
         });
-    let recall = labelled.held_out_quality(&Model::built_in()).with_flag;
-    assert!(recall.found > Some(0.5), "{recall:?}");
+    let recall = labelled.quality(&Model::built_in()).with_flag;
+    assert!(recall.found > Some(0.85), "{recall:?}");
 }

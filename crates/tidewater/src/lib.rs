@@ -1,23 +1,34 @@
 //! Tidewater's command line, as a library, so that a binary with vertex programs of its own is one call to [`main`].
-//! Such a program implements [`programs::Program`]; `examples/hops` is a whole one.
+//! Such a program implements [`programs::Program`] or [`programs::ConvergingProgram`], and is tested with
+//! [`testkit::check`]. `docs/writing-a-program.md` goes through it.
 //!
 //! ```
 //! use tidewater::programs::PageRank;
 //!
 //! // A binary's `main` would return `tidewater::main(catalog)`.
-//! let catalog = tidewater::Catalog::default().with(|rounds| PageRank { rounds: rounds.unwrap_or(20) });
+//! let catalog = tidewater::Catalog::default().with("pagerank", |_| Ok(PageRank { rounds: 20 }));
 //! assert_eq!(catalog.schemas(&["pagerank".into()])?[0].name, "pagerank");
 //! assert!(catalog.schemas(&["fraud".into()]).is_err());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#[cfg(panic = "abort")]
+compile_error!(
+    "remove `panic = \"abort\"` from the profile: a program's panic could not be caught, and would stop the cluster"
+);
+
 mod allocator;
 mod commands;
 mod connection;
 mod fatal;
+mod fields;
 mod files;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod logging;
+mod monitoring;
 mod node;
+mod one_machine;
 mod output;
 mod settings;
 mod supervisor;
@@ -33,7 +44,7 @@ use tidewater_inquiry::Scorers;
 use tidewater_model::hash::TableKey;
 pub use {
     tidewater_builtin as builtin, tidewater_inquiry as inquiry, tidewater_model as model,
-    tidewater_programs as programs,
+    tidewater_programs as programs, tidewater_testkit as testkit,
 };
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
@@ -48,7 +59,11 @@ struct CommandLine {
 
 /// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`.
 pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
-    let CommandLine { command, logging } = CommandLine::parse();
+    tidewater_engine::containment::abort_on_other_panics();
+    run(CommandLine::parse(), catalog, scorers)
+}
+
+fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> ExitCode {
     logging.install();
     keep_files_private();
     allow_more_files();
@@ -56,7 +71,13 @@ pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::last_words(&error);
-            if error.is::<fatal::Fatal>() { fatal::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            if error.is::<fatal::Fatal>() {
+                fatal::EXIT_CODE.into()
+            } else if error.is::<commands::RowsLeftOut>() {
+                commands::RowsLeftOut::EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }
@@ -84,8 +105,20 @@ fn allow_more_files() {
 mod tests {
     use clap::CommandFactory;
 
+    use super::*;
+
     #[test]
     fn no_two_flags_of_a_command_clash() {
-        super::CommandLine::command().debug_assert();
+        CommandLine::command().debug_assert();
+    }
+
+    #[test]
+    fn every_command_runs_with_tables_under_a_secret_key() {
+        let published = TableKey::default().hash(1);
+        let folder = tempfile::tempdir().unwrap();
+        let tokens = format!("--tokens={}/tokens", folder.path().display());
+        let command_line = CommandLine::parse_from(["tidewater", "token", "tester", "--role=reader", &tokens]);
+        assert_eq!(run(command_line, Catalog::default(), Scorers::default()), ExitCode::SUCCESS);
+        assert_ne!(TableKey::default().hash(1), published);
     }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tidewater_engine::Control;
 use tidewater_host::{Address, Host, LogError};
-use tidewater_storage::{LogSpec, open_cache, open_log, open_store};
+use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
 
@@ -27,7 +28,7 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
     }
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
-        runtime: Arc::new(TokioRuntime::new()?),
+        runtime: Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?),
         network: Arc::new(TcpNetwork::new(identity(settings)?)),
         updates: open_log(log, "updates", &io)?,
         control: open_log(log, "control", &io)?,
@@ -43,6 +44,42 @@ pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
         LogError::Unavailable(_) => error.into(),
         _ => fatal(error),
     })
+}
+
+/// Refuses topics that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one
+/// log from each other without end. A cluster of the same name is told apart by its place on S3, or it could trim the
+/// other's log behind checkpoints that only its own store has. A local log is in its cluster's own folder, and needs no such check.
+pub async fn ensure_own_topics(settings: &Settings, host: &Host) -> Result<()> {
+    let Some(LogSpec::Kafka(topics)) = settings.cluster.log.as_deref() else { return Ok(()) };
+    let own = match settings.cluster.store.as_deref() {
+        Some(StoreSpec::S3 { bucket, prefix, .. }) => {
+            format!("{} with the store s3://{bucket}/{}", cluster_name(settings), prefix.trim_matches('/'))
+        }
+        // Machines may mount one folder under different paths.
+        _ => cluster_name(settings),
+    };
+    let logged = Control::connect(host).await?.name(&own).await?;
+    if logged != own {
+        return Err(fatal(anyhow::anyhow!(
+            "the topics at {topics} belong to the cluster called {logged}, and this one is called {own}. \
+             Give it topics of its own, or if it is the same cluster, correct `name` or `store` under [cluster]"
+        )));
+    }
+    Ok(())
+}
+
+/// The cluster's name, out of what [`ensure_own_topics`] has logged.
+pub fn name_in(logged: &str) -> &str {
+    logged.split_once(' ').map_or(logged, |(name, _store)| name)
+}
+
+fn cluster_name(settings: &Settings) -> String {
+    settings.cluster.name.as_ref().map_or("tidewater".into(), ToString::to_string)
+}
+
+/// What a node's machine is called, unless the settings say.
+pub fn host_name() -> String {
+    gethostname::gethostname().to_string_lossy().into()
 }
 
 /// Opens a port for other nodes, and says where they will find it.
@@ -85,8 +122,7 @@ fn advertised(bound: SocketAddr, advertise: Option<&str>) -> Result<Address> {
 }
 
 fn identity(settings: &Settings) -> Result<Identity> {
-    let cluster = settings.cluster.name.as_ref().map_or("tidewater".into(), ToString::to_string);
-    Ok(Identity { cluster, tls: tls(&settings.security).map_err(fatal)? })
+    Ok(Identity { cluster: cluster_name(settings), tls: tls(&settings.security).map_err(fatal)? })
 }
 
 fn tls(security: &Security) -> Result<Option<Tls>> {

@@ -1,7 +1,7 @@
 //! The options that describe a synthetic workload, for every command that makes one.
 
 use anyhow::Result;
-use tidewater_workload::{Drift, Episode, Model, Traffic, World};
+use tidewater_workload::{Background, Drift, Episode, Model, Society, Traffic, World};
 
 const MODEL: Model = Model::new(100_000, 1);
 const TRAFFIC: Traffic = Traffic::new(2_000.0);
@@ -83,6 +83,10 @@ impl Options {
             ring_weeks: ring_life,
             window,
         })?)
+    }
+
+    pub fn society(&self, background: Option<Background>) -> Result<Society> {
+        Ok(Society::new(self.subscribers, self.seed, background)?)
     }
 
     pub fn traffic(&self) -> Result<Traffic> {

@@ -72,12 +72,37 @@ fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
 }
 
 #[test]
+fn a_sample_checks_the_learned_score_and_says_what_it_leaves_out() {
+    let ports = Ports::reserve();
+    let run = format!("--port {} --workers 2 --duration 1 --verify sampled --samples 4 --programs", ports.at(0));
+    let report = bench(&format!("{run} suspicion,fraud,cdlp")).unwrap();
+    let [verified, unverified] = ["verified", "unverified"].map(|list| report[list].to_string());
+    assert!(verified.contains("The scores and communities of 4 subscribers"), "{report}");
+    assert!(verified.contains("last round") && verified.contains("the risks of"), "{report}");
+    assert!(unverified.contains("Any result of `cdlp`"), "{report}");
+    assert!(bench(&format!("{run} cdlp")).unwrap_err().contains("can check none"));
+}
+
+#[test]
 fn weeks_of_calls_pass_through_a_window_and_a_fault() {
     let ports = Ports::reserve();
     let options = "--workers 3 --window 7d --rate 50000 --duration 4 --faults kill:worker@2";
     let report = bench(&format!("--port {} {options}", ports.at(0))).unwrap();
     assert!(report["verified"][0].as_str().unwrap().contains("have calls in several steps"), "{report}");
     assert!(report["verified"][1].as_str().unwrap().contains("exact"), "{report}");
+}
+
+#[test]
+fn replicas_with_a_trimmed_log_are_verified_while_one_catches_up() {
+    let ports = Ports::reserve();
+    let cluster = "--workers 2 --replicas 2 --checkpoint-interval 100ms --trim-after 10ms --settle 60";
+    let run = "--duration 4 --reads 100 --faults slow:leader@0+1,wipe:replica@2 --verify sampled --samples 8";
+    let report = bench(&format!("--port {} {cluster} {run}", ports.at(0))).unwrap();
+    let verified = report["verified"].to_string();
+    assert!(verified.contains("communities of 8 subscribers") && verified.contains("All 2 replicas"), "{report}");
+    assert!(report["faults"][1]["what"].as_str().unwrap().starts_with("wiped replica "), "{report}");
+    // Superstep numbers jump by a thousand for each record of the log.
+    assert!((1..report["updates"].as_u64().unwrap()).contains(&report["supersteps"].as_u64().unwrap()), "{report}");
 }
 
 #[test]

@@ -22,10 +22,18 @@ pub struct TokioRuntime {
 impl TokioRuntime {
     /// Time and tasks driven by the current tokio runtime.
     pub fn new() -> io::Result<Self> {
+        Self::with_thread_start(|| {})
+    }
+
+    /// The same, where each thread for background work first calls `start`.
+    pub fn with_thread_start(start: fn()) -> io::Result<Self> {
         let background = Builder::new_current_thread()
             .thread_name("background")
             .max_blocking_threads(BACKGROUND_THREADS)
-            .on_thread_start(lower_priority)
+            .on_thread_start(move || {
+                lower_priority();
+                start();
+            })
             .build()?;
         Ok(Self { started: Instant::now(), io: Handle::current(), background: Some(background) })
     }

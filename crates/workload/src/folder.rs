@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_model::{Change, Edge, VertexId};
 
-use crate::{Sent, Share, Stream, World};
+use crate::{Sent, Share, Society, Stream, World};
 
 /// How much [`write_folder`] wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,11 +24,7 @@ pub struct Written {
 
 /// Writes the base graph and the first `duration` of some substreams, which should together be the whole stream.
 pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, duration: Duration) -> io::Result<Written> {
-    fs::create_dir_all(folder)?;
-    let create = |name: &str, header: &str| {
-        let mut file = BufWriter::with_capacity(1 << 20, File::create(folder.join(name))?);
-        writeln!(file, "{header}").map(|()| file)
-    };
+    let create = |name, header| create(folder, name, header);
     let (mut written, mut members) = (Written::default(), Members { world, spans: BTreeMap::new() });
 
     let mut base = create("base.csv", "src,dst,weight,time")?;
@@ -78,6 +74,35 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
     }
     rings.flush()?;
     Ok(written)
+}
+
+impl Society {
+    /// Writes the same files as [`write_folder`], except for the stream.
+    pub fn write_folder(&self, folder: &Path) -> io::Result<()> {
+        let write = |name, header, rows: &mut dyn Iterator<Item = String>| {
+            let mut file = create(folder, name, header)?;
+            for row in rows {
+                writeln!(file, "{row}")?;
+            }
+            file.flush()
+        };
+        let call = |Edge { src, dst, weight, time }: &Edge| format!("{src},{dst},{weight},{time}");
+        let members = (0..).zip(&self.rings).flat_map(|(ring, members)| members.iter().map(move |id| (ring, id)));
+        write("base.csv", "src,dst,weight,time", &mut self.edges.iter().map(call))?;
+        write("flags.csv", "subscriber", &mut self.flags.iter().map(VertexId::to_string))?;
+        write("outcomes.csv", "subscriber", &mut members.clone().map(|(_, id)| id.to_string()))?;
+        write(
+            "rings.csv",
+            "ring,subscriber,from_ms,until_ms",
+            &mut members.map(|(ring, id)| format!("{ring},{id},0,0")),
+        )
+    }
+}
+
+fn create(folder: &Path, name: &str, header: &str) -> io::Result<BufWriter<File>> {
+    fs::create_dir_all(folder)?;
+    let mut file = BufWriter::with_capacity(1 << 20, File::create(folder.join(name))?);
+    writeln!(file, "{header}").map(|()| file)
 }
 
 /// The substreams' updates in order of time, each with its substream's index.

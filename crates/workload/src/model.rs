@@ -124,6 +124,8 @@ pub enum InvalidWorkload {
     Share,
     #[error("write an episode as SIZE@START+LENGTH, with times in seconds: 5@20+10 for example")]
     Episode,
+    #[error("the backgrounds are {0}")]
+    Background(String),
 }
 
 pub(crate) fn within(what: &'static str, value: f64, allowed: RangeInclusive<f64>) -> Result<(), InvalidWorkload> {

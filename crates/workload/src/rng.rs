@@ -28,6 +28,7 @@ pub(crate) enum Purpose {
     Calls,
     Habits,
     Drift,
+    Society,
 }
 
 /// A SplitMix64 sequence.
@@ -43,6 +44,16 @@ impl Rng {
     #[inline]
     pub fn of(self, thing: u64) -> Self {
         Self(mix(self.0 ^ thing))
+    }
+
+    /// An independent generator, and another each time.
+    pub fn fork(&mut self) -> Self {
+        Self(self.word())
+    }
+
+    /// One of some choices, of which there must be any.
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[below(self.word(), choices.len())]
     }
 
     /// One number for each of many things, from 0 up to 1. Quicker than drawing from their generators.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tidewater_model::{Change, Edge, VertexId};
-use tidewater_workload::{Drift, Episode, Model, START_TIME, Sent, Share, Traffic, World};
+use tidewater_workload::{Background, Drift, Episode, Model, START_TIME, Sent, Share, Society, Traffic, World};
 
 /// A graph that insists that every change changes something.
 struct Graph {
@@ -321,4 +321,16 @@ fn varied_networks_differ_in_habits_and_have_unflagged_rings_and_mistaken_flags(
     assert!(sizes[5] > sizes[0] * 3 / 2, "{sizes:?}");
     assert!((rings / 3..rings * 9 / 10).contains(&flagged_rings), "{flagged_rings} of {rings}");
     assert!(mistakes > rings / 2);
+}
+
+#[test]
+fn a_society_of_any_background_is_sound_and_depends_only_on_its_seed() {
+    for (seed, background) in (0..).zip(Background::ALL.repeat(3)) {
+        let society = Society::new(2_000, seed, background.to_string().parse().ok()).unwrap();
+        assert!(society.background == background && society == Society::new(2_000, seed, Some(background)).unwrap());
+        assert!(society.edges.is_sorted_by(|a, b| (a.src, a.dst) < (b.src, b.dst)));
+        assert!(society.edges.iter().all(|edge| edge.src != edge.dst && edge.weight > 0));
+        let members = society.rings.concat();
+        assert!(society.rings.len() >= 3 && HashSet::<_>::from_iter(&members).len() == members.len());
+    }
 }

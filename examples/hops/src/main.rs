@@ -1,14 +1,12 @@
-//! How many calls away is the nearest known fraud? This binary is all of `tidewater`, with one more program.
-//!
-//! ```text
-//! cargo run --release -p hops -- up --programs fraud,hops:4
-//! curl 'localhost:7400/v1/subscribers/447700900123?program=hops'
-//! ```
-//!
-//! It says only what one vertex does in one round. The engine keeps that exact as calls and flags come and go.
+//! How many calls away is the nearest known fraud? This binary is all of `tidewater`, with two more programs.
 
-use tidewater::builtin;
+mod distance;
+#[cfg(test)]
+mod tests;
+
+use distance::Distance;
 use tidewater::programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
+use tidewater::{Catalog, builtin};
 
 /// Further than the program looks.
 const FAR: u8 = u8::MAX;
@@ -43,6 +41,14 @@ impl Program for Hops {
     }
 }
 
+fn catalog() -> Catalog {
+    builtin::catalog()
+        .with("hops", |given| Ok(Hops { rounds: given.within("rounds", 1..=20, Some(3))? }))
+        .with_converging("distance", |given| {
+            Ok(Distance { is_directed: given.one_of("along", &["ties", "calls"])? == "calls" })
+        })
+}
+
 fn main() -> std::process::ExitCode {
-    tidewater::main(builtin::catalog().with(|rounds| Hops { rounds: rounds.unwrap_or(3) }), builtin::scorers())
+    tidewater::main(catalog(), builtin::scorers())
 }

@@ -7,10 +7,16 @@ from .answers import (
     Contacts,
     Contributor,
     Edge,
+    Evidence,
     Explanation,
     Found,
     Health,
+    Member,
+    MemberReasons,
     Profile,
+    Program,
+    Reason,
+    Reasons,
     Replica,
     Ring,
     RingParts,
@@ -20,11 +26,12 @@ from .answers import (
     Status,
     Subscriber,
     Suspects,
+    SwitchedOff,
     Written,
     WrongClock,
 )
 from .client import Client
-from .errors import Refused, RepeatsWarning, TidewaterError, Unreachable
+from .errors import OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
 from .updates import Clear, Expire, Flag, Insert, Unflag, Update
 
 __all__ = [
@@ -40,6 +47,7 @@ __all__ = [
     "Delayed",
     "Edge",
     "Event",
+    "Evidence",
     "Expire",
     "Explanation",
     "Flag",
@@ -47,8 +55,14 @@ __all__ = [
     "Gap",
     "Health",
     "Insert",
+    "Member",
+    "MemberReasons",
+    "OtherCluster",
     "Profile",
+    "Program",
     "Progress",
+    "Reason",
+    "Reasons",
     "Refused",
     "RepeatsWarning",
     "Replica",
@@ -60,6 +74,7 @@ __all__ = [
     "Status",
     "Subscriber",
     "Suspects",
+    "SwitchedOff",
     "TidewaterError",
     "Unflag",
     "Unreachable",

@@ -1,5 +1,6 @@
 """Choosing a gateway, and trying again. Every request is safe to repeat, so one loop serves them all."""
 
+import copy
 import random
 import time
 from collections.abc import Mapping, Sequence
@@ -8,14 +9,17 @@ from urllib.parse import urlencode
 import msgspec
 import urllib3
 
-from .errors import Refused, Unreachable
+from .errors import OtherCluster, Refused, Unreachable
 
 CONNECT_LIMIT_SECONDS = 3.0
 # A gateway waits up to five seconds for a superstep before it answers.
 SILENCE_LIMIT_SECONDS = 15.0
+# It may then work this long at explaining every member of a ring.
+EVIDENCE_LIMIT_SECONDS = 30.0
 PAUSE_MIN_SECONDS = 0.01
 PAUSE_MAX_SECONDS = 1.0
 IDLE_CONNECTIONS_MAX = 16
+CLUSTER_HEADER = "Tidewater-Cluster"
 
 Query = Mapping[str, int | str | None]
 
@@ -39,6 +43,17 @@ class Gateways:
 
     def close(self) -> None:
         self._pool.clear()
+
+    @property
+    def cluster(self) -> str | None:
+        """The cluster that answered first."""
+        return self._headers.get(CLUSTER_HEADER)
+
+    def anew(self) -> "Gateways":
+        """The same gateways and connections, for whichever cluster answers next."""
+        other = copy.copy(self)
+        other._headers = {name: value for name, value in self._headers.items() if name != CLUSTER_HEADER}
+        return other
 
     def request(
         self,
@@ -70,16 +85,18 @@ class Gateways:
     def _attempt(
         self, url: str, target: str, body: bytes | None, media_type: str, streamed: bool
     ) -> urllib3.BaseHTTPResponse:
+        work = EVIDENCE_LIMIT_SECONDS if target.partition("?")[0].endswith("/evidence") else 0.0
         try:
             response = self._pool.request(
                 "GET" if body is None else "POST",
                 url + target,
                 body=body,
                 headers=self._headers if body is None else {**self._headers, "Content-Type": media_type},
-                timeout=urllib3.Timeout(connect=CONNECT_LIMIT_SECONDS, read=SILENCE_LIMIT_SECONDS),
+                timeout=urllib3.Timeout(connect=CONNECT_LIMIT_SECONDS, read=SILENCE_LIMIT_SECONDS + work),
                 retries=False,
                 preload_content=not streamed,
             )
+            self._keep_to_one_cluster(response.headers.get(CLUSTER_HEADER))
             if response.status == 200 or (response.status == 404 and "Tidewater-Superstep" in response.headers):
                 return response
             problem = msgspec.json.decode(response.data, type=_Problem)
@@ -88,3 +105,13 @@ class Gateways:
         except msgspec.DecodeError:
             problem = _Problem(f"{url} did not answer as a Tidewater gateway does")
         raise Refused(response.status, problem.detail, problem.row)
+
+    def _keep_to_one_cluster(self, found: str | None) -> None:
+        """Floors and positions mean nothing in another cluster, so every request names the first that answered."""
+        if found is None:
+            return
+        if CLUSTER_HEADER not in self._headers:
+            # Replaced and not changed, since another thread may be sending the old ones.
+            self._headers = {CLUSTER_HEADER: found, **self._headers}
+        if found != (expected := self._headers[CLUSTER_HEADER]):
+            raise OtherCluster(expected, found)

@@ -1,4 +1,4 @@
-"""The feed of alerts. After any event, it can be resumed from that event's `superstep`."""
+"""The feed of alerts. After any event, it can be resumed from that event's `place`."""
 
 from collections.abc import Iterator
 from typing import Generic, TypeVar
@@ -8,6 +8,7 @@ import urllib3
 
 from ._gateways import Gateways, Query
 from .answers import Profile
+from .errors import OtherCluster
 
 
 class Alert(Profile, frozen=True):
@@ -22,7 +23,12 @@ Fields = dict[str, int | bool]
 _A = TypeVar("_A")
 
 
-class Alerts(msgspec.Struct, Generic[_A], frozen=True, tag="alerts"):
+class _Event(msgspec.Struct, frozen=True, kw_only=True):
+    place: str = ""
+    """Names the cluster and the superstep. Save it, and pass it as `after` to resume."""
+
+
+class Alerts(_Event, Generic[_A], frozen=True, tag="alerts"):
     """Every crossing of the threshold in one superstep."""
 
     superstep: int
@@ -30,13 +36,13 @@ class Alerts(msgspec.Struct, Generic[_A], frozen=True, tag="alerts"):
     alerts: list[_A]
 
 
-class Progress(msgspec.Struct, frozen=True, tag="progress"):
+class Progress(_Event, frozen=True, tag="progress"):
     """There is nothing more to tell up to here. It comes first, and after every few seconds of quiet."""
 
     superstep: int
 
 
-class Delayed(msgspec.Struct, frozen=True, tag="delayed"):
+class Delayed(_Event, frozen=True, tag="delayed"):
     """Results are held up, so quiet does not mean that nothing has happened. It comes in place of `Progress`."""
 
     superstep: int
@@ -44,8 +50,11 @@ class Delayed(msgspec.Struct, frozen=True, tag="delayed"):
     detail: str
 
 
-class Gap(msgspec.Struct, frozen=True, tag="gap"):
-    """The crossings after `after`, up to `superstep`, are not known. Read the present scores to catch up."""
+class Gap(_Event, frozen=True, tag="gap"):
+    """The crossings after `after`, up to `superstep`, are not known. Read the present scores to catch up.
+
+    `after` is 0 if the feed came from another cluster, or from this one before it was restored from a backup.
+    """
 
     after: int
     superstep: int
@@ -60,16 +69,22 @@ _SCORES: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 _COLUMNS: msgspec.json.Decoder[ColumnEvent] = msgspec.json.Decoder(ColumnEvent)
 
 
-def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query, after: int) -> Iterator[_E]:
+def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query, after: str) -> Iterator[_E]:
     while True:
-        response = gateways.request("/v1/alerts", {**query, "after": after}, streamed=True)
+        try:
+            response = gateways.request("/v1/alerts", {**query, "after": after}, streamed=True)
+        except OtherCluster as error:
+            # The place names the old cluster, so the new one opens with a gap.
+            after = after if ":" in after else f"{error.expected}:{after}"
+            gateways = gateways.anew()
+            continue
         try:
             for line in response:
                 # A gateway writes each event's data as one line.
                 if line.startswith(b"data:") and line.endswith(b"\n"):
                     event = decoder.decode(line.removeprefix(b"data:"))
-                    after = event.superstep
-                    yield event
+                    after = f"{gateways.cluster}:{event.superstep}"
+                    yield msgspec.structs.replace(event, place=after)
         except urllib3.exceptions.HTTPError:
             continue
         finally:

@@ -29,6 +29,9 @@ class Replica(Struct, frozen=True):
 
     replica: int
     in_step: bool
+    shadow: bool
+    disputed: bool
+    agreed_cutoff: int | None
     health: Health
     epoch: int
     worker_count: int
@@ -36,9 +39,27 @@ class Replica(Struct, frozen=True):
     cutoff: int
 
 
+class SwitchedOff(Struct, frozen=True):
+    """Why a program is switched off. The cause is `panic`, `misfit` or `order`."""
+
+    cause: str
+    reason: str
+
+
+class Program(Struct, frozen=True):
+    """One of the programs that a cluster runs. While it is switched off, reads of it are refused with 409."""
+
+    name: str
+    parameters: dict[str, str]
+    columns: list[str]
+    converged: bool
+    switched_off: SwitchedOff | None
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
+    cluster: str
     health: Health
     behind_ms: int
     vertices: int
@@ -51,6 +72,8 @@ class Status(Stamp, frozen=True):
     gaps: int
     bytes_sent: int
     replica: int
+    replicas_warning: str | None
+    differences: int
     replicas: list[Replica]
     epoch: int
     worker_count: int
@@ -63,8 +86,10 @@ class Status(Stamp, frozen=True):
     window_s: int | None
     stream_time: int
     stream_time_advanced: bool
+    region: str | None
     present: int | None
     wrong_clocks: list[WrongClock]
+    programs: list[Program]
 
 
 class Written(Struct, frozen=True):
@@ -88,17 +113,18 @@ class Source(Struct, frozen=True):
     repeats: int
 
 
-class Subscriber(Stamp, frozen=True):
-    """One subscriber's community, and its risk and score from 0 to 1000."""
+class Subscriber(Stamp, frozen=True, kw_only=True):
+    """One subscriber's community, and its score from 0 to 1000. Only `fraud` gives a risk."""
 
     id: int
     community: int
-    risk: int
+    risk: int | None = None
     score: int
+    converged: bool = True
 
 
 class Ring(Struct, frozen=True):
-    """A community with known fraud in it. `flagged` is a count."""
+    """A suspicious community. `flagged` is a count."""
 
     label: int
     score: int
@@ -112,14 +138,15 @@ class Rings(Stamp, frozen=True):
     rings: list[Ring]
 
 
-class Profile(Struct, frozen=True):
-    """All that the fraud program says of one subscriber."""
+class Profile(Struct, frozen=True, kw_only=True):
+    """What a score says of one subscriber. Only `fraud` gives a risk."""
 
     id: int
     community: int
-    risk: int
+    risk: int | None = None
     score: int
     flagged: bool
+    converged: bool = True
 
 
 class Found(Stamp, frozen=True):
@@ -151,16 +178,16 @@ class Contacts(Stamp, frozen=True):
     next: int | None
 
 
-class RingParts(Struct, frozen=True):
-    """A ring's score, `evidence * cohesion // 1000`, and what those are made of."""
+class RingParts(Struct, frozen=True, kw_only=True):
+    """A ring's score. That of `fraud` is `evidence * cohesion // 1000`, and only `fraud` gives those parts."""
 
     score: int
-    evidence: int
-    cohesion: int
+    evidence: int | None = None
+    cohesion: int | None = None
     size: int
     flagged: int
-    inside: int
-    total: int
+    inside: int | None = None
+    total: int | None = None
 
 
 class Edge(Struct, frozen=True):
@@ -190,9 +217,25 @@ class Contributor(Contact, frozen=True):
     points: float
 
 
-class Explanation(Subscriber, frozen=True):
-    """Why a score is what it is: `score == min(1000, risk + ring_share)`."""
+class Reason(Struct, frozen=True):
+    """One thing that bears on a score: the facts in a sentence, their points, and the contacts that they are about."""
 
+    text: str
+    points: int
+    contacts: list[int]
+
+
+class Reasons(Stamp, frozen=True):
+    """Why any score is what it is. What counted most, for or against, comes first."""
+
+    score: int
+    reasons: list[Reason]
+
+
+class Explanation(Subscriber, frozen=True):
+    """The parts of a score of `fraud`: `score == min(1000, risk + ring_share)`."""
+
+    risk: int
     flagged: bool
     exposure: int
     ring_share: int
@@ -202,3 +245,32 @@ class Explanation(Subscriber, frozen=True):
     degree: int
     live_ties: int
     contributors: list[Contributor]
+
+
+class MemberReasons(Struct, frozen=True):
+    """Why a member of a ring has its score."""
+
+    score: int
+    reasons: list[Reason]
+
+
+class Member(Profile, frozen=True):
+    """A member of a ring. Its `explanation` is None where that would take too much of the graph."""
+
+    explanation: MemberReasons | None
+
+
+class Evidence(Stamp, frozen=True):
+    """A community's members, the calls among them and the reasons for their scores, all of one superstep."""
+
+    cluster: str
+    program: str
+    model: str | None
+    window_s: int | None
+    exported_at: int
+    exported_by: str | None
+    label: int
+    ring: RingParts | None
+    members: list[Member]
+    truncated: bool
+    edges: list[Edge]

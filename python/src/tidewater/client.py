@@ -17,8 +17,10 @@ from .alerts import _COLUMNS, _E, _SCORES, ColumnEvent, Event, _follow
 from .answers import (
     Community,
     Contacts,
+    Evidence,
     Explanation,
     Found,
+    Reasons,
     Rings,
     Source,
     Stamp,
@@ -46,6 +48,10 @@ class _Reserved(msgspec.Struct):
     first_seq: int
 
 
+class _Number(msgspec.Struct):
+    id: int
+
+
 class _Sources(msgspec.Struct):
     sources: list[Source]
     next: str | None
@@ -55,6 +61,7 @@ class Client:
     """A way into one cluster, which threads may share.
 
     Every read comes from a superstep at least as late as any that this client has seen, and includes all of its writes.
+    It keeps to the cluster that answers first: after a restore from a backup, every request raises `OtherCluster`.
     `urls`, `token` and `ca` default to TIDEWATER_URL, TIDEWATER_TOKEN and TIDEWATER_CA, as on the command line.
     A request that fails for a passing reason is tried on each gateway in turn, for `patience` seconds.
     """
@@ -87,12 +94,21 @@ class Client:
         """Closes its connections."""
         self._gateways.close()
 
-    def write(self, updates: Iterable[Update], *, source: str | None = None, first_seq: int | None = None) -> Written:
+    def write(
+        self,
+        updates: Iterable[Update],
+        *,
+        source: str | None = None,
+        first_seq: int | None = None,
+        reason: str | None = None,
+    ) -> Written:
         """Makes updates durable, in order. Each 10,000 go in whole or not at all.
 
         Every call is new data: the cluster gives it ids, which cover the client's own retries. To make a call safe to
         repeat, even from another process, give it a `source` and the `first_seq` to number it from. Updates whose ids
         were used before are then skipped. Counting them takes up to a superstep, and any are told in a `RepeatsWarning`.
+
+        The audit log keeps `reason`, one line of up to 500 bytes, with each flag, clear and unflag.
         """
         listed = list(updates)
 
@@ -101,7 +117,7 @@ class Client:
             rows = [{"source": source, "seq": seq, **row} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
-        return self._write(batch, "application/json", len(listed), source, first_seq)
+        return self._write(batch, "application/json", len(listed), source, first_seq, reason)
 
     def write_calls(
         self, calls: pa.Table | pd.DataFrame, *, source: str | None = None, first_seq: int | None = None
@@ -116,17 +132,17 @@ class Client:
 
         return self._write(batch, "text/csv", checked.num_rows, source, first_seq)
 
-    def flag(self, *ids: int) -> Written:
+    def flag(self, *ids: int, reason: str | None = None) -> Written:
         """Marks subscribers as known fraud."""
-        return self.write(map(Flag, ids))
+        return self.write(map(Flag, ids), reason=reason)
 
-    def clear(self, *ids: int) -> Written:
+    def clear(self, *ids: int, reason: str | None = None) -> Written:
         """Marks subscribers as known to be honest, in place of any flag."""
-        return self.write(map(Clear, ids))
+        return self.write(map(Clear, ids), reason=reason)
 
-    def unflag(self, *ids: int) -> Written:
+    def unflag(self, *ids: int, reason: str | None = None) -> Written:
         """Takes either mark away."""
-        return self.write(map(Unflag, ids))
+        return self.write(map(Unflag, ids), reason=reason)
 
     def close_source(self, source: str, *, below: int) -> int:
         """Makes a source's ids below a number count as seen, for good, which frees its gaps. Returns the position."""
@@ -156,7 +172,7 @@ class Client:
 
     def subscriber(self, id: int) -> Subscriber | None:
         """One score, or None for a number with no calls and no flag. This is by far the cheapest read."""
-        return self._find(Subscriber, f"/v1/subscribers/{operator.index(id)}", {"program": "fraud"})
+        return self._find(Subscriber, f"/v1/subscribers/{operator.index(id)}", {})
 
     def lookup(self, ids: Iterable[int]) -> Found:
         """Up to 10,000 subscribers, all from one superstep."""
@@ -182,34 +198,57 @@ class Client:
         """A page of a subscriber's contacts."""
         return self._find(Contacts, f"/v1/subscribers/{operator.index(id)}/contacts", {"from": start, "limit": limit})
 
-    def explain(self, id: int, limit: int = 100) -> Explanation | None:
-        """The parts of a score, and the contacts that contribute most."""
-        return self._find(Explanation, f"/v1/subscribers/{operator.index(id)}/explanation", {"limit": limit})
+    def reasons(self, id: int, limit: int = 5) -> Reasons | None:
+        """Why a subscriber has its score, in sentences that each name at most `limit` contacts."""
+        return self._find(Reasons, f"/v1/subscribers/{operator.index(id)}/explanation", {"limit": limit})
 
-    def alerts(self, threshold: int, *, after: int | None = None) -> Iterator[Event]:
+    def explain(self, id: int, limit: int = 100) -> Explanation | None:
+        """The parts of a score of `fraud`, and the contacts that contribute most."""
+        query: Query = {"limit": limit, "program": "fraud"}
+        return self._find(Explanation, f"/v1/subscribers/{operator.index(id)}/explanation", query)
+
+    def evidence_of(self, id: int) -> Evidence | None:
+        """A subscriber's community with the reasons for every member's score, all from one superstep."""
+        return self._find(Evidence, f"/v1/subscribers/{operator.index(id)}/evidence", {})
+
+    def evidence(self, label: int) -> Evidence | None:
+        """The same for the community with this label."""
+        return self._find(Evidence, f"/v1/rings/{operator.index(label)}/evidence", {})
+
+    def number(self, text: str, *, region: str | None = None) -> int:
+        """The id of a number as a person wrote it. A national one is read in `region`, by default the gateway's."""
+        response = self._gateways.request("/v1/numbers", {"text": text, "region": region})
+        return msgspec.json.decode(response.data, type=_Number).id
+
+    def alerts(self, threshold: int, *, after: int | str | None = None) -> Iterator[Event]:
         """The scores that cross a threshold after a superstep, by default the present one, for as long as you iterate.
 
         Each crossing comes once and in order, or else a `Gap` covers it. Any gateway can take the feed over.
+        `after` may be an event's `place`. After a restore from a backup, the feed tells a `Gap` and goes on.
         """
         return self._alerts(_SCORES, {"threshold": threshold}, after)
 
     def alerts_for(
-        self, threshold: int, *, program: str | None = None, column: str | None = None, after: int | None = None
+        self, threshold: int, *, program: str | None = None, column: str | None = None, after: int | str | None = None
     ) -> Iterator[ColumnEvent]:
         """The same for any program and column. Each alert is a dictionary with that program's columns."""
         return self._alerts(_COLUMNS, {"threshold": threshold, "program": program, "column": column}, after)
 
-    def _alerts(self, decoder: msgspec.json.Decoder[_E], query: Query, after: int | None) -> Iterator[_E]:
-        events = _follow(self._gateways, decoder, query, self.status().superstep if after is None else after)
+    def _alerts(self, decoder: msgspec.json.Decoder[_E], query: Query, after: int | str | None) -> Iterator[_E]:
+        events = _follow(self._gateways, decoder, query, str(self.status().superstep if after is None else after))
 
         def seen(event: _E) -> _E:
-            self._raise_floor(event.superstep, 0)
+            if event.place.startswith(f"{self._gateways.cluster}:"):
+                self._raise_floor(event.superstep, 0)
             return event
 
         return map(seen, events)
 
     def export(
-        self, table: Literal["subscribers", "edges", "rings", "owners"], *, program: str | None = None
+        self,
+        table: Literal["subscribers", "edges", "rings", "owners", "flags", "cleared"],
+        *,
+        program: str | None = None,
     ) -> pa.Table:
         """A whole table of one superstep, which its schema's metadata names. Its `to_pandas()` gives a frame."""
         from . import tables
@@ -218,7 +257,15 @@ class Client:
         headers = response.headers
         return tables._from_parquet(response.data, headers["Tidewater-Superstep"], headers["Tidewater-Cutoff"])
 
-    def _write(self, batch: Encoder, media_type: str, count: int, source: str | None, first_seq: int | None) -> Written:
+    def _write(
+        self,
+        batch: Encoder,
+        media_type: str,
+        count: int,
+        source: str | None,
+        first_seq: int | None,
+        reason: str | None = None,
+    ) -> Written:
         position, starts = self._floor.cutoff, range(0, count, BATCH_UPDATES_MAX)
         if source is None and first_seq is None:
             for start in starts:
@@ -226,14 +273,15 @@ class Client:
                 ids = msgspec.json.decode(
                     self._gateways.request("/v1/sources/reserve", {}, wanted).data, type=_Reserved
                 )
-                position = self._log("/v1/updates", batch(start, ids.source, ids.first_seq), media_type)
+                position = self._log("/v1/updates", batch(start, ids.source, ids.first_seq), media_type, reason)
             return Written(position, repeats=0)
         if source is None or first_seq is None:
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
 
         repeats_before = self._repeats(source)
         for start in starts:
-            position = self._log("/v1/updates", batch(start, source, operator.index(first_seq) + start), media_type)
+            body = batch(start, source, operator.index(first_seq) + start)
+            position = self._log("/v1/updates", body, media_type, reason)
         if repeats := min(count, self._repeats(source) - repeats_before):
             words = f"{repeats} of {count} updates were skipped, since their ids in {source} had been used before"
             warnings.warn(words, RepeatsWarning, stacklevel=3)
@@ -243,8 +291,9 @@ class Client:
         first = next(self.sources(source), None)
         return first.repeats if first and first.source == source else 0
 
-    def _log(self, path: str, body: bytes, media_type: str = "application/json") -> int:
-        position: int = msgspec.json.decode(self._gateways.request(path, {}, body, media_type).data)["position"]
+    def _log(self, path: str, body: bytes, media_type: str = "application/json", reason: str | None = None) -> int:
+        response = self._gateways.request(path, {"reason": reason}, body, media_type)
+        position: int = msgspec.json.decode(response.data)["position"]
         self.include(position)
         return position
 

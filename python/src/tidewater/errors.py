@@ -28,5 +28,20 @@ class Refused(TidewaterError):
         return self.status in (408, 429, 502, 503, 504)
 
 
+class OtherCluster(TidewaterError):
+    """The gateway is not of the cluster that this client met first, so nothing was done.
+
+    Either a URL is wrong, or the cluster was restored from a backup and may lack later updates. A new `Client` goes on.
+    """
+
+    def __init__(self, expected: str, found: str) -> None:
+        super().__init__(expected, found)
+        self.expected = expected
+        self.found = found
+
+    def __str__(self) -> str:
+        return f"this is cluster {self.found}, not {self.expected}: is the URL wrong, or was it restored from a backup?"
+
+
 class RepeatsWarning(UserWarning):
     """Some updates were skipped, because their ids had been used before."""

@@ -23,6 +23,11 @@ pub const RECEIPT_BATCHES: usize = 40;
 /// The score whose crossings the feed of alerts is asked for.
 pub const ALERT_THRESHOLD: u64 = 100;
 
+/// With several replicas, a superstep's last digit says whose it is.
+pub fn replica_of(superstep: u64) -> u64 {
+    superstep % 10
+}
+
 /// One line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
@@ -30,6 +35,8 @@ pub enum Event {
     Start {
         gateways: Vec<String>,
         window: Option<u32>,
+        /// How many there are must not change during a history.
+        replicas: usize,
         /// By the recorder's clock.
         unix_time: Time,
         cutoff: u64,

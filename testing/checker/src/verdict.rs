@@ -68,6 +68,12 @@ pub struct Service {
     pub exports: (usize, usize),
     /// The most moves that a status counted.
     pub moves: u64,
+    /// The feed's events with alerts, and how many of them were recomputed at their own cutoffs.
+    pub alert_events: usize,
+    pub alerts_recomputed: usize,
+    /// The feed's gaps, and how often it changed replica without one.
+    pub feed_gaps: usize,
+    pub feed_switches: usize,
 }
 
 /// The outcome of judging a history.
@@ -122,6 +128,9 @@ impl fmt::Display for Verdict {
         }
         let Service { exports: (asked, whole), longest_write, longest_silence, longest_stall, .. } = &self.service;
         writeln!(out, "{whole} of {asked} exports came whole")?;
+        let Service { alert_events, alerts_recomputed, feed_gaps, feed_switches, .. } = &self.service;
+        write!(out, "{alert_events} events had alerts, and {alerts_recomputed} of them were recomputed; ")?;
+        writeln!(out, "the feed had {feed_gaps} gaps, and changed replica {feed_switches} times without one")?;
         writeln!(out, "longest write {longest_write:.2?}, silence {longest_silence:.2?}, stall {longest_stall:.2?}")?;
         write!(out, "{}", if self.is_clean() { "EVERY PROMISE HELD" } else { "BROKEN" })
     }

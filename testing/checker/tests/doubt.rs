@@ -17,6 +17,7 @@ fn broken(first_attempt: Failure, weights: &[(u64, u32)]) -> Vec<Check> {
     judge.observe(Event::Start {
         gateways,
         window: None,
+        replicas: 1,
         unix_time: 0,
         cutoff: STARTING_CUTOFF,
         edges: vec![call(1)],
@@ -77,6 +78,7 @@ impl Stalled {
         judge.observe(Event::Start {
             gateways: vec!["only".into()],
             window: Some(window),
+            replicas: 1,
             unix_time: time.saturating_add_signed(self.lag),
             cutoff: STARTING_CUTOFF,
             edges: vec![old],

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use tidewater_client::Client;
 
-use crate::{PATIENCE, Ports, Process, wait_for};
+use crate::{PATIENCE, Ports, Process, S3_CREDENTIALS, wait_for};
 
 /// How much of each node's log a failing test shows.
 const TAIL_LINES: usize = 15;
@@ -123,9 +123,27 @@ impl Cluster {
     }
 }
 
+/// Whether these options, or a settings file that they name, say what to compute.
+fn choose_programs(options: &[&str]) -> bool {
+    let mut files =
+        options.windows(2).filter(|pair| pair[0] == "--config").flat_map(|pair| fs::read_to_string(pair[1]));
+    options.iter().any(|option| ["--programs", "--model", "--restore"].iter().any(|flag| option.starts_with(flag)))
+        || files.any(|text| text.contains("programs =") || text.contains("model ="))
+}
+
 fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
+    // Most tests expect `fraud`'s results, which can be worked out by hand and do not change with a model.
+    let is_restored = dir.join("data/restored-settings.toml").exists();
+    let programs = if is_restored || choose_programs(options) { None } else { Some("--programs=fraud") };
     let port = ports.at(0).to_string();
-    Process::spawn(Command::new(binary).args(["up", "--port", &port, "--dir"]).arg(dir).args(options))
+    Process::spawn(
+        Command::new(binary)
+            .envs(S3_CREDENTIALS)
+            .args(["up", "--port", &port, "--dir"])
+            .arg(dir)
+            .args(options)
+            .args(programs),
+    )
 }
 
 impl Drop for Cluster {
@@ -150,13 +168,16 @@ impl Node {
     }
 
     /// Stops it in its tracks, with its sockets open, and waits until its disk no longer changes.
-    ///
-    /// It is never left with the local log's lock. Others would wait for that, and the supervisor would kill it.
     pub fn freeze(&self) {
-        wait_for("a node to freeze without the log's lock", || {
-            self.signal(Signal::STOP);
-            wait_for("a node to stop", || self.has_stopped().then_some(()));
-            if !self.holds_log_lock() {
+        self.signal(Signal::STOP);
+        wait_for("a node to stop", || self.has_stopped().then_some(()));
+    }
+
+    /// Freezes it at the worst moment, which is while it holds the lock of the local log. It must be writing there.
+    pub fn freeze_with_log_lock(&self) {
+        wait_for("a node to freeze with the log's lock", || {
+            self.freeze();
+            if self.holds_log_lock() {
                 return Some(());
             }
             self.thaw();
@@ -216,16 +237,15 @@ while True:
 ";
 
     #[test]
-    fn a_node_is_never_left_frozen_with_the_lock_of_a_segment() {
+    fn a_node_can_be_frozen_with_the_lock_of_a_segment() {
         let segment = tempfile::NamedTempFile::with_suffix(".log").unwrap();
         let locker = Process::spawn(Command::new("python3").args(["-c", LOCKER]).arg(segment.path()));
         wait_for("the locker", || locker.output().contains("ready").then_some(()));
         let pid = locker.pid().as_raw_nonzero().get();
         let node = Node { name: "locker".into(), role: "worker".into(), pid, dir: PathBuf::new() };
         for _ in 0..10 {
-            wait_for("the lock to be held", || segment.reopen().unwrap().try_lock().err());
-            node.freeze();
-            segment.reopen().unwrap().try_lock().unwrap();
+            node.freeze_with_log_lock();
+            segment.reopen().unwrap().try_lock().unwrap_err();
             node.thaw();
         }
     }

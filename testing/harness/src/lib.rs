@@ -22,12 +22,14 @@ mod ports;
 mod process;
 mod seaweed;
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node};
 pub use ports::Ports;
 pub use process::Process;
-pub use seaweed::{weed, weed_server};
+pub use seaweed::{S3_CREDENTIALS, weed, weed_server};
 
 /// Only a failing test waits this long, so it can afford to suit the slowest machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);
@@ -43,4 +45,23 @@ pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "gave up waiting for {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Waits until the answer to a plain GET holds these words, in its head or its body.
+#[track_caller]
+pub fn await_page(address: &str, path: &str, words: &str) {
+    wait_for(&format!("{path} to say {words}"), || page(address, path)?.contains(words).then_some(()));
+}
+
+/// Waits until a metric of exactly this name is served.
+#[track_caller]
+pub fn await_metric_named(address: &str, name: &str) {
+    let is_its_line = |line: &str| line.split([' ', '{']).next() == Some(name);
+    wait_for(&format!("the metric {name}"), || page(address, "/metrics")?.lines().any(is_its_line).then_some(()));
+}
+
+fn page(address: &str, path: &str) -> Option<String> {
+    let mut stream = TcpStream::connect(address).ok()?;
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
+    std::io::read_to_string(stream).ok()
 }

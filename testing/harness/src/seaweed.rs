@@ -9,6 +9,10 @@ const SEAWEED_VERSION: &str = "v0.0.0-20261109003541-7506e5f91cd6";
 /// The oldest Go that builds it.
 const GO_VERSION: &str = "1.26.6";
 
+/// The server takes any credentials, but a client that has none goes looking for some.
+pub const S3_CREDENTIALS: [(&str, &str); 2] =
+    [("AWS_ACCESS_KEY_ID", "tidewater"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")];
+
 /// What runs one server in `folder`.
 /// It takes eight ports from `port`: master, volume server, filer and S3, each followed by one for gRPC.
 pub fn weed_server(folder: &Path, port: u16) -> Command {

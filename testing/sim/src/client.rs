@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{TryStreamExt, try_join};
 use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, SkipError, Wanted};
 use tidewater_host::{Host, Store};
-use tidewater_model::{Position, VertexId};
+use tidewater_model::{BulkChunk, Position, Record, VertexId};
 
 use crate::cluster::Cluster;
 use crate::history::{Acknowledgement, Export, Read, Seen};
@@ -29,37 +29,53 @@ pub(crate) enum Question {
 
 /// Sends a record, through one gateway after another, until one says that it is durable.
 pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) -> Position {
-    cluster.history.objects.lock().extend(write.object.clone());
-    let payload = write.record.encode();
+    cluster
+        .history
+        .objects
+        .lock()
+        .extend(write.object.clone().map(|(chunk, object)| (chunk.digest.to_string(), object)));
     loop {
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
-            && let Some(position) = append(&process.host(&gateway.disk), gateway.reader, write).await
+            && let Some(acknowledgement) = append(&process.host(&gateway.disk), gateway.reader, write).await
         {
-            cluster.history.acknowledgements.lock().push(Acknowledgement { payload, position });
+            let position = acknowledgement.position;
+            cluster.history.acknowledgements.lock().push(acknowledgement);
             return position;
         }
         cluster.world.sleep(RETRY_PAUSE).await;
     }
 }
 
-async fn append(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Position> {
-    if let Some((key, object)) = &write.object {
-        reader?.store().put(key, object.clone()).await.ok()?;
-    }
-    host.updates.append(write.record.encode()).await.ok()
+async fn append(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Acknowledgement> {
+    let log = async |record: &Record| {
+        let payload = record.encode();
+        Some(Acknowledgement { position: host.updates.append(payload.clone()).await.ok()?, payload })
+    };
+    let Some((chunk, object)) = &write.object else { return log(&write.record).await };
+    let reader = reader?;
+    let chunk = BulkChunk { generation: reader.chunk_generation(), ..chunk.clone() };
+    reader.store().put(&chunk.key(reader.control().read(|state| state.cluster)?), object.clone()).await.ok()?;
+    reader.keep_chunk(&chunk).await.ok()?;
+    let acknowledgement = log(&Record::Bulk(chunk.clone())).await?;
+    // The gateway may die meanwhile, and with it its view of the control log.
+    host.runtime.within(Duration::from_secs(8), reader.is_chunk_kept(&chunk)).await?.ok()?.then_some(acknowledgement)
+}
+
+pub(crate) fn operator_host(cluster: &Cluster) -> Host {
+    Process::new(&cluster.world, OPERATOR).host(&Arc::default())
 }
 
 /// Gives orders, as an operator does.
 pub(crate) async fn change_orders(cluster: &Cluster, change: impl Fn(&mut Orders)) {
-    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
+    let host = operator_host(cluster);
     let change = async { Control::connect(&host).await?.change_orders(change).await };
     change.await.expect("the control log is sound");
 }
 
 /// Asks for a position to be skipped, as an operator does.
 pub(crate) async fn skip(cluster: &Cluster, position: Position, accepts_loss: bool) -> Result<(), SkipError> {
-    let host = Process::new(&cluster.world, OPERATOR).host(&Arc::default());
+    let host = operator_host(cluster);
     let skipping = async { Control::connect(&host).await?.skip(position, accepts_loss).await };
     skipping.await.expect("the control log is sound")?;
     cluster.history.skips.lock().insert(position);

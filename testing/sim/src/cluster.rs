@@ -8,10 +8,11 @@ use tidewater_engine::{
     ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Worker, WorkerConfig,
 };
 use tidewater_host::{Address, Host};
+use tidewater_model::BulkChunk;
 
-use crate::echo::Echo;
+use crate::brittle::{Brittle, Crack};
+use crate::echo::{Echo, Flaw};
 use crate::history::History;
-use crate::narrow::Narrow;
 use crate::poll::Poll;
 use crate::setup::Setup;
 use crate::shuffler::Shuffler;
@@ -42,6 +43,10 @@ pub(crate) struct Node {
     pub disk: Arc<Bucket>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
+    /// Whether a worker gets the results of `echo` wrong.
+    pub flaw: Arc<Mutex<Option<Flaw>>>,
+    /// Where `brittle` fails on a worker.
+    pub crack: Crack,
     pub process: Option<Arc<Process>>,
     /// A gateway's, once it has connected.
     pub reader: Option<Reader>,
@@ -86,10 +91,19 @@ impl Cluster {
             replica,
             disk: Arc::default(),
             is_misaddressed: false,
+            flaw: Arc::default(),
+            crack: Arc::default(),
             process: None,
             reader: None,
         });
         nodes.len() - 1
+    }
+
+    /// The same, on a machine of the caller's choice.
+    pub(crate) fn add_on(&self, role: Role, machine: usize) -> usize {
+        let number = self.add(role);
+        self.nodes.lock()[number].machine = machine;
+        number
     }
 
     pub(crate) fn node(&self, number: usize) -> Node {
@@ -158,6 +172,11 @@ impl Cluster {
         state
     }
 
+    /// Where the cluster keeps a chunk of an import.
+    pub(crate) fn key_of(&self, chunk: &BulkChunk) -> String {
+        chunk.key(self.control().cluster.expect("the cluster has started"))
+    }
+
     pub(crate) fn active_coordinator(&self) -> usize {
         COORDINATORS[usize::from(self.control().coordinator != Some(address(COORDINATORS[0], 0)))]
     }
@@ -176,8 +195,16 @@ impl Cluster {
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
         let Setup { workers: expected_workers, replicas, settings, .. } = self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.rng().u64(..));
-        let config =
-            CoordinatorConfig { address, replicas, expected_workers, failure_timeout: FAILURE_TIMEOUT, settings, seed };
+        let config = CoordinatorConfig {
+            address,
+            machine: self.node(number).machine.to_string(),
+            replicas,
+            expected_workers,
+            failure_timeout: FAILURE_TIMEOUT,
+            programs_as_written: format!("{:?}", settings.programs),
+            settings,
+            seed,
+        };
         let coordinator = Coordinator::new(host, config.clone());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
@@ -202,13 +229,18 @@ impl Cluster {
         let address = address(number, rng.u16(..2));
         let member =
             Member { name: name(number), machine: node.machine.to_string(), address, incarnation: rng.u64(..) };
+        let flaw = Arc::clone(&node.flaw);
+        let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {
             member: member.clone(),
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,
             replica: node.replica,
             memory_limit: Some(MEMORY_LIMIT),
-            catalog: tidewater_builtin::catalog().with(|_| Echo).with(|_| Poll).with(|_| Narrow),
+            catalog: tidewater_builtin::catalog()
+                .with(Echo::NAME, move |_| Ok(Echo::new(&flaw)))
+                .with(Poll::NAME, |_| Ok(Poll))
+                .with(Brittle::NAME, move |_| Ok(Brittle::new(&crack))),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.observer)),
         };
         let worker = Worker::new(host, config);

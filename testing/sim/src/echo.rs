@@ -1,6 +1,9 @@
 //! A program that scans its hubs, as none that ships does, and in which any stale or missing input changes the result.
 //! That includes marks, and counts of common neighbours.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{Column, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, row};
@@ -8,10 +11,25 @@ use tidewater_reference::{Snapshot, common_neighbours};
 
 const ROUNDS: usize = 2;
 
-pub(crate) struct Echo;
+/// For how long every result that a worker computes is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    UntilFullRun,
+    Lasting,
+}
+
+pub(crate) struct Echo {
+    flaw: Arc<Mutex<Option<Flaw>>>,
+}
 
 impl Echo {
     pub(crate) const NAME: &str = "echo";
+
+    /// Each full run makes the program anew.
+    pub(crate) fn new(flaw: &Arc<Mutex<Option<Flaw>>>) -> Self {
+        flaw.lock().take_if(|flaw| *flaw == Flaw::UntilFullRun);
+        Self { flaw: Arc::clone(flaw) }
+    }
 
     /// The same on one machine, in the order of the graph's vertices.
     pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
@@ -19,11 +37,12 @@ impl Echo {
         let number = |id| graph.vertices().partition_point(|&other| other < id);
         let start = |v: usize| mix_all([graph.vertices()[v], graph.flagged()[v].into(), graph.cleared()[v].into()]);
         let mut values: Vec<u64> = (0..graph.vertices().len()).map(start).collect();
-        for _ in 0..ROUNDS {
+        for round in 1..=ROUNDS {
             let before = values.clone();
             for (&(id, other), &calls) in &pairs {
-                let common = common.between(id, other).expect("they are neighbours");
-                values[number(id)] = values[number(id)].wrapping_add(echo(calls, before[number(other)], common));
+                let (value, common) = (before[number(other)], common.between(id, other).expect("they are neighbours"));
+                let term = if round < ROUNDS { in_step(calls, value, common) } else { in_finish(calls, value, common) };
+                values[number(id)] = values[number(id)].wrapping_add(term);
             }
         }
         values
@@ -44,9 +63,14 @@ pub(crate) fn heard(calls: Weights, value: u64) -> u64 {
     mix_all([calls.made.into(), calls.received.into(), value])
 }
 
-/// A neighbour that has come or gone counts for nothing while it is away, and must then have no count either.
-fn echo(calls: Weights, value: u64, common: u8) -> u64 {
-    if calls.total() > 0 { heard(calls, mix_all([value, common.into()])) } else { common.into() }
+fn in_step(calls: Weights, value: u64, common: u8) -> u64 {
+    heard(calls, mix_all([value, common.into()]))
+}
+
+/// A change to a neighbour is told without its count, so in the round that follows changes the count is a term of its
+/// own.
+fn in_finish(calls: Weights, value: u64, common: u8) -> u64 {
+    heard(calls, value).wrapping_add(if common > 0 { mix_all([common.into()]) } else { 0 })
 }
 
 impl Program for Echo {
@@ -65,24 +89,24 @@ impl Program for Echo {
     }
 
     fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
-        // Not through `echo`, or a neighbour that should have gone would count for nothing here.
-        let hear = |(calls, value, common): (_, _, u8)| heard(calls, mix_all([value, common.into()]));
-        vertex.neighbours_with_common().map(hear).fold(vertex.value(), u64::wrapping_add)
+        let terms = vertex.neighbours_with_common().map(|(calls, value, common)| in_step(calls, value, common));
+        terms.fold(vertex.value(), u64::wrapping_add)
     }
 
     fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
         vertex.set_margin(1);
-        self.step(ROUNDS, vertex)
+        let terms = vertex.neighbours_with_common().map(|(calls, value, common)| in_finish(calls, value, common));
+        terms.fold(vertex.value(), u64::wrapping_add)
     }
 
     /// A neighbour change that is lost, doubled or wrong shows in the result.
     fn update_outcome(&self, sum: &mut u64, margin: Margin, change: NeighbourChange<u64>) -> Margin {
-        let [before, after] = change.map_with_common(echo);
+        let [before, after] = change.map(|calls, value| if calls.total() > 0 { heard(calls, value) } else { 0 });
         *sum = sum.wrapping_sub(before).wrapping_add(after);
         margin
     }
 
     fn row(&self, echo: u64, _summary: &Row) -> Row {
-        row([echo])
+        row([echo ^ u64::from(self.flaw.lock().is_some())])
     }
 }

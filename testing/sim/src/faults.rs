@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use futures::future::{Either, select};
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Either, LocalBoxFuture, join, join_all, select};
 use tidewater_engine::{Epoch, Route};
 
 use crate::client;
@@ -19,6 +21,7 @@ pub(crate) const DAMAGED_CHECKPOINTS: &str = "fault: damaged checkpoints";
 pub(crate) const PRIVATE_STORE: &str = "fault: private store";
 /// How long a process that is being hampered runs at a time.
 const MOMENT_MS: u64 = 2;
+const RETURN_GAP_MAX: Duration = Duration::from_secs(8);
 const RIVALS: u32 = 300;
 
 #[derive(Clone, Debug)]
@@ -32,6 +35,8 @@ pub(crate) enum Fault {
     /// Their computing threads get a small share of a crowded processor. Threads that mostly sleep do not notice.
     Starve(Vec<usize>),
     Network(Vec<Condition>),
+    /// Faults that begin together, and heal some seconds apart.
+    OneByOne(Vec<Fault>),
     DeadStore,
     /// The store comes and goes, for anything from a moment to longer than a recovery waits for it.
     BlinkingStore,
@@ -71,7 +76,7 @@ impl Fault {
         let others =
             pick(rng, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
         let (slow, lossy) = (Effect::Delay(1 << rng.u32(2..12)), Effect::Lose(pick(rng, [2, 20, 60])));
-        match rng.u8(..32) {
+        match rng.u8(..34) {
             0..7 => Self::Crash(victims, pick(rng, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
             7..10 => Self::Freeze(victims),
             10 => Self::Stall(victims),
@@ -91,6 +96,16 @@ impl Fault {
             28 => Self::Starve(victims),
             29 => Self::between(side, !side, Effect::Delay(200)),
             30 => Self::between(Parties::node(worker), Parties::STORE, cut),
+            31 => {
+                let machine = cluster.node(worker).machine;
+                let crash = |node| Self::Crash(vec![node], Disk::Intact);
+                let harm = pick(rng, [crash, |node| Self::Freeze(vec![node])]);
+                Self::OneByOne(cluster.nodes_where(|node| node.machine == machine).into_iter().map(harm).collect())
+            }
+            32 => {
+                let readers = cluster.workers().into_iter().filter(|&node| node == worker || rng.u8(..3) == 0);
+                Self::between(Parties::nodes(readers), Parties::STORE, pick(rng, [cut, lossy]))
+            }
             _ => Self::Resize(rng.usize(1..=6)),
         }
     }
@@ -101,7 +116,16 @@ impl Fault {
     }
 
     /// Holds the fault in force while `meanwhile` runs.
-    pub(crate) async fn during<T>(self, cluster: &Arc<Cluster>, meanwhile: impl Future<Output = T>) -> T {
+    pub(crate) fn during<T>(
+        self,
+        cluster: &Arc<Cluster>,
+        meanwhile: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
+        // Unboxed, it would be held several times over, and a few nested faults would overflow the stack.
+        self.last_through(cluster, Box::pin(meanwhile))
+    }
+
+    async fn last_through<T>(self, cluster: &Arc<Cluster>, meanwhile: impl Future<Output = T>) -> T {
         tracing::info!("FAULT  {self:?}");
         cluster.world.observer.count(self.kind(), 1_u64);
         let processes =
@@ -133,6 +157,17 @@ impl Fault {
                 let output = meanwhile.await;
                 numbers.into_iter().for_each(|number| link_faults.lift(number));
                 output
+            }
+            Self::OneByOne(faults) => {
+                let (end, ended) = oneshot::channel::<()>();
+                let (ended, mut delay) = (ended.shared(), Duration::ZERO);
+                let lingering = faults.into_iter().map(|fault| {
+                    let ended = ended.clone().then(move |_| cluster.world.sleep(delay));
+                    delay += RETURN_GAP_MAX.mul_f64(cluster.world.rng().f64());
+                    fault.until(cluster, ended.boxed())
+                });
+                let ending = meanwhile.inspect(|_| drop(end));
+                join(join_all(lingering), ending).await.1
             }
             Self::DeadStore => outage(&cluster.world.store, meanwhile).await,
             Self::BlinkingStore => match select(pin!(meanwhile), pin!(blink(cluster))).await {
@@ -191,6 +226,11 @@ impl Fault {
         output
     }
 
+    /// [`Fault::during`], with a type that does not depend on itself.
+    fn until<'a>(self, cluster: &'a Arc<Cluster>, end: BoxFuture<'a, ()>) -> LocalBoxFuture<'a, ()> {
+        self.during(cluster, end).boxed_local()
+    }
+
     fn kind(&self) -> &'static str {
         match self {
             Self::Crash(_, Disk::Intact) => "fault: crash",
@@ -207,6 +247,7 @@ impl Fault {
                 Effect::Lose(_) => "fault: broken connections",
                 Effect::Delay(_) => "fault: delays",
             },
+            Self::OneByOne(_) => "fault: workers that return one by one",
             Self::DeadStore => "fault: dead store",
             Self::BlinkingStore => "fault: blinking store",
             Self::PrivateStore { .. } => PRIVATE_STORE,

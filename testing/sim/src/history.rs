@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_engine::{Answer, Summary, VertexResult, Wanted};
-use tidewater_model::{Edge, Position, Rank, VertexId};
+use tidewater_engine::{Answer, Crossings, Summary, VertexResult, Wanted};
+use tidewater_model::{Edge, Position, Rank, Superstep, VertexId};
 use tidewater_programs::Row;
 
 #[derive(Default)]
@@ -15,7 +15,9 @@ pub(crate) struct History {
     pub acknowledgements: Mutex<Vec<Acknowledgement>>,
     /// In the order in which they were answered.
     pub reads: Mutex<Vec<Read>>,
-    /// The objects of imports, as they were sent.
+    /// Its one feed of alerts, if it has followed any.
+    pub feed: Mutex<Option<Followed>>,
+    /// The objects of imports, as they were sent, by digest.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// The positions that an operator was told are skipped.
     pub skips: Mutex<BTreeSet<Position>>,
@@ -25,6 +27,37 @@ pub(crate) struct History {
 pub(crate) struct Acknowledgement {
     pub payload: Bytes,
     pub position: Position,
+}
+
+/// A threshold, and everything that its feed has told.
+#[derive(Clone)]
+pub(crate) struct Followed {
+    pub program: String,
+    pub column: usize,
+    pub value: u64,
+    /// The program's row for a number that is not in the graph.
+    pub vacant: Row,
+    /// The superstep after which it began.
+    pub start: Superstep,
+    pub runs: Vec<Crossings>,
+}
+
+impl Followed {
+    /// Whether a value is on the other side of the threshold from that of a number which is not in the graph.
+    pub(crate) fn is_across(&self, value: u64) -> bool {
+        (value >= self.value) != (self.vacant[self.column] >= self.value)
+    }
+
+    pub(crate) fn told(&self) -> Superstep {
+        self.runs.last().map_or(self.start, |run| run.through)
+    }
+
+    /// The client reads the results of this superstep, and gives up what lies before.
+    pub(crate) fn skip_to(&mut self, superstep: Superstep) {
+        if superstep > self.told() {
+            self.runs.push(Crossings { after: superstep, through: superstep, ends: Vec::new(), crossings: Vec::new() });
+        }
+    }
 }
 
 /// A read that was answered.

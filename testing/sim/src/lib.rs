@@ -10,16 +10,18 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod brittle;
 mod campaign;
 mod checks;
 mod client;
 mod cluster;
 mod echo;
 mod faults;
+mod follower;
 mod greed;
 mod history;
 mod load;
-mod narrow;
+mod operator;
 mod poll;
 mod scenario;
 mod setup;

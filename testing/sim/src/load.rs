@@ -12,6 +12,7 @@ use tidewater_engine::Wanted;
 
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
+use crate::follower::keep_following;
 use crate::setup::pick;
 use crate::stream::Stream;
 
@@ -32,11 +33,13 @@ impl Load {
         Self { cluster: Arc::clone(cluster), stream }
     }
 
-    /// Writes and reads while `meanwhile` runs.
+    /// Writes and reads while `meanwhile` runs. Where there can be several replicas, it follows a feed too.
     pub(crate) async fn during<T>(&self, meanwhile: impl Future<Output = T>) -> T {
         let writers = [(); 2].map(|()| self.keep_writing().boxed());
         let readers = GATEWAYS.map(|gateway| self.keep_reading(gateway).boxed());
-        match select(pin!(meanwhile), select_all(writers.into_iter().chain(readers))).await {
+        let is_replicated = self.cluster.setup.lock().is_replicated;
+        let feed = is_replicated.then(|| keep_following(&self.cluster, || true).boxed());
+        match select(pin!(meanwhile), select_all(writers.into_iter().chain(readers).chain(feed))).await {
             Either::Left((output, _)) => output,
             Either::Right(((never, ..), _)) => match never {},
         }

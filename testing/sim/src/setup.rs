@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidewater_engine::{Limits, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
+use tidewater_programs::ProgramSpec;
 
 use crate::echo::Echo;
 use crate::stream::Shape;
@@ -15,7 +16,7 @@ pub(crate) struct Setup {
     pub replicas: usize,
     /// In each replica.
     pub workers: usize,
-    /// Whether a restart may change the number of replicas.
+    /// Whether the number of replicas may change, and an operator tries shadows.
     pub is_replicated: bool,
     pub spares: usize,
     /// Nodes are dealt out among them in turn.
@@ -28,14 +29,7 @@ pub(crate) struct Setup {
 
 impl Setup {
     pub(crate) fn draw(rng: &mut Rng, workers: usize, shape: Shape) -> Self {
-        let mut programs = vec![
-            "fraud".into(),
-            format!("cdlp:{}", rng.usize(1..=4)),
-            format!("pagerank:{}", rng.usize(1..=4)),
-            Echo::NAME.into(),
-        ];
-        rng.shuffle(&mut programs);
-        programs.truncate(pick(rng, [1, 2, 4, 4]));
+        let programs = programs(rng);
         let is_shuffled = rng.u8(..5) > 0;
         let settings = Settings {
             window: pick(rng, [None, None, Some(1), Some(30), Some(200)]),
@@ -59,6 +53,33 @@ impl Setup {
             shape,
         }
     }
+}
+
+fn programs(rng: &mut Rng) -> Vec<ProgramSpec> {
+    let mut programs = vec![
+        "fraud".into(),
+        format!("cdlp:{}", rng.usize(1..=4)),
+        format!("pagerank:{}", rng.usize(1..=4)),
+        Echo::NAME.into(),
+    ];
+    rng.shuffle(&mut programs);
+    programs.truncate(pick(rng, [1, 2, 4, 4]));
+    programs.iter().map(|program| program.as_str().into()).collect()
+}
+
+/// Puts the programs that converge or count triangles in the place of all but one of these. A search often has a limit
+/// that it reaches.
+pub(crate) fn add_converging(rng: &mut Rng, programs: &mut Vec<ProgramSpec>) {
+    let mut search = |name| format!("{name}:source={}:limit={}", rng.u64(..3), pick(rng, [1, 2, 4, 1_000, 1_000]));
+    let added = [search("bfs"), search("sssp"), "wcc".into(), "kcore".into(), "lcc".into()];
+    programs.truncate(rng.usize(..=1));
+    programs.extend(added.iter().map(|program| program.as_str().into()));
+    rng.shuffle(programs);
+}
+
+/// Any programs but these.
+pub(crate) fn other_programs(rng: &mut Rng, present: &[ProgramSpec]) -> Vec<ProgramSpec> {
+    std::iter::repeat_with(|| programs(rng)).find(|drawn| drawn != present).expect("the draws never end")
 }
 
 /// Each limit is sometimes as it ships, and sometimes small enough for a small graph to reach.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidewater_model::{
-    Batch, BulkChunk, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
+    Batch, BulkChunk, Change, Edge, Import, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
 };
 use tidewater_reference::Snapshot;
 
@@ -33,12 +33,21 @@ pub(crate) enum Shape {
 #[derive(Clone, Debug)]
 pub(crate) struct Write {
     pub record: Record,
-    pub object: Option<(String, Bytes)>,
+    pub object: Option<(BulkChunk, Bytes)>,
+}
+
+impl Write {
+    /// One flag, as the first update of a source.
+    pub(crate) fn flag(source: &str, id: VertexId) -> Self {
+        let batch = Batch::numbered(Source::new(source).expect("it is a valid name"), 0, [Change::Flag(id)]);
+        Self { record: Record::Batch(batch), object: None }
+    }
 }
 
 pub(crate) struct Stream {
     pub has_imports: bool,
-    pub sources: [&'static str; 3],
+    /// Whether imports are declared. Most never end, and all lie about their rows.
+    pub declares_imports: bool,
     rng: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -54,12 +63,15 @@ impl Stream {
     pub(crate) fn new(mut rng: Rng, shape: Shape, window: Option<Time>) -> Self {
         let time = [0, 1_700_000_000, Time::MAX - 500][rng.usize(..3)];
         let (called, spokes, sent) = Default::default();
-        Self { has_imports: true, sources: SOURCES, rng, shape, window, time, next_seq: 0, called, spokes, sent }
+        Self { has_imports: true, declares_imports: false, rng, shape, window, time, next_seq: 0, called, spokes, sent }
     }
 
     pub(crate) fn next(&mut self) -> Write {
         self.time = self.time.saturating_add(self.rng.u32(..8));
         let write = match self.rng.u8(..21) {
+            _ if self.declares_imports && (self.sent.is_empty() || self.rng.u8(..8) == 0) => {
+                Write { record: Record::Source(self.import_change()), object: None }
+            }
             20 => Write { record: Record::Source(self.source_change()), object: None },
             0 if !self.sent.is_empty() && self.has_imports => self.sent[self.rng.usize(..self.sent.len())].clone(),
             1 => Write { record: Record::Advance(self.time.saturating_add(self.rng.u32(..40))), object: None },
@@ -175,7 +187,7 @@ impl Stream {
         let may_repeat = changes.len() <= 40;
         let update = |change| Update { source: self.rng.u16(..3), seq: self.seq(may_repeat), change };
         let mut batch =
-            Batch { updates: changes.into_iter().map(update).collect(), sources: self.sources.map(source).into() };
+            Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
         if may_repeat && self.rng.u8(..4) == 0 {
             // Positions are not known here, so these ids are in and around what a recent record may have reserved.
             let position = (self.sent.len() as u64 + 2).saturating_sub(self.rng.u64(..8));
@@ -187,7 +199,7 @@ impl Stream {
     }
 
     fn source_change(&mut self) -> SourceChange {
-        let (source, token) = (source(self.sources[self.rng.usize(..3)]), self.sources[self.rng.usize(..2)].to_owned());
+        let (source, token) = (source(SOURCES[self.rng.usize(..3)]), SOURCES[self.rng.usize(..2)].to_owned());
         match self.rng.u8(..6) {
             0 => SourceChange::Claim { token: Some(token), sources: vec![source], sources_max: 2 },
             1 => SourceChange::HandOver { source, token },
@@ -201,13 +213,24 @@ impl Stream {
         }
     }
 
+    /// In half of the imports the batches take part too, and not only the chunks.
+    fn import_change(&mut self) -> SourceChange {
+        if !self.sent.is_empty() && self.rng.bool() {
+            // Positions are not known here, so this is only near a recent record.
+            return SourceChange::EndImport { began: (self.sent.len() as u64).saturating_sub(self.rng.u64(..4)) };
+        }
+        let sources = SOURCES[..if self.rng.bool() { 1 } else { 3 }].iter().copied().map(source).collect();
+        let latest = self.rng.bool().then(|| self.time.saturating_add(self.rng.u32(..100)));
+        SourceChange::BeginImport(Import { sources, rows: self.rng.u64(..200), latest })
+    }
+
     fn chunk(&mut self) -> Write {
         let edges: Vec<Edge> = (0..self.rng.usize(..60)).map(|_| self.call()).collect();
         let rows = edges.len() as u64;
         let first_seq = self.seq(true).min(u64::MAX - rows);
         self.next_seq += rows;
-        let (chunk, object) = BulkChunk::pack(source(self.sources[0]), first_seq, &edges);
-        Write { object: Some((chunk.key(), object)), record: Record::Bulk(chunk) }
+        let (chunk, object) = BulkChunk::pack(source(SOURCES[0]), first_seq, &edges);
+        Write { object: Some((chunk.clone(), object)), record: Record::Bulk(chunk) }
     }
 
     /// Mostly the next number, but also ones that may have been used for something else, and ones far away.

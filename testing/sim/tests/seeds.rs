@@ -26,6 +26,13 @@ fn the_learned_score_equals_its_reference_with_faults_and_without() {
 }
 
 #[test]
+fn programs_that_converge_equal_their_references_with_faults_and_without() {
+    let reached = ["moves", "hubs promoted", "hubs demoted", "compactions", "reads that had not converged"];
+    passes(Scenario::CalmConverging, 150, &reached);
+    passes(Scenario::StormConverging, 60, &["moves", "reads from a further replica", "reads that had not converged"]);
+}
+
+#[test]
 fn margins_hold_while_hubs_come_and_go() {
     passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }
@@ -37,6 +44,8 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "records trimmed",
         "exports abandoned",
         "fault: wrong clock",
+        "fault: workers that return one by one",
+        "harms whose epochs were counted",
         "presents checked",
         "failed appends that landed later",
         "private stores found out",
@@ -51,13 +60,51 @@ fn storms_break_no_promise_and_are_recovered_from() {
 
 #[test]
 fn storms_on_several_replicas_break_no_promise_and_are_recovered_from() {
-    let reached = ["reads from a further replica", "records trimmed", "fault: restart on other workers"];
+    let reached = [
+        "reads from a further replica",
+        "records trimmed",
+        "fault: restart on other workers",
+        "shadows promoted",
+        "settings changed while running",
+        "replicas added or dropped while running",
+    ];
     passes(Scenario::ReplicatedStorm, 300, &reached);
 }
 
 #[test]
 fn no_client_notices_faults_in_one_replica() {
-    passes(Scenario::LostReplica, 100, &["reads from a further replica", "feeds that changed replica"]);
+    passes(Scenario::LostReplica, 100, &["reads from a further replica", "feeds that changed replica with no gap"]);
+}
+
+#[test]
+fn reads_go_on_with_a_fault_in_each_replica() {
+    passes(Scenario::FaultInEach, 30, &[]);
+}
+
+#[test]
+fn a_feed_goes_on_with_no_gap_from_one_replica_to_another() {
+    let reached = ["feeds that changed replica with no gap", "feeds resumed", "switches by a pin"];
+    passes(Scenario::SwitchingFeed, 100, &reached);
+}
+
+#[test]
+fn a_feed_leaves_a_replica_that_falls_behind_even_at_the_cost_of_a_gap() {
+    passes(Scenario::TrailingFeed, 10, &["gaps in feeds"]);
+}
+
+#[test]
+fn a_feed_is_resumed_with_no_gap_though_its_replica_was_lost_meanwhile() {
+    passes(Scenario::ResumedFeed, 30, &["feeds that changed replica with no gap"]);
+}
+
+#[test]
+fn no_reader_goes_back_to_a_replica_that_lags() {
+    passes(Scenario::LaggingReplica, 100, &["reads beside a lagging replica"]);
+}
+
+#[test]
+fn a_replica_moves_no_vertices_while_the_other_is_too_slow_to_hide_it() {
+    passes(Scenario::ExposedPlacement, 10, &[]);
 }
 
 #[test]
@@ -66,8 +113,32 @@ fn a_change_of_workers_never_takes_down_the_last_replica_in_step() {
 }
 
 #[test]
+fn no_client_notices_a_change_of_the_settings_or_of_the_number_of_replicas() {
+    passes(Scenario::TakingTurns, 100, &["settings changed while running", "replicas added or dropped while running"]);
+}
+
+#[test]
+fn a_shadows_programs_take_over_at_one_superstep_number() {
+    passes(Scenario::Promotion, 100, &["shadows promoted"]);
+}
+
+#[test]
+fn a_replica_with_wrong_results_is_refused_and_recomputes_or_halts() {
+    passes(Scenario::DifferingReplica, 100, &["replicas halted for differing"]);
+}
+
+#[test]
+fn a_replica_that_stays_down_stops_holding_the_log_back() {
+    passes(Scenario::AbandonedReplica, 20, &["records trimmed"]);
+}
+
+#[test]
 fn placing_imports_through_storms_breaks_no_promise() {
-    passes(Scenario::ImportStorm, 100, &["imports placed", "import reads retried", "epochs given up: superseded"]);
+    passes(
+        Scenario::ImportStorm,
+        100,
+        &["imports placed", "plans made", "import reads retried", "epochs given up: superseded"],
+    );
 }
 
 #[test]
@@ -103,6 +174,26 @@ fn a_worker_that_alone_cannot_write_to_the_store_is_replaced() {
 }
 
 #[test]
+fn a_harm_to_a_machine_costs_one_recovery_and_its_end_at_most_one_more() {
+    passes(Scenario::ReturningMachine, 30, &["machines borrowed from another replica", "harms whose end cost nothing"]);
+}
+
+#[test]
+fn trouble_in_the_store_is_not_taken_for_sick_workers() {
+    passes(Scenario::PatchyStore, 10, &[]);
+}
+
+#[test]
+fn a_replica_that_could_not_hold_the_graph_waits_for_its_workers() {
+    passes(Scenario::ShortReplica, 6, &["replicas that waited for workers"]);
+}
+
+#[test]
+fn the_loss_of_most_workers_is_noticed_as_soon_as_the_loss_of_one() {
+    passes(Scenario::LostMajority, 20, &[]);
+}
+
+#[test]
 fn a_sick_newcomer_is_never_let_in() {
     passes(Scenario::SickNewcomer, 100, &[]);
 }
@@ -110,6 +201,11 @@ fn a_sick_newcomer_is_never_let_in() {
 #[test]
 fn nobody_is_left_out_for_being_busy_for_a_shared_slowness_or_for_one_bad_link() {
     passes(Scenario::NobodySick, 100, &[]);
+}
+
+#[test]
+fn a_slow_worker_does_not_make_a_first_import_begin_again() {
+    passes(Scenario::SlowImporter, 30, &[]);
 }
 
 #[test]
@@ -155,6 +251,19 @@ fn a_dead_store_does_not_stop_supersteps() {
 #[test]
 fn a_node_with_a_store_of_its_own_is_found_out_and_left_out() {
     passes(Scenario::PrivateStore, 60, &["records trimmed"]);
+    passes(Scenario::TwoMachines, 20, &["ties between two machines"]);
+    passes(Scenario::CollectedImport, 10, &["epochs given up: superseded"]);
+}
+
+#[test]
+fn nothing_is_saved_to_or_deleted_from_a_store_that_took_the_place_of_the_clusters() {
+    passes(Scenario::ReplacedStore, 20, &["records trimmed"]);
+    passes(Scenario::CoordinatorsOnACopy, 20, &[]);
+}
+
+#[test]
+fn no_one_machine_outvotes_the_others_about_the_store() {
+    passes(Scenario::PrivateMachine, 30, &["private stores found out"]);
 }
 
 #[test]
@@ -188,8 +297,9 @@ fn an_unreadable_record_halts_the_cluster_until_it_is_skipped_for_good() {
 }
 
 #[test]
-fn a_value_that_does_not_fit_its_column_halts_the_cluster_once() {
-    passes(Scenario::Misfit, 10, &[]);
+fn a_program_that_fails_is_switched_off_once_and_the_others_go_on() {
+    passes(Scenario::FailingProgram, 40, &["misfit", "new", "step"]);
+    passes(Scenario::FailingShadow, 10, &[]);
 }
 
 #[test]

@@ -17,9 +17,19 @@ const COPIES: &str = "target/mutants";
 const CORES_PER_BUG: usize = 8;
 const SEEDS_AT_ONCE: u64 = 100;
 /// No more seeds than `cargo test` runs, so what is caught here would be caught there.
-const SCENARIOS: [(&str, u64); 13] = [
+const SCENARIOS: &[(&str, u64)] = &[
     ("calm", 400),
     ("hubs", 100),
+    ("calm-converging", 150),
+    ("exposed-placement", 10),
+    ("failing-shadow", 20),
+    ("lagging-replica", 100),
+    ("switching-feed", 100),
+    ("resumed-feed", 30),
+    ("promotion", 100),
+    ("taking-turns", 100),
+    ("differing-replica", 100),
+    ("abandoned-replica", 20),
     ("lost-machine", 100),
     ("zombie-epoch", 100),
     ("late-frames", 100),
@@ -27,6 +37,10 @@ const SCENARIOS: [(&str, u64); 13] = [
     ("sick-newcomer", 100),
     ("nobody-sick", 100),
     ("store-outage", 100),
+    ("lost-majority", 20),
+    ("short-replica", 6),
+    ("patchy-store", 10),
+    ("returning-machine", 30),
     ("storm", 1000),
     ("lost-replica", 100),
     ("last-replica", 20),
@@ -60,16 +74,16 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
         shell.remove_path(earlier.join("source"))?;
     }
 
-    println!("| Planted bug | Caught in | By these checks, in so many of {SEEDS_AT_ONCE} seeds |\n|---|---|---|");
+    println!("| Planted bug | Caught in | By these checks, in so many of up to {SEEDS_AT_ONCE} seeds |\n|---|---|---|");
     let build =
         |bug, thread: usize| Simulator::build(&write_copy(&copies.join(format!("{thread}/source")), &source, bug)?);
     let outcomes = parallel::run(&chosen, CORES_PER_BUG, |&bug, thread| {
         let simulator = build(Some(bug), thread).context(bug.name)?;
-        for (scenario, seeds) in SCENARIOS {
+        for &(scenario, seeds) in SCENARIOS {
             for first in (0..seeds).step_by(SEEDS_AT_ONCE as usize) {
-                if let Some(checks) = simulator.failed_checks(scenario, first)? {
+                if let Some(checks) = simulator.failed_checks(scenario, first, seeds)? {
                     println!("| {} | {scenario}, from seed {first} | {checks} |", bug.name);
-                    return Ok((scenario, first));
+                    return Ok((scenario, first, seeds));
                 }
             }
         }
@@ -80,8 +94,8 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
     let simulator = build(None, 0)?;
     let mut failures: Vec<_> =
         outcomes.iter().filter_map(|outcome| Some(format!("{:#}", outcome.as_ref().err()?))).collect();
-    for (scenario, first) in outcomes.into_iter().flatten().collect::<BTreeSet<_>>() {
-        if let Some(checks) = simulator.failed_checks(scenario, first)? {
+    for (scenario, first, seeds) in outcomes.into_iter().flatten().collect::<BTreeSet<_>>() {
+        if let Some(checks) = simulator.failed_checks(scenario, first, seeds)? {
             failures.push(format!("{scenario}, from seed {first}, fails with no bug planted: {checks}"));
         }
     }
@@ -116,9 +130,9 @@ impl Simulator {
         Ok(Self(copy.current_dir().join("../debug/tidewater-sim")))
     }
 
-    /// Runs a batch of seeds. If any fail, names the checks that did, and how often.
-    fn failed_checks(&self, scenario: &str, first: u64) -> Result<Option<String>> {
-        let range = [format!("--seed={first}"), format!("--count={SEEDS_AT_ONCE}")];
+    /// Runs a batch of seeds, all below `end`. If any fail, names the checks that did, and how often.
+    fn failed_checks(&self, scenario: &str, first: u64, end: u64) -> Result<Option<String>> {
+        let range = [format!("--seed={first}"), format!("--count={}", SEEDS_AT_ONCE.min(end - first))];
         let report = String::from_utf8(Command::new(&self.0).arg(scenario).args(range).output()?.stdout)?;
         let mut checks = BTreeMap::<&str, usize>::new();
         for line in report.lines().filter(|line| line.starts_with("seed ")) {

@@ -3,7 +3,7 @@
 //! A request may rightly take long, waiting for a superstep or for the log, so its own time limit has to be generous.
 //! But a gateway that runs answers `/readyz` at once. So a request that is overdue has its gateway probed.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
-use tidewater_api::Problem;
+use tidewater_api::{CLUSTER_HEADER, Problem};
+use tidewater_model::ClusterId;
 
 use crate::Error;
 
@@ -51,12 +52,23 @@ impl From<Error> for Failure {
 pub struct Gateway {
     url: String,
     http: reqwest::Client,
+    /// The first cluster that any of the client's gateways named. Every later request is for that one alone.
+    cluster: Arc<OnceLock<ClusterId>>,
     probe: Probe,
 }
 
 impl Gateway {
-    pub fn new(url: String, http: reqwest::Client) -> Self {
-        Self { url, http, probe: Probe::default() }
+    pub fn new(url: String, http: reqwest::Client, cluster: Arc<OnceLock<ClusterId>>) -> Self {
+        Self { url, http, cluster, probe: Probe::default() }
+    }
+
+    /// The same gateway and connections, for a client with another idea of its cluster.
+    pub fn for_cluster(&self, cluster: Arc<OnceLock<ClusterId>>) -> Self {
+        Self::new(self.url.clone(), self.http.clone(), cluster)
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster.get().copied()
     }
 
     pub fn url(&self) -> &str {
@@ -64,12 +76,17 @@ impl Gateway {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url))
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        match self.cluster() {
+            Some(cluster) => request.header(CLUSTER_HEADER, cluster.to_string()),
+            None => request,
+        }
     }
 
     /// The head of a successful answer.
     pub async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
         let response = request.send().await.map_err(|error| Error::unreachable(&self.url, &error))?;
+        self.ensure_same_cluster(&response)?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -88,8 +105,20 @@ impl Gateway {
 
     /// The whole of a successful answer.
     pub async fn fetch<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Failure> {
-        let body = self.body(self.send(request).await?).await?;
+        let body = self.fetch_bytes(request).await?;
         Ok(serde_json::from_slice(&body).map_err(|error| Error::Unexpected(error.to_string()))?)
+    }
+
+    /// The same, for an answer that is not JSON.
+    pub async fn fetch_bytes(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
+        Ok(self.body(self.send(request).await?).await?)
+    }
+
+    fn ensure_same_cluster(&self, response: &Response) -> Result<(), Error> {
+        let named = response.headers().get(CLUSTER_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let Some(found) = named else { return Ok(()) };
+        let expected = *self.cluster.get_or_init(|| found);
+        if found == expected { Ok(()) } else { Err(Error::OtherCluster { expected, found }) }
     }
 
     async fn body(&self, response: Response) -> Result<Bytes, Error> {

@@ -2,12 +2,13 @@
 
 mod gateway;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Url};
+use tidewater_model::ClusterId;
 
 pub use self::gateway::{Condition, Failure, Gateway};
 use crate::{Credentials, Error};
@@ -28,8 +29,20 @@ impl Gateways {
             return Err(Error::Setup("give the URL of at least one gateway".into()));
         }
         let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
-        let all = urls.into_iter().map(|url| Arc::new(Gateway::new(url, http.clone())));
+        let cluster = Arc::default();
+        let all = urls.into_iter().map(|url| Arc::new(Gateway::new(url, http.clone(), Arc::clone(&cluster))));
         Ok(Self { all: all.collect(), next: AtomicUsize::new(0) })
+    }
+
+    /// The same gateways, held to this cluster, or to whichever answers first.
+    pub fn for_cluster(&self, cluster: Option<ClusterId>) -> Self {
+        let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
+        let all = self.all.iter().map(|gateway| Arc::new(gateway.for_cluster(Arc::clone(&cluster))));
+        Self { all: all.collect(), next: AtomicUsize::new(0) }
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.all[0].cluster()
     }
 
     pub fn only(gateway: Arc<Gateway>) -> Self {

@@ -14,8 +14,8 @@ use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
 use crate::tasks::Task;
 
-/// Roughly what a base takes for each vertex and each end of an edge, before it is compressed.
-const BYTES_PER_LOAD: usize = 8;
+/// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
+const BYTES_PER_LOAD: usize = 2;
 
 /// How far the workers are with their checkpoints. Each field counts workers.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -116,16 +116,18 @@ impl Checkpointer {
         });
     }
 
-    /// Clears the cache of everything from before the newest committed base.
+    /// Clears the cache of all that this cluster put there before the newest committed base.
     pub fn clear_cache_before(&mut self, base: u64) {
         if base <= self.cache_cleared_before {
             return;
         }
         self.cache_cleared_before = base;
-        let (cache, nonce) = (Arc::clone(&self.host.cache), self.epoch.nonce);
+        let cache = Arc::clone(&self.host.cache);
+        let Epoch { cluster, nonce, .. } = *self.epoch;
         self.clearing = Some(Task::spawn(&*self.host.runtime, async move {
-            let is_stale =
-                |key: &String| Origin::of(key).is_none_or(|origin| origin.nonce != nonce || origin.barrier < base);
+            let is_stale = |key: &String| {
+                Origin::of(key).is_some_and(|it| it.cluster == cluster && (it.nonce != nonce || it.barrier < base))
+            };
             for key in cache.list(FOLDER).await.unwrap_or_default().into_iter().filter(is_stale) {
                 if let Err(error) = cache.delete(&key).await {
                     tracing::debug!("could not clear the cache: {error}");
@@ -163,7 +165,7 @@ mod tests {
 
             let checkpoint = Checkpoint { epoch: Arc::clone(peers.epoch()), base: 1, head: 2, cutoff: 0 };
             let Restored { graph, .. } =
-                Restored::read(&Loader::new(peers.host(), &[]), &checkpoint, &peers, drop).await?;
+                Restored::read(&Loader::new(peers.host(), peers.memory()), &checkpoint, &peers, drop).await?;
             assert_eq!(Shard::new(&peers, graph).partition().counts(), shard.partition().counts());
             Ok(())
         });

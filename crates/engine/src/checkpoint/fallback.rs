@@ -70,7 +70,7 @@ impl Fallback {
             error => error,
         })?;
         outbox.add(AwaitingStore(self.is_waiting.load(Ordering::Relaxed).into()));
-        let inbox = peers.exchange(outbox).await?;
+        let inbox = peers.exchange_by_leader(outbox).await?;
         let spent = peers.host().runtime.now() - self.began;
         let is_slower = |reached| is_slower_than_loading(reached - self.from, self.to.saturating_sub(reached), spent);
         if inbox.sum::<AwaitingStore>().0 == 0 && reached.is_some_and(is_slower) {

@@ -14,6 +14,7 @@ use tidewater_model::format::{FormatError, take};
 use super::{Kind, key, open};
 use crate::Checkpoint;
 use crate::error::EpochError;
+use crate::memory::{LOADED_BYTES_PER_STORED_BYTE, LOADED_SLOT_BYTES, MemoryGuard};
 use crate::tasks::RETRY_PAUSE;
 
 /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
@@ -23,32 +24,44 @@ const FETCHES_AT_ONCE: usize = 32;
 
 /// One worker's partition in a checkpoint, as it was stored.
 pub(crate) struct Stored {
-    rank: Rank,
-    base: Vec<Vec<u8>>,
-    deltas: Vec<Vec<u8>>,
+    pub(super) rank: Rank,
+    pub(super) base: Vec<Vec<u8>>,
+    pub(super) deltas: Vec<Vec<u8>>,
 }
 
 impl Stored {
     /// The graph that the worker held. `end_stage` is told as each stage ends.
-    pub(crate) fn into_graph(self, mut end_stage: impl FnMut(&'static str)) -> Result<Graph, FormatError> {
-        let parts = self.base.iter().map(|part| Ok(split_part(part)?.1)).collect::<Result<Vec<_>, _>>()?;
+    pub(crate) fn into_graph(
+        self,
+        ensure_room: impl Fn(u64) -> Result<(), EpochError>,
+        mut end_stage: impl FnMut(&'static str),
+    ) -> Result<Graph, EpochError> {
+        let parts = self.base.iter().map(|part| Ok(split_part(part)?.1)).collect::<Result<Vec<_>, FormatError>>()?;
+        let stored_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        let slot_bytes = u64::from(Graph::slot_count_in(&parts)?) * LOADED_SLOT_BYTES;
+        ensure_room(stored_bytes as u64 * LOADED_BYTES_PER_STORED_BYTE + slot_bytes)?;
         let mut graph = Graph::from_parts(&parts)?;
         drop(self.base);
         end_stage("base");
-        self.deltas.into_iter().try_for_each(|delta| graph.replay(&delta))?;
+        for delta in self.deltas {
+            ensure_room(delta.len() as u64 * LOADED_BYTES_PER_STORED_BYTE)?;
+            graph.replay(&delta)?;
+        }
+        // For indexing it.
+        ensure_room(u64::from(graph.index().slot_count()) * LOADED_SLOT_BYTES)?;
         end_stage("deltas");
-        graph.checked(self.rank)
+        Ok(graph.checked(self.rank)?)
     }
 }
 
 /// How many parts a base has, and this one's bytes.
-fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
+pub(super) fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
     take(&mut part)
 }
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
-    may_be_trimmed: bool,
+    memory: MemoryGuard,
     /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
     down_since: Mutex<Option<Duration>>,
     awaited: Mutex<Option<String>>,
@@ -58,11 +71,10 @@ pub(crate) struct Loader<'a> {
 }
 
 impl<'a> Loader<'a> {
-    pub(crate) fn new(host: &'a Host, checkpoints: &[Checkpoint]) -> Self {
-        let may_be_trimmed = checkpoints.iter().any(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+    pub(crate) fn new(host: &'a Host, memory: &MemoryGuard) -> Self {
         Self {
             host,
-            may_be_trimmed,
+            memory: memory.clone(),
             down_since: Mutex::default(),
             awaited: Mutex::default(),
             retry_turn: Default::default(),
@@ -96,6 +108,7 @@ impl<'a> Loader<'a> {
     }
 
     async fn fetch(&self, key: String) -> Result<Vec<u8>, EpochError> {
+        self.memory.check()?;
         if let Some(contents) = self.host.cache.get(&key).await.ok().and_then(|object| open(&key, &object).ok()) {
             return Ok(contents);
         }
@@ -128,7 +141,7 @@ impl<'a> Loader<'a> {
             return false;
         }
         let first_record = async { self.host.updates.read_after(0).next().await };
-        if !self.may_be_trimmed || matches!(self.host.runtime.within(LOG_LIMIT, first_record).await, Some(Ok(_))) {
+        if matches!(self.host.runtime.within(LOG_LIMIT, first_record).await, Some(Ok(_))) {
             return true;
         }
         *self.down_since.lock() = None;
@@ -197,6 +210,9 @@ mod tests {
         for key in keys.clone() {
             cluster.block_on(host.store.put(&key, seal(&key, vec![vec![7]]))).unwrap();
         }
-        assert_eq!(cluster.block_on(Loader::new(&host, &[]).fetch_all(keys)).unwrap(), [[7]; 40]);
+        assert_eq!(
+            cluster.block_on(Loader::new(&host, &MemoryGuard::new(&host.runtime, None)).fetch_all(keys)).unwrap(),
+            [[7]; 40]
+        );
     }
 }

@@ -7,14 +7,16 @@
 
 mod checkpointer;
 mod fallback;
+mod handover;
 mod load;
 mod plan;
+mod portable;
 mod restore;
 mod upload;
 
 use bytes::Bytes;
-use tidewater_model::Rank;
 use tidewater_model::format::{Format, FormatError, append, take};
+use tidewater_model::{ClusterId, Rank};
 
 pub use self::checkpointer::{Checkpointer, SaveProgress};
 pub(crate) use self::fallback::Fallback;
@@ -24,16 +26,17 @@ pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::restore::Restored;
 use crate::{Checkpoint, ControlState, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 4 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 5 };
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// Where checkpoints are, in the store and in a worker's cache.
-pub(crate) const FOLDER: &str = "checkpoints";
+pub const FOLDER: &str = "checkpoints";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
-    /// A worker's base, and which part of it. Each part begins with how many there are.
+    /// A worker's base, and which part of it. Each part begins with how many there are so far, and the
+    /// first is saved last, so it has the full count.
     Base(Rank, usize),
     Delta(Rank),
     Sequencer,
@@ -42,6 +45,19 @@ enum Kind {
 
 /// An object's name. No name is ever written with two different contents.
 fn key(epoch: &Epoch, barrier: u64, kind: Kind) -> String {
+    format!("{}/{}", folder(epoch), name(barrier, kind))
+}
+
+fn folder(epoch: &Epoch) -> String {
+    format!("{FOLDER}/{}-{}-{:016x}", epoch.cluster, epoch.number, epoch.nonce)
+}
+
+/// Whether a key is that of one of this cluster's checkpoint objects.
+pub fn is_key_of(cluster: ClusterId, key: &str) -> bool {
+    Origin::of(key).is_some_and(|origin| origin.cluster == cluster) && key.split('/').count() == 3
+}
+
+fn name(barrier: u64, kind: Kind) -> String {
     let name = match kind {
         Kind::Base(rank, 0) => format!("base-{rank}"),
         Kind::Base(rank, part) => format!("base-{rank}.{part}"),
@@ -49,7 +65,7 @@ fn key(epoch: &Epoch, barrier: u64, kind: Kind) -> String {
         Kind::Sequencer => "sequencer".into(),
         Kind::Probe => "probe".into(),
     };
-    format!("{FOLDER}/{}-{:016x}/{barrier}.{name}", epoch.number, epoch.nonce)
+    format!("{barrier}.{name}")
 }
 
 /// Where workers try writing an empty object: among the checkpoints, so that it needs the same rights and is collected.
@@ -66,23 +82,28 @@ pub(crate) fn identifying_keys(Checkpoint { epoch, base, head, .. }: &Checkpoint
 /// An object holds its own name, so that a whole one in the wrong place is noticed too. Its contents are compressed.
 fn seal(key: &str, pieces: Vec<Vec<u8>>) -> Bytes {
     let compressed = zstd::bulk::compress(&pieces.concat(), COMPRESSION_LEVEL).expect("any bytes can be compressed");
+    seal_envelope(key, &compressed)
+}
+
+fn seal_envelope(key: &str, compressed: &[u8]) -> Bytes {
     OBJECT.seal(size_of::<usize>() + key.len() + compressed.len(), |bytes| {
         append(bytes, &key);
-        bytes.extend(compressed);
+        bytes.extend_from_slice(compressed);
     })
 }
 
 fn open(key: &str, object: &[u8]) -> Result<Vec<u8>, FormatError> {
-    let mut compressed = OBJECT.open(object)?;
-    if take::<&str>(&mut compressed)? != key {
-        return Err(FormatError::Malformed(OBJECT.name));
-    }
-    zstd::decode_all(compressed).map_err(|_| FormatError::Malformed(OBJECT.name))
+    zstd::decode_all(without_key(key, &OBJECT.open(object)?)?).map_err(|_| FormatError::Malformed(OBJECT.name))
+}
+
+fn without_key<'a>(key: &str, mut payload: &'a [u8]) -> Result<&'a [u8], FormatError> {
+    if take::<&str>(&mut payload)? == key { Ok(payload) } else { Err(FormatError::Malformed(OBJECT.name)) }
 }
 
 /// What an object's name says about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Origin {
+    pub cluster: ClusterId,
     pub epoch: u64,
     pub nonce: u64,
     pub barrier: u64,
@@ -91,8 +112,11 @@ pub(crate) struct Origin {
 impl Origin {
     pub(crate) fn of(key: &str) -> Option<Self> {
         let (folder, name) = key.strip_prefix(FOLDER)?.strip_prefix('/')?.split_once('/')?;
-        let ((epoch, nonce), (barrier, _)) = (folder.split_once('-')?, name.split_once('.')?);
+        let (cluster, folder) = folder.split_once('-')?;
+        let (epoch, nonce) = folder.split_once('-')?;
+        let (barrier, _) = name.split_once('.')?;
         Some(Self {
+            cluster: cluster.parse().ok()?,
             epoch: epoch.parse().ok()?,
             nonce: u64::from_str_radix(nonce, 16).ok()?,
             barrier: barrier.parse().ok()?,
@@ -100,10 +124,14 @@ impl Origin {
     }
 
     /// Whether the object is no use to the checkpoints that any replica keeps, nor to any that a present or later epoch
-    /// may yet commit. Once true it stays true, so it is safe to act on an old view of the control log.
+    /// may yet commit. Once true it stays true, so it is safe to act on an old view of the control log. Another
+    /// cluster's object never is.
     pub(crate) fn is_garbage(&self, state: &ControlState) -> bool {
-        let own = || state.checkpoints().filter(|checkpoint| checkpoint.epoch.number == self.epoch);
-        let has_ended = self.epoch < state.epoch_number() && state.epochs().all(|epoch| epoch.number != self.epoch);
+        if state.cluster != Some(self.cluster) {
+            return false;
+        }
+        let own = || state.checkpoints().chain(state.held_checkpoints()).filter(|it| it.epoch.number == self.epoch);
+        let has_ended = self.epoch <= state.epoch_number() && state.epochs().all(|epoch| epoch.number != self.epoch);
         let is_past = has_ended || own().any(|checkpoint| self.barrier < checkpoint.base);
         is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.barrier))
     }

@@ -1,21 +1,22 @@
 //! Sharing out a checkpoint among workers that need not be the ones that saved it.
 
-use tidewater_graph::Graph;
+use tidewater_graph::{Graph, VertexRef};
+use tidewater_model::Rank;
 use tidewater_model::hash::Map;
-use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 
 use super::Loader;
+use super::handover::{Handover, Line};
 use crate::leader::Sequencer;
-use crate::peers::{Peers, SendBuffers};
+use crate::peers::Peers;
 use crate::{Checkpoint, EpochError, Member};
 
 /// What one worker reads from a checkpoint.
 pub(crate) struct Restored {
-    /// The vertices that stay with it.
+    /// The partition that it takes over whole.
     pub graph: Graph,
-    /// The ones that it read on behalf of others, addressed to their new owners.
-    pub reassigned: SendBuffers,
+    /// Those that it has read on behalf of others. Every worker has this if any partition is to be shared out.
+    pub handover: Option<Handover>,
     /// Only meaningful on the leader.
     pub sequencer: Sequencer,
 }
@@ -30,33 +31,48 @@ impl Restored {
     ) -> Result<Self, EpochError> {
         let (epoch, homes) = (peers.epoch(), peers.homes());
         let successors = successors(&checkpoint.epoch.members, &epoch.members);
+        let leftovers = Vec::from_iter((0..successors.len()).filter(|&old_rank| successors[old_rank].is_none()));
+        let readers = readers(&successors, peers.size());
         // Hash placement has no other way to give new workers their share, or to undo what another strategy did.
         let is_rehashed = epoch.settings.placement == Strategy::Hash
             && (peers.size() > successors.len() || checkpoint.epoch.settings.placement != Strategy::Hash);
-        let new_owner = |id: VertexId, old_owner: Rank| match successors.get(old_owner) {
-            _ if is_rehashed => homes.of(id),
-            Some(&Some(successor)) => successor,
-            // Not by their homes: a partition that was placed by hash would land on one or two workers.
-            _ => homes.of(id ^ epoch.nonce),
+        let new_owner = |mirror: VertexRef| match successors.get(mirror.place.owner()) {
+            Some(&Some(successor)) if !is_rehashed => successor,
+            // Where a vertex of a partition that is left over goes instead, the handover tells.
+            _ => homes.of(mirror.id),
         };
-        let (mut graph, mut reassigned) = (Graph::new(peers.rank()), SendBuffers::default());
-        let mut readers_of_leftovers = (0..peers.size()).rev().cycle();
-        for (old_rank, &successor) in successors.iter().enumerate() {
-            if successor.or_else(|| readers_of_leftovers.next()) != Some(peers.rank()) {
-                continue;
-            }
+
+        let mut graph = Graph::new(peers.rank());
+        let mut handover = Handover::default();
+        for old_rank in (0..readers.len()).filter(|&old_rank| readers[old_rank] == peers.rank()) {
             let stored = loader.partition(checkpoint, old_rank).await?;
             end_stage("fetch");
-            let mut loaded = stored.into_graph(&mut end_stage)?;
-            loaded.reassign(successor, new_owner, |leaving| reassigned.write(leaving.vertex.place.owner(), &leaving));
-            end_stage("check");
-            if successor.is_some() {
-                graph = loaded;
+            let mut loaded = stored.into_graph(|bytes| peers.memory().ensure_room(bytes), &mut end_stage)?;
+            match leftovers.binary_search(&old_rank) {
+                _ if is_rehashed => handover.add_by_homes(loaded, homes),
+                Ok(position) => {
+                    let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
+                    handover.add_in_pieces(loaded, line, &readers, new_owner);
+                }
+                Err(_) => {
+                    loaded.reassign(peers.rank(), new_owner);
+                    graph = loaded;
+                }
             }
+            peers.memory().check()?;
+            end_stage("check");
         }
         let sequencer = if peers.is_leader() { loader.sequencer(checkpoint).await? } else { Sequencer::default() };
-        Ok(Self { graph, reassigned, sequencer })
+        Ok(Self { graph, handover: (is_rehashed || !leftovers.is_empty()).then_some(handover), sequencer })
     }
+}
+
+/// For each old partition, who reads it. Those that are left over are spread over the ranks, and so over the machines,
+/// starting as far from the leader as can be.
+fn readers(successors: &[Option<Rank>], workers: usize) -> Vec<Rank> {
+    let leftovers = successors.iter().filter(|successor| successor.is_none()).count();
+    let mut spread = (0..leftovers).map(|position| workers - 1 - position * workers / leftovers);
+    successors.iter().filter_map(|successor| successor.or_else(|| spread.next())).collect()
 }
 
 /// For each old partition, who takes it over whole: the worker of the same name, which has it cached, or else a
@@ -77,5 +93,12 @@ mod tests {
         let member = |name: char| Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
         let [old, new] = ["abcd", "cxa"].map(|names| names.chars().map(member).collect::<Vec<_>>());
         assert_eq!(successors(&old, &new), [Some(2), Some(1), Some(0), None]);
+    }
+
+    #[test]
+    fn the_partitions_that_are_left_over_are_read_far_apart() {
+        let successors = Vec::from_iter((0..8).map(Some).chain([None; 2]));
+        assert_eq!(readers(&successors, 8)[8..], [7, 3]);
+        assert_eq!(readers(&[None, Some(0), None], 1), [0; 3]);
     }
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{OptionFuture, join_all};
+use futures::channel::mpsc;
+use futures::future::{OptionFuture, join, join_all};
+use futures::{FutureExt, StreamExt};
 use serde::Serialize;
 use tidewater_graph::Graph;
 use tidewater_host::{Host, StoreError};
@@ -24,6 +25,9 @@ const TIME_PER_STORING: u32 = 4;
 /// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting
 /// at each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
 const TIME_PER_ENCODING: u32 = 6;
+/// A graph with more slots than this rests no longer in all, or a third of its pages would come to exist twice. A worker
+/// of that size has a core to itself, with others to spare.
+const RESTING_SLOTS_MAX: u32 = 2 << 20;
 /// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
 const REST_MAX: Duration = Duration::from_secs(4);
 
@@ -64,7 +68,7 @@ impl Upload {
         self.progress.is_failing.load(Ordering::Relaxed)
     }
 
-    /// The size of a base before it is compressed, or 0 until that is known.
+    /// The size of a base's parts, or 0 until that is known.
     pub(super) fn encoded_bytes(&self) -> usize {
         self.progress.bytes.load(Ordering::Relaxed)
     }
@@ -110,35 +114,48 @@ impl Writer {
         join_all(objects.into_iter().filter_map(|(kind, contents)| Some(self.save(kind, contents?)))).await;
     }
 
+    /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Encoding does not wait
+    /// for the store, since the graph's pages would be held, and they are larger.
     async fn save_base(&self, graph: Graph) {
         let (rank, members) = (graph.rank(), &self.epoch.members);
         let on_this_machine = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
-        let parts = self.encode(graph).await;
-        self.progress.bytes.store(parts.iter().map(Vec::len).sum(), Ordering::Relaxed);
-        let (count, mut rest) = (parts.len(), Duration::ZERO);
-        // The first part goes last, so that no base looks whole before it is.
-        for (number, part) in parts.into_iter().enumerate().rev() {
-            self.rest(rest).await;
-            let mut heading = Vec::new();
-            append(&mut heading, &(count, part.len()));
-            let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
-            rest = took * (TIME_PER_STORING * on_this_machine - 1);
-        }
+        let (sender, mut parts) = mpsc::unbounded();
+        let storing = async {
+            let mut rest = Duration::ZERO;
+            let mut save = async |number: usize, count: usize, part: Vec<u8>| {
+                self.rest(rest).await;
+                let mut heading = Vec::new();
+                append(&mut heading, &(count, part.len()));
+                let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
+                rest = took * (TIME_PER_STORING * on_this_machine - 1);
+            };
+            let first = parts.next().await.expect("even an empty graph has a part");
+            let mut count = 1;
+            while let Some(part) = parts.next().await {
+                save(count, count + 1, part).await;
+                count += 1;
+            }
+            // The first part goes last, so that no base looks whole before it is.
+            save(0, count, first).await;
+        };
+        join(self.encode(graph, sender), storing).await;
     }
 
-    async fn encode(&self, graph: Graph) -> Vec<Vec<u8>> {
+    async fn encode(&self, graph: Graph, parts: mpsc::UnboundedSender<Vec<u8>>) {
         let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
-        let (mut began, mut parts) = (runtime.now(), Vec::new());
+        let share = f64::from(RESTING_SLOTS_MAX) / f64::from(graph.index().slot_count().max(RESTING_SLOTS_MAX));
+        let mut began = runtime.now();
+        let mut bytes = 0;
         let mut encoder = runtime.offload(move || graph.into_parts(part_bytes)).await;
         loop {
-            self.rest((runtime.now() - began) * (TIME_PER_ENCODING - 1)).await;
+            self.rest(((runtime.now() - began) * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
             began = runtime.now();
-            let (Some(part), rest) = runtime.offload(move || (encoder.next(), encoder)).await else {
-                return parts;
-            };
-            parts.push(part);
+            let (Some(part), rest) = runtime.offload(move || (encoder.next(), encoder)).await else { break };
+            bytes += part.len();
+            parts.unbounded_send(part).expect("parts are taken until the last");
             encoder = rest;
         }
+        self.progress.bytes.store(bytes, Ordering::Relaxed);
     }
 
     /// Even on an idle cluster, since updates may come at any moment: bases at full speed fill every link, and stall

@@ -47,7 +47,6 @@ impl Fixture {
     /// Values in which every vertex has its own id, in each of some rounds.
     pub(super) fn ids_as_values(&self, rounds: usize) -> RoundValues<u64> {
         let mut values = RoundValues::new(rounds);
-        values.make_room(self.index().slot_count());
         for round in 0..rounds {
             self.index().slots_from(0).for_each(|slot| _ = values.set(round, slot, self.id(slot)));
         }

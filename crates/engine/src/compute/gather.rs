@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot, clip_common};
+use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
     HUB_DEGREE, Hubs, Margin, Program, Totals, Vertex, VertexContext, Vote, Winner, Word, plurality,
@@ -11,6 +11,7 @@ use tidewater_programs::{
 use super::hubs::reads_neighbours;
 use super::slot_vec::SlotView;
 use super::tally::{Tallies, Tally};
+use crate::containment::broken_rule;
 
 /// A vertex's new value or outcome, and its old one unless it has just been created.
 #[derive(Debug, PartialEq)]
@@ -22,7 +23,7 @@ pub(super) struct Changed<T> {
 
 impl<T: Word> Changed<T> {
     /// The change that a result makes, if any. Whoever passes it on will need the vertex's id.
-    #[inline]
+    #[inline(always)]
     pub(super) fn of(slot: Slot, new: T, current: SlotView<T>, partition: &Partition) -> Option<Self> {
         let old = (!partition.changes().created.contains(slot)).then_some(current.get(slot));
         (old != Some(new)).then(|| {
@@ -30,12 +31,6 @@ impl<T: Word> Changed<T> {
             Self { slot, old, new }
         })
     }
-}
-
-/// What a program sees of the neighbours that an owned vertex has in common with another.
-#[inline]
-pub(super) fn visible_common<P: Program>(partition: &Partition, slot: Slot, other: Slot) -> u8 {
-    if P::READS_COMMON_NEIGHBOURS { clip_common(partition.common(slot, other)) } else { 0 }
 }
 
 /// Everything that vertices can read of one round.
@@ -84,9 +79,19 @@ impl<'a, P: Program> Gather<'a, P> {
     ) -> (Vec<Changed<T>>, Vec<Margin>) {
         let (partition, values) = (self.partition, self.values);
         let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(active.len()));
-        for (index, slot) in partition.prefetching(active, |slot| values.prefetch(slot)).enumerate() {
+        let reads_ids = P::READS_IDS_FIRST && self.round == 0;
+        let prefetch = |slot| {
+            values.prefetch(slot);
+            if reads_ids {
+                partition.index().prefetch_id(slot);
+            }
+        };
+        for (index, slot) in partition.prefetching(active, prefetch).enumerate() {
             if let Some(&ahead) = active.get(index + PREFETCH_BATCH / 4) {
                 current.prefetch(ahead);
+            }
+            if P::READS_COMMON_NEIGHBOURS {
+                partition.prefetch_common(&active[index..]);
             }
             let vertex = self.context(slot);
             changed.extend(Changed::of(slot, compute(&vertex), current, partition));
@@ -166,13 +171,23 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
 
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
-        assert!(!self.is_unscanned_hub, "a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
+        if self.is_unscanned_hub {
+            broken_rule("a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
+        }
         self.neighbours.iter().map(|(other, weights)| (weights, self.inputs.values.get(other)))
     }
 
     #[inline]
+    fn neighbours_with_ids(&self) -> impl Iterator<Item = (Weights, P::Value, VertexId)> {
+        let ids = self.neighbours.iter().map(|(other, _)| self.inputs.partition.id(other));
+        self.neighbours().zip(ids).map(|((weights, value), id)| (weights, value, id))
+    }
+
+    #[inline]
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
-        assert!(P::READS_COMMON_NEIGHBOURS, "a program that reads common neighbours must declare that it does");
+        if !P::READS_COMMON_NEIGHBOURS {
+            broken_rule("a program that reads common neighbours must declare that it does");
+        }
         let counts = self.inputs.partition.common_bytes(self.slot);
         let neighbours = self.neighbours().enumerate();
         neighbours.map(move |(position, (weights, value))| (weights, value, counts.get(position).copied().unwrap_or(0)))

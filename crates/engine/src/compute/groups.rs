@@ -3,18 +3,21 @@
 //! That home can therefore finish its members' rows by itself. Sending sums there and summaries back would take one
 //! more exchange, and would make groups something that migration has to carry.
 
-use tidewater_graph::{PREFETCH_BATCH, prefetch_all};
+use std::marker::PhantomData;
+
+use tidewater_graph::PREFETCH_BATCH;
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 use tidewater_programs::Program;
 
+use super::members::Members;
 use super::publication::{PublicationWriter, RankChange};
 use super::wire::Keyed;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
-pub(super) struct Groups<P: Program>(Map<u64, Box<[Keyed<P::Outcome>]>>);
+pub(super) struct Groups<P: Program>(Map<u64, Members>, PhantomData<P>);
 
 /// A member's new outcome, or its leaving.
 struct MemberChange<Outcome> {
@@ -28,16 +31,27 @@ type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
 
 impl<P: Program> Groups<P> {
     pub(super) fn new() -> Self {
-        Self(Map::default())
+        Self(Map::default(), PhantomData)
+    }
+
+    /// What a larger table would take, if the members in this inbox could make it outgrow the present one. Both are held
+    /// while it grows, and no number of slices divides that.
+    pub(super) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
+        let arriving = inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)).flatten().map(<[_]>::len);
+        let groups = self.0.len() + arriving.sum::<usize>();
+        // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
+        let buckets = if groups > self.0.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
+        (buckets * (size_of::<(u64, Members)>() + 1)) as u64
     }
 
     /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
+    /// Without a writer it only takes them in, and [`Groups::publish_all`] must follow.
     pub(super) fn absorb(
         &mut self,
         program: &P,
         number: u8,
         inbox: &Inbox,
-        writer: &mut PublicationWriter,
+        writer: Option<&mut PublicationWriter>,
     ) -> Result<(), EpochError> {
         let mut changes = Vec::new();
         for message in inbox.plain_items::<Keyed<u64>>(Channel::Leavers(number)) {
@@ -55,23 +69,42 @@ impl<P: Program> Groups<P> {
         Ok(())
     }
 
-    fn apply(&mut self, program: &P, mut changes: Vec<MemberChange<P::Outcome>>, writer: &mut PublicationWriter) {
+    /// Writes every member's row and every group's rank, as if all were new.
+    pub(super) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
+        let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        let mut ahead = self.0.values().skip(PREFETCH_BATCH / 4);
+        for (&key, packed) in &self.0 {
+            ahead.next().into_iter().for_each(Members::prefetch);
+            packed.unpack(&mut members, &mut buffer);
+            merged.clear();
+            merged.extend(members.iter().map(|&member| (member, None)));
+            publish(program, key, &[], &merged, writer);
+        }
+    }
+
+    fn apply(
+        &mut self,
+        program: &P,
+        mut changes: Vec<MemberChange<P::Outcome>>,
+        mut writer: Option<&mut PublicationWriter>,
+    ) {
         changes.sort_unstable_by_key(|change| (change.key, change.id));
         let by_group: Vec<_> = changes.chunk_by(|first, second| first.key == second.key).collect();
-        let mut merged = Vec::new();
+        let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         for batch in by_group.chunks(PREFETCH_BATCH) {
-            batch.iter().filter_map(|changes| self.0.get(&changes[0].key)).for_each(|members| prefetch_all(members));
+            batch.iter().filter_map(|changes| self.0.get(&changes[0].key)).for_each(Members::prefetch);
             for &changes in batch {
                 let key = changes[0].key;
-                let members = self.0.entry(key).or_default();
-                merge(members, changes, &mut merged);
-                publish(program, key, members, &merged, writer);
+                let packed = self.0.entry(key).or_default();
+                packed.unpack(&mut members, &mut buffer);
+                merge(&members, changes, &mut merged);
+                if let Some(writer) = &mut writer {
+                    publish(program, key, &members, &merged, writer);
+                }
                 if merged.is_empty() {
                     self.0.remove(&key);
-                } else if merged.len() == members.len() {
-                    members.iter_mut().zip(&merged).for_each(|(member, (new, _))| *member = *new);
                 } else {
-                    *members = merged.iter().map(|(member, _)| *member).collect();
+                    packed.pack(merged.iter().map(|(member, _)| *member), &mut buffer);
                 }
             }
         }
@@ -130,7 +163,7 @@ mod tests {
         let (mut groups, mut writer) = (Groups::new(), PublicationWriter::new(ByDegree.schema(), Homes::SINGLE));
         let mut apply = |changes: &[(VertexId, Option<u64>)]| {
             let changes = changes.iter().map(|&(id, outcome)| MemberChange { key: 5, id, outcome }).collect();
-            groups.apply(&ByDegree, changes, &mut writer);
+            groups.apply(&ByDegree, changes, Some(&mut writer));
             let mut publication = writer.take().unwrap();
             let ranks: Vec<_> = publication.ranks.iter().map(|change| (change.old_rank, change.new_rank)).collect();
             (rows(publication.rows.to(0)), ranks)

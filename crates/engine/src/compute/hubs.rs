@@ -33,14 +33,19 @@ pub(super) fn reads_neighbours(hubs: Hubs, place: Place) -> bool {
 /// Announces the hubs that this superstep has shrunk, and counts them.
 pub(super) fn demotions(partition: &Partition, workers: usize) -> Outbox {
     let shrunk = shrunk(partition);
-    let mut outbox = announce(&shrunk, false, partition, workers);
+    let mut outbox = announce(&shrunk, partition, workers);
     outbox.add(Demotions { count: shrunk.len() as u64 });
     outbox
 }
 
 /// Announces the vertices that this superstep has grown into hubs.
 pub(super) fn promotions(partition: &Partition, workers: usize) -> Outbox {
-    announce(&grown(partition), true, partition, workers)
+    announce(&grown(partition), partition, workers)
+}
+
+/// Announces both, for a full run.
+pub(super) fn reclassifications(partition: &Partition, workers: usize) -> Outbox {
+    announce(&[shrunk(partition), grown(partition)].concat(), partition, workers)
 }
 
 fn shrunk(partition: &Partition) -> Vec<Slot> {
@@ -56,11 +61,13 @@ fn touched_where(partition: &Partition, test: impl Fn(bool, usize) -> bool) -> V
     touched.filter(|&slot| test(partition.place(slot).is_hub(), partition.degree(slot))).collect()
 }
 
-/// Hubs have neighbours, or former neighbours, nearly everywhere, so every worker is told.
-fn announce(slots: &[Slot], is_hub: bool, partition: &Partition, workers: usize) -> Outbox {
+/// Announces that those of these vertices that were hubs are not, and that the others are. Hubs have neighbours,
+/// or former neighbours, nearly everywhere, so every worker is told.
+fn announce(slots: &[Slot], partition: &Partition, workers: usize) -> Outbox {
     let mut buffers = SendBuffers::default();
     for &slot in slots {
-        let vertex = VertexRef { id: partition.id(slot), place: Place::new(partition.rank(), is_hub) };
+        let vertex =
+            VertexRef { id: partition.id(slot), place: Place::new(partition.rank(), !partition.place(slot).is_hub()) };
         (0..workers).for_each(|rank| buffers.write(rank, &vertex));
     }
     Outbox::of(Channel::Places, buffers)

@@ -1,26 +1,27 @@
 //! One program on one worker: the order of a round's steps, over parts that each keep their own state.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Hubs, Program, Schema, Totals};
 
-use super::Computation;
 use super::active::ActiveSet;
-use super::gather::{Changed, Gather, visible_common};
+use super::gather::{Changed, Gather};
 use super::groups::Groups;
-use super::hubs::reads_neighbours;
 use super::margins::Margins;
 use super::neighbour_changes::NeighbourChanges;
 use super::outcomes::Outcomes;
 use super::publication::{Publication, PublicationWriter};
-use super::routing::{Router, RoutingTable};
+use super::routing::{Router, RoutingTable, needed_after_moving};
 use super::scatter::{Scatter, TotalsChange, assumes_repeats};
 use super::tally::{PackedTallies, Tallies};
 use super::values::RoundValues;
 use super::visible::VisibleChanges;
 use super::wire::{known_slot, take_plain};
+use super::{Computation, Slice};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
@@ -81,13 +82,9 @@ impl<P: Program> Incremental<P> {
 
     /// Round 0: sees what the updates did, backfills new mirrors, and computes starting values.
     fn start(&mut self, partition: &Partition, outbox: &mut Outbox) -> Vec<Changed<P::Value>> {
-        self.make_room(partition);
         let new_mirrors;
         (self.visible, new_mirrors) =
             VisibleChanges::of(partition, P::HUBS, |before, after| self.program.distinguishes(before, after));
-        if P::READS_COMMON_NEIGHBOURS {
-            self.visible.include_common(&self.program, partition);
-        }
         outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
 
         self.active.begin_superstep(partition);
@@ -98,9 +95,7 @@ impl<P: Program> Incremental<P> {
 
     /// A round in the middle: computes the vertices whose margins the last round's changes have used up.
     fn step(&mut self, round: usize, partition: &Partition) -> Vec<Changed<P::Value>> {
-        if assumes_repeats(round, partition) {
-            self.values.repeat_previous(round, partition.index().slot_count());
-        }
+        self.note_recounts(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
         let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
         self.margins.update(round, changes, current, &mut self.active, |_, value, margin, change| {
@@ -108,15 +103,33 @@ impl<P: Program> Incremental<P> {
         });
 
         let active = self.active.take(partition);
-        let (changed, margins) =
-            self.gather(round - 1, partition).compute(&active, current, |vertex| program.step(round, vertex));
-        self.margins.set(round, &active, &margins);
+        self.step_all(round, &active, partition)
+    }
+
+    /// Lets the counts of common neighbours that have changed use up a round's margins.
+    fn note_recounts(&mut self, round: usize, partition: &Partition) {
+        if P::READS_COMMON_NEIGHBOURS {
+            let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
+            let update = |margin| self.program.update_margin_for_counts(margin);
+            for slot in self.margins.update_own(round, seen.map(|recount| recount.slot), update) {
+                if partition.exists(slot) {
+                    self.active.insert(slot);
+                }
+            }
+        }
+    }
+
+    fn step_all(&mut self, round: usize, slots: &[Slot], partition: &Partition) -> Vec<Changed<P::Value>> {
+        let (gather, current) = (self.gather(round - 1, partition), self.values.round(round));
+        let (changed, margins) = gather.compute(slots, current, |vertex| self.program.step(round, vertex));
+        self.margins.set(round, slots, &margins);
         changed
     }
 
     /// The last round: the same for outcomes, except that the program may amend those without a recomputation.
     fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
         let (round, mut amended) = (self.rounds, Map::default());
+        self.note_recounts(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
         let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
         self.margins.update(round, changes, current, &mut self.active, |slot, stored, margin, change| {
@@ -130,25 +143,35 @@ impl<P: Program> Incremental<P> {
         });
 
         let active = self.active.take(partition);
-        let (mut changed, margins) =
-            self.gather(round - 1, partition).compute(&active, current, |vertex| program.finish(vertex));
-        self.margins.set(round, &active, &margins);
+        let mut changed = self.finish_all(&active, partition);
         if !amended.is_empty() {
+            let current = self.outcomes.view();
             active.iter().for_each(|slot| _ = amended.remove(slot));
             changed.extend(amended.into_iter().filter_map(|(slot, new)| Changed::of(slot, new, current, partition)));
         }
         changed
     }
 
+    fn finish_all(&mut self, slots: &[Slot], partition: &Partition) -> Vec<Changed<P::Outcome>> {
+        let gather = self.gather(self.rounds - 1, partition);
+        let (changed, margins) = gather.compute(slots, self.outcomes.view(), |vertex| self.program.finish(vertex));
+        self.margins.set(self.rounds, slots, &margins);
+        changed
+    }
+
     /// Sends the changed outcomes on their way, and lets go of what only this superstep needed.
     fn end(&mut self, changed: Vec<Changed<P::Outcome>>, partition: &Partition, outbox: &mut Outbox) {
+        self.send_outcomes(changed, partition, outbox);
+        (self.visible, self.routes) = Default::default();
+        self.active.end_superstep();
+        self.neighbour_changes.end_superstep();
+    }
+
+    fn send_outcomes(&mut self, changed: Vec<Changed<P::Outcome>>, partition: &Partition, outbox: &mut Outbox) {
         let messages =
             self.outcomes.update(&self.program, changed, &self.visible.vanished, partition, &mut self.writer);
         outbox.post(Channel::Members(self.number), messages.members);
         outbox.post(Channel::Leavers(self.number), messages.leavers);
-        (self.visible, self.routes) = Default::default();
-        self.active.end_superstep();
-        self.neighbour_changes.end_superstep();
     }
 
     fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
@@ -177,18 +200,23 @@ impl<P: Program> Incremental<P> {
         }
 
         let messages = inbox.plain_items(Channel::Values(self.number)).collect::<Result<Vec<_>, _>>()?;
-        self.active.note_changes(messages.iter().map(|message| message.len()).sum(), partition.index().used_count());
-        let (is_dense, mut mirrors, mut olds) = (self.active.is_dense(), Vec::new(), Vec::new());
+        let repeats = inbox.plain_items(Channel::Repeats(self.number)).collect::<Result<Vec<_>, _>>()?;
+        let lengths = messages.iter().map(|message| message.len()).chain(repeats.iter().map(|message| message.len()));
+        self.active.note_changes(lengths.sum(), partition.index().used_count());
+        let (is_dense, mut mirrors, mut values) = (self.active.is_dense(), Vec::new(), Vec::new());
+        let mut note = |mirror, old_and_new| {
+            if !is_dense {
+                mirrors.push(mirror);
+                values.push(old_and_new);
+            }
+        };
         for message in messages {
-            self.values.update_mirrors(round, message, partition.index(), |mirror, old| {
-                if !is_dense {
-                    mirrors.push(mirror);
-                    olds.push(old);
-                }
-            })?;
+            self.values.update_mirrors(round, message, partition.index(), &mut note)?;
         }
-        let common = |slot, mirror| visible_common::<P>(partition, slot, mirror);
-        self.neighbour_changes.add_mirrors(&mirrors, &olds, self.values.round(round), partition, common);
+        for message in repeats {
+            self.values.repeat_mirrors(round, message, partition.index(), &mut note)?;
+        }
+        self.neighbour_changes.add_mirrors(&mirrors, &values, partition);
 
         let votes = inbox.items(Channel::Votes(self.number)).map(|item| item.map(|(_, change)| change));
         self.active.extend(self.tallies.absorb(round, votes, partition)?);
@@ -197,13 +225,6 @@ impl<P: Program> Incremental<P> {
 
     fn read_all_rounds(&mut self, channel: Channel, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         inbox.messages(channel).try_for_each(|(_, message)| self.values.read_all_rounds(message, partition.index()))
-    }
-
-    fn make_room(&mut self, partition: &Partition) {
-        let slot_count = partition.index().slot_count();
-        self.values.make_room(slot_count);
-        self.margins.make_room(slot_count);
-        self.outcomes.make_room(slot_count);
     }
 }
 
@@ -231,9 +252,46 @@ impl<P: Program> Computation for Incremental<P> {
             self.absorb_backfill(partition, inbox)?;
             self.absorb_values(round, partition, inbox)?;
         } else if round == self.rounds {
-            self.groups.absorb(&self.program, self.number, inbox, &mut self.writer)?;
+            self.groups.absorb(&self.program, self.number, inbox, Some(&mut self.writer))?;
         }
         Ok(())
+    }
+
+    fn growth_bytes(&self, inbox: &Inbox) -> u64 {
+        self.groups.growth_bytes(self.number, inbox)
+    }
+
+    fn compute_slice(&mut self, slice: Slice<'_>, partition: &Partition, outbox: &mut Outbox) {
+        let Slice { round, is_first, slots } = slice;
+        if round < self.rounds {
+            if is_first && assumes_repeats(round, partition) {
+                self.values.repeat_previous(round);
+            }
+            let changed = match round {
+                0 => self.gather(0, partition).start(slots),
+                _ => self.step_all(round, slots, partition),
+            };
+            self.active.insert_all();
+            self.scatter(round, &changed, partition, outbox);
+        } else if round == self.rounds {
+            self.routes = None;
+            let changed = self.finish_all(slots, partition);
+            self.send_outcomes(changed, partition, outbox);
+        }
+    }
+
+    fn absorb_slice(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        if round < self.rounds {
+            self.absorb_values(round, partition, inbox)?;
+        } else if round == self.rounds {
+            self.groups.absorb(&self.program, self.number, inbox, None)?;
+        }
+        Ok(())
+    }
+
+    fn end_full_run(&mut self) {
+        self.active = ActiveSet::default();
+        self.groups.publish_all(&self.program, &mut self.writer);
     }
 
     fn take_publication(&mut self) -> Result<Publication, EpochError> {
@@ -282,7 +340,6 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        self.make_room(partition);
         self.read_all_rounds(Channel::MigratedValues(self.number), partition, inbox)?;
         for item in inbox.items(Channel::MigratedState(self.number)) {
             let (_, MigratedState { id, outcome, tallies }) = item?;
@@ -294,26 +351,17 @@ impl<P: Program> Computation for Incremental<P> {
         Ok(())
     }
 
-    fn compact(&mut self, old_slots: &[Slot], partition: &Partition) {
-        self.values.compact(old_slots);
-        self.outcomes.compact(old_slots, partition);
-        self.margins.compact(old_slots, partition);
-        self.tallies.compact(old_slots, partition);
+    fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition) {
+        self.values.columns().for_each(|values| values.compact(renumbering));
+        self.outcomes.column().compact(renumbering);
+        self.margins.columns().for_each(|margins| margins.compact(renumbering));
+        self.tallies.compact(renumbering, partition);
     }
-}
 
-/// The vertices whose values some departing ones will read, themselves included, each with the worker that needs them.
-fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &Partition) -> Vec<(Slot, Rank)> {
-    let mut needed = Vec::new();
-    for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
-        let place = partition.place(slot);
-        needed.push((slot, place.owner()));
-        if reads_neighbours(hubs, place) {
-            // Neighbours that are there already, or on their way there, have their own values.
-            let elsewhere =
-                partition.neighbours(slot).filter(|&(other, _)| partition.place(other).owner() != place.owner());
-            needed.extend(elsewhere.map(|(other, _)| (other, place.owner())));
-        }
+    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
+        let (slot_count, is_owned) = (partition.index().slot_count(), |slot| partition.owns(slot));
+        self.values.columns().for_each(|values| values.continue_compaction(slot_count, |_| true, budget));
+        self.outcomes.column().continue_compaction(slot_count, is_owned, budget);
+        self.margins.columns().for_each(|margins| margins.continue_compaction(slot_count, is_owned, budget));
     }
-    needed
 }

@@ -1,6 +1,7 @@
 //! Deciding which of the vertices whose neighbourhoods have changed must be computed again.
 
-use tidewater_graph::{Graph, PREFETCH_BATCH, Slot};
+use bytemuck::Pod;
+use tidewater_graph::{PREFETCH_BATCH, Slot};
 use tidewater_programs::Margin;
 
 use super::active::ActiveSet;
@@ -11,11 +12,7 @@ pub(super) struct Margins(Vec<SlotVec<Margin>>);
 
 impl Margins {
     pub(super) fn new(rounds: usize) -> Self {
-        Self(vec![SlotVec::new(); rounds])
-    }
-
-    pub(super) fn make_room(&mut self, slot_count: Slot) {
-        self.0.iter_mut().for_each(|margins| margins.make_room(slot_count));
+        Self(vec![SlotVec::zeroed(); rounds])
     }
 
     /// Keeps the margins with which some vertices have just been computed.
@@ -34,7 +31,7 @@ impl Margins {
     /// Lets `update` say what each change leaves of a vertex's margin, given its result, and activates the vertices
     /// that have none left.
     #[inline]
-    pub(super) fn update<Change: Copy, T: Copy>(
+    pub(super) fn update<Change: Copy, T: Pod>(
         &mut self,
         round: usize,
         changes: impl AsRef<[(Slot, Change)]>,
@@ -43,27 +40,47 @@ impl Margins {
         mut update: impl FnMut(Slot, T, Margin, Change) -> Margin,
     ) {
         let margins = &mut self.0[round - 1];
-        for batch in changes.as_ref().chunks(PREFETCH_BATCH) {
-            for &(slot, _) in batch {
+        let changes = changes.as_ref();
+        // Each change is fetched a batch ahead of its turn, so that the first of a batch do not wait.
+        for front in 0..changes.len() + PREFETCH_BATCH {
+            if let Some(&(slot, _)) = changes.get(front) {
                 margins.view().prefetch(slot);
                 results.prefetch(slot);
             }
-            for &(slot, change) in batch {
-                let mut margin = margins.view().get(slot);
-                if margin > 0 {
-                    margin = update(slot, results.get(slot), margin, change);
-                    margins.set(slot, margin);
-                }
-                if margin == 0 {
-                    active.insert(slot);
-                }
+            let Some(&(slot, change)) = changes.get(front.wrapping_sub(PREFETCH_BATCH)) else { continue };
+            let before = margins.view().get(slot);
+            let margin = if before > 0 { update(slot, results.get(slot), before, change) } else { 0 };
+            if margin != before {
+                margins.set(slot, margin);
+            }
+            if margin == 0 {
+                active.insert(slot);
             }
         }
     }
 
-    /// Follows a compaction, given the old slot for each new one.
-    pub(super) fn compact(&mut self, old_slots: &[Slot], graph: &Graph) {
-        self.0.iter_mut().for_each(|margins| margins.compact(old_slots, graph.owned()));
+    /// The same for a change that is about no one neighbour. Yields the vertices that have no margin left.
+    #[inline]
+    pub(super) fn update_own(
+        &mut self,
+        round: usize,
+        slots: impl Iterator<Item = Slot>,
+        update: impl Fn(Margin) -> Margin,
+    ) -> impl Iterator<Item = Slot> {
+        let margins = &mut self.0[round - 1];
+        slots.filter(move |&slot| {
+            let before = margins.view().get(slot);
+            let margin = if before > 0 { update(before) } else { 0 };
+            if margin != before {
+                margins.set(slot, margin);
+            }
+            margin == 0
+        })
+    }
+
+    /// For following a compaction.
+    pub(super) fn columns(&mut self) -> impl Iterator<Item = &mut SlotVec<Margin>> {
+        self.0.iter_mut()
     }
 }
 
@@ -77,7 +94,6 @@ mod tests {
         let graph = Fixture::settled([(1, 2), (2, 3)]);
         let (slots, values) = ([1, 2, 3].map(|id| graph.slot(id)), graph.ids_as_values(1));
         let mut margins = Margins::new(2);
-        margins.make_room(3);
         margins.set(1, &slots, &[9, 9, 9]);
         margins.set(2, &slots, &[1, 3, 9]);
         margins.forget(slots[2]);

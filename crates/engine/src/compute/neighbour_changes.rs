@@ -2,8 +2,9 @@
 //!
 //! The changes must lead, one neighbour at a time, from what the vertex saw then to what it sees now. Changes of value
 //! come first, with the present weights, and changes of weights follow. Where both have changed there is no such path,
-//! and the vertex is simply computed again. A count of common neighbours is treated as one of the weights.
+//! and the vertex is simply computed again.
 
+use bytemuck::Pod;
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, SlotSet, WeightChange};
 use tidewater_model::Weights;
 use tidewater_programs::NeighbourChange;
@@ -19,16 +20,15 @@ pub(super) struct NeighbourChanges<Value> {
     changed: SlotSet,
 }
 
-impl<Value: Copy> NeighbourChanges<Value> {
+impl<Value: Pod> NeighbourChanges<Value> {
     pub(super) fn new() -> Self {
         Self { queue: Vec::new(), changed: SlotSet::default() }
     }
 
-    /// A neighbour of `slot`, with these weights and common neighbours, has a new value.
-    /// It must be [noted](Self::note_changed).
+    /// A neighbour of `slot`, with these weights, has a new value. It must be [noted](Self::note_changed).
     #[inline]
-    pub(super) fn push(&mut self, slot: Slot, (weights, common): (Weights, u8), old: Value, new: Value) {
-        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new), common: [common; 2] }));
+    pub(super) fn push(&mut self, slot: Slot, weights: Weights, old: Value, new: Value) {
+        self.queue.push((slot, NeighbourChange { before: (weights, old), after: (weights, new) }));
     }
 
     /// These vertices' values have changed in this round.
@@ -36,24 +36,16 @@ impl<Value: Copy> NeighbourChanges<Value> {
         self.changed.extend(slots.iter().copied());
     }
 
-    /// Adds what the neighbours of some mirrors see, given the mirrors' old values.
-    pub(super) fn add_mirrors(
-        &mut self,
-        mirrors: &[Slot],
-        olds: &[Value],
-        news: SlotView<Value>,
-        partition: &Partition,
-        common: impl Fn(Slot, Slot) -> u8,
-    ) {
+    /// Adds what the neighbours of some mirrors see, given the mirrors' old and new values.
+    pub(super) fn add_mirrors(&mut self, mirrors: &[Slot], values: &[[Value; 2]], partition: &Partition) {
         let (mut neighbours, mut causes) = (Vec::new(), Vec::new());
         partition.for_each_mirror_neighbour(mirrors, |index, neighbour| {
             neighbours.push(neighbour);
             causes.push(index);
         });
         for (neighbour, cause) in partition.prefetching(&neighbours, |_| {}).zip(causes) {
-            let mirror = mirrors[cause];
-            let pair = (partition.weights(neighbour, mirror), common(neighbour, mirror));
-            self.push(neighbour, pair, olds[cause], news.get(mirror));
+            let [old, new] = values[cause];
+            self.push(neighbour, partition.weights(neighbour, mirrors[cause]), old, new);
         }
         self.note_changed(mirrors);
     }
@@ -81,18 +73,17 @@ impl<Value: Copy> NeighbourChanges<Value> {
 
     #[inline]
     fn add_weights(&mut self, visible: &VisibleChanges, values: SlotView<Value>, active: &mut ActiveSet) {
-        let mut counts = visible.common.iter().copied();
-        for batch in visible.weights.chunks(PREFETCH_BATCH) {
-            batch.iter().for_each(|change| values.prefetch(change.other));
-            for &WeightChange { slot, other, before, after } in batch {
-                let common = counts.next().unwrap_or_default();
-                if self.changed.contains(other) {
-                    // The value that went with the old weights is gone.
-                    active.insert(slot);
-                } else {
-                    let value = values.get(other);
-                    self.queue.push((slot, NeighbourChange { before: (before, value), after: (after, value), common }));
-                }
+        visible.weights.iter().take(PREFETCH_BATCH).for_each(|change| values.prefetch(change.other));
+        for (index, &WeightChange { slot, other, before, after }) in visible.weights.iter().enumerate() {
+            if let Some(ahead) = visible.weights.get(index + PREFETCH_BATCH) {
+                values.prefetch(ahead.other);
+            }
+            if self.changed.contains(other) {
+                // The value that went with the old weights is gone.
+                active.insert(slot);
+            } else {
+                let value = values.get(other);
+                self.queue.push((slot, NeighbourChange { before: (before, value), after: (after, value) }));
             }
         }
     }
@@ -119,7 +110,7 @@ mod tests {
     fn every_neighbour_of_a_mirror_sees_its_change_with_their_own_weights() {
         let graph = Fixture::settled([(1, 100), (2, 100), (2, 100), (3, 101)]);
         let mut changes = NeighbourChanges::new();
-        changes.add_mirrors(&[graph.slot(100)], &[7], graph.ids_as_values(1).round(0), &graph, |_, _| 0);
+        changes.add_mirrors(&[graph.slot(100)], &[[7, 100]], &graph);
         let mut seen = drain(&mut changes, &graph, &mut ActiveSet::default());
         seen.sort_unstable();
         assert_eq!(seen, [(1, [(1, 7), (1, 100)]), (2, [(2, 7), (2, 100)])]);

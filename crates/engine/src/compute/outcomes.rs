@@ -35,18 +35,14 @@ impl<P: Program> Outcomes<P> {
         self.by_slot.view()
     }
 
-    pub(super) fn make_room(&mut self, slot_count: Slot) {
-        self.by_slot.make_room(slot_count);
-    }
-
     /// For a vertex that has moved in. Its group need not hear of that.
     pub(super) fn adopt(&mut self, slot: Slot, outcome: P::Outcome) {
         self.by_slot.set(slot, outcome);
     }
 
-    /// Follows a compaction, given the old slot for each new one.
-    pub(super) fn compact(&mut self, old_slots: &[Slot], graph: &Graph) {
-        self.by_slot.compact(old_slots, graph.owned());
+    /// For following a compaction.
+    pub(super) fn column(&mut self) -> &mut SlotVec<P::Outcome> {
+        &mut self.by_slot
     }
 
     /// Stores the changed outcomes, and writes the rows of the vertices that are in no group.
@@ -88,7 +84,6 @@ mod tests {
         let graph = Fixture::settled([(1, 2), (3, 4)]);
         let (mut outcomes, mut writer) =
             (Outcomes::new(Homes::SINGLE), PublicationWriter::new(ByDegree.schema(), Homes::SINGLE));
-        outcomes.make_room(4);
         outcomes.adopt(graph.slot(4), 9);
         let changed = [(1, None, 5), (2, Some(6), 7), (3, Some(8), 1)];
         let changed = changed.map(|(id, old, new)| Changed { slot: graph.slot(id), old, new });

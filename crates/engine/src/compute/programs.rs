@@ -1,14 +1,35 @@
 //! The loop of rounds, whose exchanges all programs share.
 
-use tidewater_graph::{Partition, Slot};
+use bytemuck::{Pod, Zeroable};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_programs::ProgramSpec;
 
 use super::common::CommonNeighbours;
 use super::hubs::{self, Demotions};
-use super::{Catalog, CatalogError, Computation, Publication};
+use super::{Catalog, CatalogError, Computation, Publication, Slice};
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::memory::{LONG_HISTORIES_PERCENT, MemoryGuard};
+use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::shard::Shard;
+use crate::{Cause, Limits, ProgramSet, SwitchOff};
+
+/// Each round of a full run has at most this many slices,
+const SLICES_MAX: usize = 16;
+/// and fewer if their lists and messages, at this size for a vertex, would fit an instalment of an exchange.
+const SLICE_VERTEX_BYTES: usize = 1024;
+
+/// How many vertices have yet to be computed in this round of a full run.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Waiting(u64);
+
+impl Aggregate for Waiting {
+    const TAG: [u8; 4] = *b"slic";
+}
 
 /// Every program's state on one worker. The default has no programs.
 ///
@@ -19,7 +40,7 @@ use crate::shard::Shard;
 /// use tidewater_model::{Change, Edge};
 /// use tidewater_programs::Cdlp;
 ///
-/// let catalog = Catalog::default().with(|_| Cdlp { rounds: 3 });
+/// let catalog = Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 }));
 /// let row_bytes = 8 + catalog.schemas(&["cdlp".into()])?[0].row_bytes();
 ///
 /// // A triangle, then one of its edges again, and then a fourth vertex.
@@ -45,60 +66,170 @@ use crate::shard::Shard;
 #[derive(Default)]
 pub struct Programs {
     computations: Vec<Box<dyn Computation>>,
+    /// The numbers of the programs that are switched off, and so have no computation.
+    switched_off: Vec<usize>,
     /// Only if some program reads them.
     common: Option<CommonNeighbours>,
 }
 
 impl Programs {
     /// The named programs with no values yet, so in their first superstep every vertex must count as created.
-    pub fn new(catalog: &Catalog, names: &[String], homes: Homes) -> Result<Self, CatalogError> {
-        let computations = catalog.instantiate(names, homes)?;
+    pub fn new(catalog: &Catalog, specs: &[ProgramSpec], homes: Homes) -> Result<Self, CatalogError> {
+        let computations = catalog.instantiate(specs, homes)?;
         let is_counting = computations.iter().any(|computation| computation.reads_common_neighbours());
-        Ok(Self { computations, common: is_counting.then(CommonNeighbours::default) })
+        let switched_off = specs.iter().positions(|spec| spec.is_off).collect();
+        Ok(Self { computations, switched_off, common: is_counting.then(CommonNeighbours::default) })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
-        if let Some(common) = &mut self.common {
-            common.update(peers, shard).await?;
+        let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
+        self.computations.iter_mut().for_each(|computation| computation.begin(slice_vertices, shard.partition()));
+        if shard.partition().changes().is_everything() {
+            if let Some(common) = &mut self.common {
+                common.update(peers, shard).await?;
+            }
+            self.run_in_full(peers, shard).await?;
+        } else {
+            self.run_changes(peers, shard).await?;
         }
-        let demotions = hubs::demotions(shard.partition(), peers.size());
-        let (inbox, demoted) = self.round(0, demotions, peers, shard).await?;
+        // No fixed round is left, so the other programs do nothing in these exchanges.
+        let beyond = Slice { round: self.last_round() + 1, is_first: false, slots: &[] };
+        loop {
+            self.ensure_histories_fit(peers.memory())?;
+            if !self.computations.iter().any(|computation| computation.is_unfinished()) {
+                break;
+            }
+            peers.memory().ensure_room_for_step(slice_vertices, 0)?;
+            self.slice(beyond, 0, peers, shard.partition()).await?;
+        }
+        let mut results: Vec<_> = self.computations.iter_mut().map(|it| it.take_publication()).try_collect()?;
+        self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
+        Ok(results)
+    }
+
+    /// The programs that reached their limits on rounds in the last run, while values were still changing.
+    pub fn unconverged(&self) -> ProgramSet {
+        let numbers = (0..).filter(|number| !self.switched_off.contains(number));
+        numbers.zip(&self.computations).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
+    }
+
+    /// Sends what departing vertices will need at their new places.
+    pub fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        self.common.iter().for_each(|common| common.pack(departing, partition, outbox));
+        self.computations.iter_mut().for_each(|computation| computation.pack(departing, partition, outbox));
+    }
+
+    /// Takes in what [`Programs::pack`] sent, once the vertices have arrived.
+    pub fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.common.iter_mut().try_for_each(|common| common.unpack(partition, inbox))?;
+        self.computations.iter_mut().try_for_each(|computation| computation.unpack(partition, inbox))
+    }
+
+    /// Follows a compaction. The values stay where they are until [`Programs::continue_compaction`] has moved them.
+    pub fn compact(&mut self, renumbering: Renumbering, partition: &Partition) {
+        let renumbering = Arc::new(renumbering);
+        self.common.iter_mut().for_each(|common| common.compact(&renumbering));
+        self.computations.iter_mut().for_each(|computation| computation.compact(&renumbering, partition));
+    }
+
+    /// Moves about an instalment's worth of values to their new slots, which takes some milliseconds. The partition
+    /// must have been committed. Returns whether none are left.
+    pub fn continue_compaction(&mut self, partition: &Partition, limits: &Limits) -> bool {
+        let mut budget = limits.instalment_bytes_max.div_ceil(size_of::<u64>());
+        self.common.iter_mut().for_each(|common| common.continue_compaction(partition, &mut budget));
+        self.computations.iter_mut().for_each(|computation| computation.continue_compaction(partition, &mut budget));
+        budget > 0
+    }
+
+    fn ensure_histories_fit(&self, memory: &MemoryGuard) -> Result<(), SwitchOff> {
+        let bytes_max = memory.limit_bytes().map_or(u64::MAX, |limit| limit / 100 * LONG_HISTORIES_PERCENT);
+        let Some(heavy) = self.computations.iter().find(|it| it.long_history_bytes() > bytes_max) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "values that change in so many rounds that keeping them takes over {LONG_HISTORIES_PERCENT}% of a \
+             worker's memory_limit"
+        );
+        Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Misfit, detail })
+    }
+
+    fn last_round(&self) -> usize {
+        self.computations.iter().map(|computation| computation.fixed_rounds()).max().unwrap_or(1)
+    }
+
+    async fn run_changes(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        let mut outbox = hubs::demotions(shard.partition(), peers.size());
+        let counting = self.common.as_mut().map(|common| common.begin(peers, shard, &mut outbox)).transpose()?;
+        let (inbox, demoted) = self.round(0, outbox, peers, shard).await?;
         if inbox.sum::<Demotions>().count > 0 {
             self.backfill(&demoted, peers, shard.partition()).await?;
         }
-        drop(inbox);
+        match self.common.as_mut().zip(counting) {
+            Some((common, counting)) => common.finish(counting, inbox, peers, shard).await?,
+            None => drop(inbox),
+        }
 
-        let last = self.computations.iter().map(|computation| computation.schema().rounds).max().unwrap_or(1);
+        let last = self.last_round();
         for round in 1..last {
             self.round(round, Outbox::default(), peers, shard).await?;
         }
 
         let mut outbox = hubs::promotions(shard.partition(), peers.size());
         outbox.post(Channel::Vanished, vanished(shard.partition(), peers.homes()));
-        self.round(last, outbox, peers, shard).await?;
-        self.computations.iter_mut().map(|computation| computation.take_publication()).collect()
+        self.round(last, outbox, peers, shard).await.map(drop)
     }
 
-    /// Before a full run there are no values to keep in step, so hubs are promoted first and never get any.
-    pub async fn promote_hubs(peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
-        let inbox = peers.exchange(hubs::promotions(shard.partition(), peers.size())).await?;
-        shard.absorb_places(Channel::Places, &inbox).map(drop)
+    /// There are no values yet to keep in step, so it is settled first who the hubs are.
+    async fn run_in_full(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        shard.check_owners()?;
+        let mut outbox = hubs::reclassifications(shard.partition(), peers.size());
+        outbox.post(Channel::Vanished, vanished(shard.partition(), peers.homes()));
+        shard.absorb_places(Channel::Places, &peers.exchange(outbox).await?)?;
+
+        let partition = shard.partition();
+        let existing = Vec::from_iter(partition.owned().filter(|&slot| partition.exists(slot)));
+        let length = slice_vertices(existing.len(), peers);
+        for round in 0..=self.last_round() {
+            let mut waiting = &existing[..];
+            for number in 0.. {
+                let (slots, rest) = waiting.split_at(length.min(waiting.len()));
+                waiting = rest;
+                if self.slice(Slice { round, is_first: number == 0, slots }, waiting.len(), peers, partition).await?
+                    == 0
+                {
+                    break;
+                }
+            }
+        }
+        for computation in &mut self.computations {
+            peers.memory().ensure_room_for_step(existing.len(), 0)?;
+            computation.end_full_run();
+        }
+        Ok(())
     }
 
-    /// Sends what departing vertices will need at their new places.
-    pub fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
-        self.computations.iter_mut().for_each(|computation| computation.pack(departing, partition, outbox));
-    }
-
-    /// Takes in what [`Programs::pack`] sent, once the vertices have arrived.
-    pub fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        self.computations.iter_mut().try_for_each(|computation| computation.unpack(partition, inbox))
-    }
-
-    /// Follows a compaction, given the old slot for each new one.
-    pub fn compact(&mut self, old_slots: &[Slot], partition: &Partition) {
-        self.computations.iter_mut().for_each(|computation| computation.compact(old_slots, partition));
+    /// Returns how many vertices wait for a later slice, on all workers together.
+    async fn slice(
+        &mut self,
+        slice: Slice<'_>,
+        waiting: usize,
+        peers: &mut Peers,
+        partition: &Partition,
+    ) -> Result<u64, EpochError> {
+        let mut outbox = Outbox::default();
+        outbox.add(Waiting(waiting as u64));
+        for computation in &mut self.computations {
+            let stored = if slice.is_first { partition.index().used_count() } else { 0 };
+            peers.memory().ensure_room_for_step(slice.slots.len(), stored)?;
+            computation.compute_slice(slice, partition, &mut outbox);
+        }
+        let inbox = peers.exchange_in_bulk(outbox).await?;
+        for computation in &mut self.computations {
+            peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
+            computation.absorb_slice(slice.round, partition, &inbox)?;
+        }
+        Ok(inbox.sum::<Waiting>().0)
     }
 
     /// Returns what came in, and the vertices that became hubs or stopped being hubs.
@@ -110,7 +241,9 @@ impl Programs {
         shard: &mut Shard,
     ) -> Result<(Inbox, Vec<Slot>), EpochError> {
         shard.check_owners()?;
+        let created = shard.partition().changes().created.as_slice().len();
         for computation in &mut self.computations {
+            peers.memory().ensure_room_for_step(created, 0)?;
             computation.compute(round, shard.partition(), &mut outbox);
         }
         let inbox = peers.exchange(outbox).await?;
@@ -120,6 +253,8 @@ impl Programs {
             for &slot in reclassified.iter().filter(|&&slot| partition.owns(slot)) {
                 computation.reclassify(slot, partition);
             }
+            peers.memory().ensure_room_for_step(created, 0)?;
+            peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
             computation.absorb(round, partition, &inbox)?;
         }
         Ok((inbox, reclassified))
@@ -139,6 +274,11 @@ impl Programs {
         let inbox = peers.exchange(outbox).await?;
         self.computations.iter_mut().try_for_each(|computation| computation.absorb_backfill(partition, &inbox))
     }
+}
+
+/// How many of a worker's vertices make one slice of a full run.
+pub(crate) fn slice_vertices(vertices: usize, peers: &Peers) -> usize {
+    vertices.div_ceil(SLICES_MAX).max(peers.epoch().settings.limits.instalment_bytes_max.div_ceil(SLICE_VERTEX_BYTES))
 }
 
 /// Tells the homes of the vertices of which nothing is left.
@@ -163,14 +303,27 @@ mod tests {
     use crate::peers::in_memory;
 
     /// Each program's latest result for each vertex, and whether vertex 0 was a hub after each superstep.
-    fn run(workers: usize, supersteps: &[Vec<Change>]) -> (BTreeMap<(usize, VertexId), u64>, Vec<bool>) {
-        let catalog =
-            Catalog::default().with(|_| Cdlp { rounds: 4 }).with(|_| PageRank { rounds: 2 }).with(|_| ByDegree);
-        let names = ["cdlp", "pagerank", "by-degree"].map(String::from);
-        let by_worker = in_memory(workers, Settings::default(), async |mut peers| {
+    /// The superstep that is a full run has as many slices as there can be.
+    fn run(
+        workers: usize,
+        supersteps: &[Vec<Change>],
+        full_run: Option<usize>,
+    ) -> (BTreeMap<(usize, VertexId), u64>, Vec<bool>) {
+        let catalog = Catalog::default()
+            .with("cdlp", |_| Ok(Cdlp { rounds: 4 }))
+            .with("pagerank", |_| Ok(PageRank { rounds: 2 }))
+            .with("by-degree", |_| Ok(ByDegree));
+        let names = ["cdlp", "pagerank", "by-degree"].map(ProgramSpec::from);
+        let mut settings = Settings::default();
+        settings.limits.instalment_bytes_max = 10 * SLICE_VERTEX_BYTES;
+        let by_worker = in_memory(workers, settings, async |mut peers| {
             let (mut programs, mut shard) = (Programs::new(&catalog, &names, peers.homes())?, Shard::empty(&peers));
             let mut outputs = Vec::new();
-            for changes in supersteps {
+            for (superstep, changes) in supersteps.iter().enumerate() {
+                if full_run == Some(superstep) {
+                    programs = Programs::new(&catalog, &names, peers.homes())?;
+                    shard.regard_all_as_created();
+                }
                 let submitted = if peers.is_leader() { changes.clone() } else { Vec::new() };
                 shard.apply_changes(&mut peers, submitted).await?;
                 let publications = programs.run(&mut peers, &mut shard).await?;
@@ -206,11 +359,11 @@ mod tests {
             (count / 4..count).map(|src| Change::Expire { src, dst: 0 }).collect(),
             vec![insert((7, 9))],
         ];
-        for end in 1..=supersteps.len() {
-            let (results, was_hub) = run(3, &supersteps[..end]);
+        for (end, full_run) in (1..=supersteps.len()).flat_map(|end| [None, Some(0), Some(2)].map(|it| (end, it))) {
+            let (results, was_hub) = run(3, &supersteps[..end], full_run);
             assert_eq!(was_hub, [true, true, false, false][..end]);
             assert_eq!(results.len() as u64, 3 * (count + 1));
-            assert!(results == run(1, &[supersteps[..end].concat()]).0, "they differ after {end} supersteps");
+            assert!(results == run(1, &[supersteps[..end].concat()], None).0, "they differ after {end} supersteps");
         }
     }
 }

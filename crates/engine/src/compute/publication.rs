@@ -7,6 +7,7 @@ use tidewater_programs::{Misfit, Row, Schema};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
+use crate::{Cause, SwitchOff};
 
 /// The results that one program changed on one worker.
 #[derive(Debug, Default)]
@@ -63,7 +64,10 @@ impl PublicationWriter {
     pub(super) fn take(&mut self) -> Result<Publication, EpochError> {
         let publication = std::mem::take(&mut self.publication);
         match self.misfit.take() {
-            Some(misfit) => Err(EpochError::Misfit { program: self.schema.name.clone(), misfit }),
+            Some(misfit) => {
+                Err(SwitchOff { program: self.schema.name.clone(), cause: Cause::Misfit, detail: misfit.to_string() }
+                    .into())
+            }
             None => Ok(publication),
         }
     }
@@ -84,6 +88,6 @@ mod tests {
         assert_eq!(writer.take().unwrap().rows.to(0), &[7, 0, 0, 0, 0, 0, 0, 0, 255]);
         writer.row(7, &row([256]));
         writer.row(8, &row([1]));
-        assert!(matches!(writer.take(), Err(EpochError::Misfit { program, .. }) if program == "test"));
+        assert!(matches!(writer.take(), Err(EpochError::Failed(SwitchOff { program, .. })) if program == "test"));
     }
 }

@@ -3,8 +3,8 @@
 //! Nobody keeps a list of who mirrors a vertex: that follows from its neighbours' places, and so cannot go stale when
 //! they change. Only dense mode, which would work it out again in every round, writes it down for the superstep.
 
-use tidewater_graph::{Graph, Slot};
-use tidewater_model::Weights;
+use tidewater_graph::{Graph, Partition, Slot};
+use tidewater_model::{Rank, Weights};
 use tidewater_programs::Hubs;
 
 use super::hubs::reads_neighbours;
@@ -55,26 +55,66 @@ impl Router {
     }
 }
 
-/// Every owned vertex's recipients.
+/// The vertices whose values some departing ones will read, themselves included, each with the worker that needs them.
+pub(super) fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &Partition) -> Vec<(Slot, Rank)> {
+    let mut needed = Vec::new();
+    for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
+        let place = partition.place(slot);
+        needed.push((slot, place.owner()));
+        if reads_neighbours(hubs, place) {
+            // Neighbours that are there already, or on their way there, have their own values.
+            let elsewhere =
+                partition.neighbours(slot).filter(|&(other, _)| partition.place(other).owner() != place.owner());
+            needed.extend(elsewhere.map(|(other, _)| (other, place.owner())));
+        }
+    }
+    needed
+}
+
+/// Every owned vertex's recipients. Most are workers, which take a sixth of the room of a hub, so they are kept apart.
+#[derive(Default)]
 pub(super) struct RoutingTable {
-    starts: Vec<u32>,
-    recipients: Vec<Recipient>,
+    workers: Lists<u16>,
+    hubs: Lists<(Slot, Weights)>,
 }
 
 impl RoutingTable {
     pub(super) fn new(hubs: Hubs, graph: &Graph, workers: usize) -> Self {
-        let (mut starts, mut recipients, mut router) = (Vec::new(), Vec::new(), Router::new(workers));
+        let (mut table, mut router) = (Self::default(), Router::new(workers));
         for slot in graph.owned() {
-            starts.resize(slot as usize + 1, recipients.len() as u32);
-            router.route(slot, hubs, graph, |_, _| {}, |recipient| recipients.push(recipient));
+            let note = |recipient| match recipient {
+                Recipient::Worker(rank) => table.workers.push(slot, rank),
+                Recipient::Hub(hub, weights) => table.hubs.push(slot, (hub, weights)),
+            };
+            router.route(slot, hubs, graph, |_, _| {}, note);
         }
-        starts.push(recipients.len() as u32);
-        Self { starts, recipients }
+        table
     }
 
     #[inline]
-    pub(super) fn recipients(&self, slot: Slot) -> &[Recipient] {
-        &self.recipients[self.starts[slot as usize] as usize..self.starts[slot as usize + 1] as usize]
+    pub(super) fn recipients(&self, slot: Slot) -> impl Iterator<Item = Recipient> {
+        let workers = self.workers.of(slot).iter().map(|&rank| Recipient::Worker(rank));
+        workers.chain(self.hubs.of(slot).iter().map(|&(hub, weights)| Recipient::Hub(hub, weights)))
+    }
+}
+
+/// A list for each slot, written in the order of the slots.
+#[derive(Default)]
+struct Lists<T> {
+    starts: Vec<u32>,
+    items: Vec<T>,
+}
+
+impl<T> Lists<T> {
+    fn push(&mut self, slot: Slot, item: T) {
+        self.starts.resize(slot as usize + 1, self.items.len() as u32);
+        self.items.push(item);
+    }
+
+    #[inline]
+    fn of(&self, slot: Slot) -> &[T] {
+        let start = |slot: Slot| self.starts.get(slot as usize).map_or(self.items.len(), |&start| start as usize);
+        &self.items[start(slot)..start(slot + 1)]
     }
 }
 
@@ -87,7 +127,7 @@ mod tests {
     fn a_worker_is_a_recipient_once_and_a_hub_only_as_the_program_needs() {
         let mut graph = Fixture::settled([(1, 100), (1, 101), (1, 2), (2, 100), (3, 200)]);
         graph.make_hub(200);
-        let recipients = |hubs, id| RoutingTable::new(hubs, &graph, 3).recipients(graph.slot(id)).to_vec();
+        let recipients = |hubs, id| RoutingTable::new(hubs, &graph, 3).recipients(graph.slot(id)).collect::<Vec<_>>();
         assert_eq!(recipients(Hubs::Scanned, 1), [Recipient::Worker(1)]);
         assert_eq!(recipients(Hubs::Scanned, 2), [Recipient::Worker(1)]);
         assert_eq!(recipients(Hubs::Scanned, 3), [Recipient::Worker(2)]);

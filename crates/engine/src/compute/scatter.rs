@@ -6,7 +6,7 @@ use tidewater_model::Weights;
 use tidewater_programs::{Hubs, Program, Totals};
 
 use super::active::ActiveSet;
-use super::gather::{Changed, visible_common};
+use super::gather::Changed;
 use super::neighbour_changes::NeighbourChanges;
 use super::routing::{Recipient, Router, RoutingTable};
 use super::tally::VoteChanges;
@@ -24,9 +24,18 @@ impl Aggregate for TotalsChange {
 }
 
 /// In a full run every value is new, yet most are what they were a round before. Everyone assumes so, and only the
-/// others are sent.
+/// others are sent. Starting values are not taken for a guess, since a program may keep them small by leaving things out.
 pub(super) fn assumes_repeats(round: usize, partition: &Partition) -> bool {
-    round > 0 && partition.changes().is_everything()
+    round > 1 && partition.changes().is_everything()
+}
+
+/// What a vertex's mirrors have to be told.
+#[derive(Clone, Copy)]
+enum News {
+    None,
+    /// That its value has become that of the round before, which they have. Nearly half of all changes are such.
+    Repeat,
+    Value,
 }
 
 /// What one round of one program sends: values to mirrors, votes to hubs, and the change in the totals to everyone.
@@ -37,6 +46,7 @@ pub(super) struct Scatter<'a, P: Program> {
     values: &'a mut RoundValues<P::Value>,
     assumes_repeats: bool,
     to_mirrors: SendBuffers,
+    repeats: SendBuffers,
     votes: VoteChanges,
     totals: Totals,
 }
@@ -66,15 +76,16 @@ impl<'a, P: Program> Scatter<'a, P> {
                 }
             }
         }
-        let (assumes_repeats, to_mirrors) = (assumes_repeats(round, partition), SendBuffers::default());
-        Self { program, partition, round, values, assumes_repeats, to_mirrors, votes, totals }
+        let assumes_repeats = assumes_repeats(round, partition);
+        let (to_mirrors, repeats) = Default::default();
+        Self { program, partition, round, values, assumes_repeats, to_mirrors, repeats, votes, totals }
     }
 
     /// Passes on changes before a round in dense mode, for which nobody here needs to be told.
     pub(super) fn dense(&mut self, changed: &[Changed<P::Value>], routes: &RoutingTable) {
         for change in changed {
-            let is_news = self.store(change);
-            routes.recipients(change.slot).iter().for_each(|&recipient| self.send(recipient, change, is_news));
+            let news = self.store(change);
+            routes.recipients(change.slot).for_each(|recipient| self.send(recipient, change, news));
         }
     }
 
@@ -88,15 +99,12 @@ impl<'a, P: Program> Scatter<'a, P> {
     ) {
         let (partition, slots) = (self.partition, changed.iter().map(|change| change.slot).collect::<Vec<_>>());
         for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
-            let is_news = self.store(change);
+            let news = self.store(change);
             let local = |neighbour, weights| match change.old {
-                Some(old) => {
-                    let common = visible_common::<P>(partition, slot, neighbour);
-                    neighbour_changes.push(neighbour, (weights, common), old, change.new);
-                }
+                Some(old) => neighbour_changes.push(neighbour, weights, old, change.new),
                 None => active.insert(neighbour),
             };
-            router.route(slot, P::HUBS, partition, local, |recipient| self.send(recipient, change, is_news));
+            router.route(slot, P::HUBS, partition, local, |recipient| self.send(recipient, change, news));
         }
         neighbour_changes.note_changed(&slots);
         active.extend(slots);
@@ -104,26 +112,36 @@ impl<'a, P: Program> Scatter<'a, P> {
 
     pub(super) fn post(self, number: u8, outbox: &mut Outbox) {
         outbox.post(Channel::Values(number), self.to_mirrors);
+        outbox.post(Channel::Repeats(number), self.repeats);
         outbox.post(Channel::Votes(number), self.votes.combined(self.partition));
         outbox.add_for(number, TotalsChange(self.totals));
     }
 
-    /// Returns whether mirrors have to be told.
     #[inline(always)]
-    fn store(&mut self, &Changed { slot, old, new }: &Changed<P::Value>) -> bool {
+    fn store(&mut self, &Changed { slot, old, new }: &Changed<P::Value>) -> News {
         self.totals =
             replace(self.totals, old.map_or([0; 2], |old| self.program.totals(old)), self.program.totals(new));
-        self.values.set(self.round, slot, new) != new || !self.assumes_repeats
+        let stored = self.values.set(self.round, slot, new);
+        if self.assumes_repeats {
+            if stored == new { News::None } else { News::Value }
+        } else if self.round > 1 && self.values.round(self.round - 1).get(slot) == new {
+            News::Repeat
+        } else {
+            News::Value
+        }
     }
 
     #[inline(always)]
-    fn send(&mut self, recipient: Recipient, change: &Changed<P::Value>, is_news: bool) {
+    fn send(&mut self, recipient: Recipient, change: &Changed<P::Value>, news: News) {
         match recipient {
-            Recipient::Worker(rank) if is_news => {
-                self.to_mirrors
-                    .write_plain(rank.into(), &Keyed { id: self.partition.id(change.slot), data: change.new });
+            Recipient::Worker(rank) => {
+                let id = || self.partition.id(change.slot);
+                match news {
+                    News::None => {}
+                    News::Repeat => self.repeats.write_plain(rank.into(), &id()),
+                    News::Value => self.to_mirrors.write_plain(rank.into(), &Keyed { id: id(), data: change.new }),
+                }
             }
-            Recipient::Worker(_) => {}
             Recipient::Hub(hub, weights) => {
                 let vote = |value| self.program.vote(weights, value);
                 self.votes.replace(hub, change.old.map(vote), Some(vote(change.new)));
@@ -148,14 +166,24 @@ mod tests {
     fn a_full_run_sends_only_the_values_that_do_not_repeat() {
         let mut graph = Fixture::settled([(1, 100), (2, 100)]);
         graph.regard_all_as_created();
-        let (mut values, routes) = (graph.ids_as_values(2), RoutingTable::new(Hubs::Tallied, &graph, 2));
+        let (mut values, routes) = (graph.ids_as_values(3), RoutingTable::new(Hubs::Tallied, &graph, 2));
         let changed = [1, 2].map(|id| Changed { slot: graph.slot(id), old: None, new: 1 });
         let mut values_sent = |round| {
-            let mut scatter = Scatter::new(&Cdlp { rounds: 2 }, round, &mut values, &[], &graph);
+            let mut scatter = Scatter::new(&Cdlp { rounds: 3 }, round, &mut values, &[], &graph);
             scatter.dense(&changed, &routes);
             scatter.to_mirrors.to(1).len() / size_of::<Keyed<u64>>()
         };
-        assert_eq!([values_sent(0), values_sent(1)], [2, 1]);
+        assert_eq!([0, 1, 2].map(&mut values_sent), [2, 2, 1]);
+    }
+
+    #[test]
+    fn a_change_to_the_value_of_the_round_before_is_sent_as_an_id_alone() {
+        let graph = Fixture::settled([(1, 100), (2, 100)]);
+        let (mut values, routes) = (graph.ids_as_values(3), RoutingTable::new(Hubs::Tallied, &graph, 2));
+        let mut scatter = Scatter::new(&Cdlp { rounds: 3 }, 2, &mut values, &[], &graph);
+        scatter.dense(&[1, 2].map(|id| Changed { slot: graph.slot(id), old: Some(9), new: 1 }), &routes);
+        assert_eq!(scatter.repeats.to(1), bytemuck::bytes_of(&1_u64));
+        assert_eq!(scatter.to_mirrors.to(1), bytemuck::bytes_of(&[2_u64, 1]));
     }
 
     #[test]

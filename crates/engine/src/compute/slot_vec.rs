@@ -1,82 +1,323 @@
-//! Something for each slot, with twice the room, since moving it all would hold up a superstep.
+//! Something for each slot, in no more bits than it takes to tell the items apart.
 //!
-//! Only the pages that are written take memory. So the spare half is free, and so are the mirrors' slots in a vector
-//! that is about owned vertices, for as long as none is among them. That holds only for memory that is asked for as
-//! zeros: a plain reservation is given pages that were freed a moment ago, and keeps them resident for good.
+//! An item is kept as its difference (exclusive or) from the first that was ever set. Each of its 64-bit words gets as
+//! many bits as the largest difference on the page needs. So phone numbers lose the leading digits that they share, a
+//! small count loses its zeros, and a field that is the same everywhere takes nothing. Nothing is rounded: an item
+//! that does not fit widens its own page, at worst to the size of the type.
+//!
+//! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
+//! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
+
+use std::sync::Arc;
 
 use bytemuck::{Pod, zeroed_vec};
-use tidewater_graph::{Slot, prefetch};
+use tidewater_graph::{Renumbering, Slot, prefetch};
 
-/// One item for each slot, which is zero until it is set.
+use super::words::{self, difference, from_words, width, word};
+
+/// Few enough to pack again within a millisecond, and enough that the list of pages stays in the cache.
+const PAGE_SLOTS: usize = if cfg!(test) { 1 << 6 } else { 1 << 16 };
+const WORD_BITS: usize = u64::BITS as usize;
+
+/// One item for each slot. A slot that was never set has some item that another was given, or zeros if none was.
 #[derive(Clone)]
-pub(super) struct SlotVec<T>(Vec<T>);
+pub(super) struct SlotVec<T> {
+    base: Option<T>,
+    pages: Vec<Page<T>>,
+    /// While there is this, it stands for every slot beyond the pages.
+    unmoved: Option<Box<Unmoved<T>>>,
+}
+
+/// The items as they were before a compaction.
+#[derive(Clone)]
+struct Unmoved<T> {
+    renumbering: Arc<Renumbering>,
+    items: SlotVec<T>,
+}
 
 /// A borrowed [`SlotVec`], which a loop can keep in registers.
 #[derive(Clone, Copy)]
-pub(super) struct SlotView<'a, T>(&'a [T]);
+pub(super) struct SlotView<'a, T> {
+    base: T,
+    pages: &'a [Page<T>],
+    unmoved: Option<&'a Unmoved<T>>,
+}
 
 impl<T: Pod> SlotVec<T> {
     pub(super) fn new() -> Self {
-        Self(Vec::new())
+        Self { base: None, pages: Vec::new(), unmoved: None }
     }
 
-    #[inline]
+    /// One in which a slot that was never set has zeros.
+    pub(super) fn zeroed() -> Self {
+        Self { base: Some(T::zeroed()), pages: Vec::new(), unmoved: None }
+    }
+
+    #[inline(always)]
     pub(super) fn view(&self) -> SlotView<'_, T> {
-        SlotView(&self.0)
+        SlotView { base: self.base.unwrap_or_else(T::zeroed), pages: &self.pages, unmoved: self.unmoved.as_deref() }
     }
 
     /// Returns the old item.
-    #[inline]
+    #[inline(always)]
     pub(super) fn set(&mut self, slot: Slot, item: T) -> T {
-        std::mem::replace(&mut self.0[slot as usize], item)
+        let (number, position) = locate(slot);
+        if number >= self.pages.len() {
+            if let Some(unmoved) = &mut self.unmoved {
+                return unmoved.set(slot, item);
+            }
+            self.pages.resize_with(number + 1, || Page::blank(0, &[]));
+        }
+        let base = *self.base.get_or_insert(item);
+        let kept = difference(&item, &base);
+        if !self.pages[number].fits(position, &kept) {
+            self.make_room(number, position, &kept);
+        }
+        difference(&self.pages[number].set(position, &kept), &base)
     }
 
-    pub(super) fn make_room(&mut self, slot_count: Slot) {
-        if slot_count as usize > self.0.len() {
-            let old = std::mem::replace(&mut self.0, zeroed_vec(2 * slot_count as usize));
-            self.0[..old.len()].copy_from_slice(&old);
+    /// Packs a page again. It gets the first page's widths at least, or it would find them out a bit at a time.
+    #[cold]
+    #[inline(never)]
+    fn make_room(&mut self, number: usize, position: usize, kept: &T) {
+        let old = &self.pages[number];
+        let mut page = Page::blank(old.capacity.max(position + 1), &[*kept, old.masks, self.pages[0].masks]);
+        if old.item_bits > 0 {
+            page.fill((0..old.capacity).map(|position| old.get(position)));
+        }
+        self.pages[number] = page;
+    }
+
+    /// Follows a compaction, without moving any item yet.
+    pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
+        if !self.pages.is_empty() || self.unmoved.is_some() {
+            let items = std::mem::replace(self, Self { base: self.base, pages: Vec::new(), unmoved: None });
+            self.unmoved = Some(Box::new(Unmoved { renumbering: Arc::clone(renumbering), items }));
         }
     }
 
-    /// Leaves the spare room untouched.
-    pub(super) fn copy_from(&mut self, source: &Self, slot_count: Slot) {
-        self.0[..slot_count as usize].copy_from_slice(&source.0[..slot_count as usize]);
-    }
-
-    /// Follows a compaction, given the old slot for each new one. Only the new slots in `kept` get their old items.
-    pub(super) fn compact(&mut self, old_slots: &[Slot], kept: impl Iterator<Item = Slot>) {
-        let old = std::mem::replace(&mut self.0, zeroed_vec(2 * old_slots.len()));
-        for slot in kept.map(|slot| slot as usize) {
-            self.0[slot] = old.get(old_slots[slot] as usize).copied().unwrap_or_else(T::zeroed);
+    /// Moves pages of items to their new slots, and takes their number from `budget`, until none or nothing is left.
+    /// Only the slots that `is_kept` keep theirs.
+    pub(super) fn continue_compaction(&mut self, slot_count: Slot, is_kept: impl Fn(Slot) -> bool, budget: &mut usize) {
+        while let (Some(unmoved), 1..) = (&self.unmoved, *budget) {
+            let (old, first) = (unmoved.items.view(), (self.pages.len() * PAGE_SLOTS) as Slot);
+            let end = slot_count.min(first + PAGE_SLOTS as Slot);
+            let item = |slot| if is_kept(slot) { old.get(unmoved.renumbering.old_slot(slot)) } else { old.base };
+            let differences = Vec::from_iter((first..end).map(|slot| difference(&item(slot), &old.base)));
+            let mut page = Page::blank(differences.len(), &differences);
+            page.fill(differences.iter().copied());
+            self.pages.push(page);
+            *budget = budget.saturating_sub(differences.len());
+            if end == slot_count {
+                self.unmoved = None;
+            }
         }
     }
 }
 
-impl<T: Copy> SlotView<'_, T> {
+impl<T: Pod> SlotView<'_, T> {
     #[inline(always)]
     pub(super) fn get(self, slot: Slot) -> T {
-        self.0[slot as usize]
+        let (number, position) = locate(slot);
+        // The rare case gives a place and not an item. An item would come back through memory, and so would every other
+        // then, which stalls each read of a part of it.
+        let found = self.pages.get(number).map(|page| (page, position)).or_else(|| self.unmoved?.locate(slot));
+        found.map_or(self.base, |(page, position)| difference(&page.get(position), &self.base))
     }
 
     #[inline(always)]
     pub(super) fn prefetch(self, slot: Slot) {
-        prefetch(&self.0[slot as usize]);
+        let (number, position) = locate(slot);
+        if let Some(page) = self.pages.get(number)
+            && let Some([first, second]) = page.words_at(position * page.item_bits)
+        {
+            prefetch(first);
+            prefetch(second);
+        }
+    }
+}
+
+impl<T: Pod> Unmoved<T> {
+    #[cold]
+    #[inline(never)]
+    fn locate(&self, slot: Slot) -> Option<(&Page<T>, usize)> {
+        let old_slot = self.renumbering.old_slot(slot);
+        let (number, position) = locate(old_slot);
+        let found = self.items.pages.get(number).map(|page| (page, position));
+        found.or_else(|| self.items.unmoved.as_ref()?.locate(old_slot))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn set(&mut self, slot: Slot, item: T) -> T {
+        self.items.set(self.renumbering.old_slot(slot), item)
+    }
+}
+
+#[inline(always)]
+fn locate(slot: Slot) -> (usize, usize) {
+    (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
+}
+
+/// Items end to end, followed by zeros.
+#[derive(Clone)]
+struct Page<T> {
+    bits: Box<[u64]>,
+    capacity: usize,
+    item_bits: usize,
+    /// Each word of this is the number of bits that are kept of that word of an item,
+    widths: T,
+    /// and each of this has those bits set.
+    masks: T,
+}
+
+impl<T: Pod> Page<T> {
+    /// A page of zeros, with room for `count` items or more, that is just wide enough for each of `items`.
+    fn blank(count: usize, items: &[T]) -> Self {
+        let widths: T = from_words(|index| width(items.iter().fold(0, |all, item| all | word(item, index))).into());
+        let masks = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
+        let item_bits = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
+        let capacity = count.next_power_of_two();
+        Self { bits: zeroed_vec(capacity * item_bits / WORD_BITS + 2).into(), capacity, item_bits, widths, masks }
+    }
+
+    /// Sets the first items of a blank page. Its memory is not resident until it is written, so zeros are left out.
+    #[inline]
+    fn fill(&mut self, items: impl Iterator<Item = T>) {
+        let (bits, widths) = (&mut *self.bits, self.widths);
+        let (mut next, mut pending, mut pending_bits) = (0, 0_u128, 0);
+        for item in items {
+            for index in 0..words::count::<T>() {
+                pending |= u128::from(word(&item, index)) << (pending_bits % WORD_BITS);
+                pending_bits += word(&widths, index) as usize;
+                if pending as u64 != 0 {
+                    bits[next] = pending as u64;
+                }
+                // Whether a word is full follows no pattern that a processor would predict, so this does not branch.
+                next += pending_bits / WORD_BITS;
+                pending >>= pending_bits & WORD_BITS;
+                pending_bits %= WORD_BITS;
+            }
+        }
+        bits[next] = pending as u64;
+    }
+
+    #[inline(always)]
+    fn get(&self, position: usize) -> T {
+        let mut bit = position * self.item_bits;
+        let mut ahead = self.read(bit);
+        from_words(|index| {
+            let (width, found) = (word(&self.widths, index) as usize, ahead & word(&self.masks, index));
+            bit += width;
+            ahead = if self.item_bits < WORD_BITS { ahead >> (width % WORD_BITS) } else { self.read(bit) };
+            found
+        })
+    }
+
+    #[inline(always)]
+    fn fits(&self, position: usize, item: &T) -> bool {
+        let excess = (0..words::count::<T>()).fold(0, |all, index| all | word(item, index) & !word(&self.masks, index));
+        excess == 0 && position < self.capacity
+    }
+
+    /// Returns the old item. The new one must fit.
+    #[inline(always)]
+    fn set(&mut self, position: usize, item: &T) -> T {
+        let old = self.get(position);
+        let mut bit = position * self.item_bits;
+        for index in 0..words::count::<T>() {
+            let flipped = u128::from(word(&old, index) ^ word(item, index)) << (bit % WORD_BITS);
+            self.bits[bit / WORD_BITS] ^= flipped as u64;
+            self.bits[bit / WORD_BITS + 1] ^= (flipped >> WORD_BITS) as u64;
+            bit += word(&self.widths, index) as usize;
+        }
+        old
+    }
+
+    /// The 64 bits from this one on.
+    #[inline(always)]
+    fn read(&self, bit: usize) -> u64 {
+        let joined = |&[low, high]: &[u64; 2]| u128::from(high) << WORD_BITS | u128::from(low);
+        self.words_at(bit).map_or(0, |words| (joined(words) >> (bit % WORD_BITS)) as u64)
+    }
+
+    #[inline(always)]
+    fn words_at(&self, bit: usize) -> Option<&[u64; 2]> {
+        self.bits.get(bit / WORD_BITS..bit / WORD_BITS + 2)?.first_chunk()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use proptest::test_runner::TestCaseResult;
+
     use super::*;
 
+    const SLOTS: Slot = 3 * PAGE_SLOTS as Slot;
+
     #[test]
-    fn items_survive_growth_and_only_kept_ones_survive_compaction() {
-        let mut items = SlotVec::<u8>::new();
-        for slot in 0..5 {
-            items.make_room(slot + 1);
-            assert_eq!(items.set(slot, 10 + slot as u8), 0);
+    fn what_items_share_takes_no_bits_and_a_large_one_widens_only_its_own_page() {
+        let mut items = SlotVec::<[u64; 3]>::new();
+        for slot in 0..SLOTS {
+            items.set(slot, [447_700_900_096 + u64::from(slot % 16), 7, u64::from(slot % 3)]);
         }
-        // A slot that was made after the vector last grew has no item yet.
-        items.compact(&[4, 0, 2, 99], [0, 2, 3].into_iter());
-        assert_eq!([0, 1, 2, 3].map(|slot| items.view().get(slot)), [14, 0, 12, 0]);
+        let item_bits = |items: &SlotVec<_>| Vec::from_iter(items.pages.iter().map(|page| page.item_bits));
+        assert_eq!(item_bits(&items), [6, 6, 6]);
+        items.set(PAGE_SLOTS as Slot, [u64::MAX, 7, 0]);
+        assert_eq!(item_bits(&items), [6, 66, 6]);
+        items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..SLOTS), SLOTS)));
+        items.continue_compaction(SLOTS, |slot| slot > PAGE_SLOTS as Slot, &mut (SLOTS as usize));
+        assert_eq!(item_bits(&items), [0, 6, 6]);
+    }
+
+    /// Sets items that differ from one another in a few bits or in many, and meanwhile follows a compaction.
+    fn check<T: Pod + PartialEq + std::fmt::Debug>(
+        first: u64,
+        steps: &[(Slot, [u64; 3])],
+        order: &[Slot],
+    ) -> TestCaseResult {
+        let (mut items, mut model) = (SlotVec::<T>::zeroed(), BTreeMap::new());
+        if first > 0 {
+            items = SlotVec::new();
+            items.set(SLOTS, from_words(|_| first));
+        }
+        let unset: T = from_words(|_| first);
+        for (number, &(slot, flips)) in steps.iter().enumerate() {
+            let item = from_words(|index| first ^ flips[index]);
+            prop_assert_eq!(items.set(slot, item), model.insert(slot, item).unwrap_or(unset));
+            if number == steps.len() / 2 {
+                items.compact(&Arc::new(Renumbering::new(order.to_vec(), 2 * SLOTS)));
+                model = (0..).zip(order).filter_map(|(slot, old)| Some((slot, *model.get(old)?))).collect();
+            } else if number % 30 == 0 {
+                items.continue_compaction(SLOTS, |_| true, &mut 1);
+            }
+        }
+        for slot in 0..2 * SLOTS {
+            items.view().prefetch(slot);
+            prop_assert_eq!(items.view().get(slot), model.get(&slot).copied().unwrap_or(unset));
+        }
+        Ok(())
+    }
+
+    fn bits(width_max: u32) -> impl Strategy<Value = u64> {
+        (any::<u64>(), 0..=width_max).prop_map(|(bits, width)| bits.checked_shr(u64::BITS - width).unwrap_or(0))
+    }
+
+    proptest! {
+        #[test]
+        fn items_of_every_size_and_width_are_kept_exactly(
+            first in prop_oneof![Just(0), any::<u64>()],
+            steps in [0..=64_u32, 0..=64, 0..=64].prop_flat_map(|widths| prop::collection::vec((0..SLOTS, widths.map(bits)), 0..300)),
+            order in prop::sample::subsequence(Vec::from_iter(0..2 * SLOTS), 0..SLOTS as usize).prop_shuffle(),
+        ) {
+            check::<()>(first, &steps, &order)?;
+            check::<u8>(first, &steps, &order)?;
+            check::<u64>(first, &steps, &order)?;
+            check::<[u8; 10]>(first, &steps, &order)?;
+            check::<[u64; 3]>(first, &steps, &order)?;
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Slot};
+use tidewater_graph::{Graph, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::format::FormatError;
 use tidewater_model::hash::Map;
@@ -80,11 +80,11 @@ impl Tallies {
         }
     }
 
-    /// Follows a compaction, given the old slot for each new one.
-    pub(super) fn compact(&mut self, old_slots: &[Slot], graph: &Graph) {
+    /// Follows a compaction.
+    pub(super) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
         let mut old = std::mem::take(&mut self.by_hub);
         let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
-        self.by_hub.extend(hubs.filter_map(|hub| Some((hub, old.remove(&old_slots[hub as usize])?))));
+        self.by_hub.extend(hubs.filter_map(|hub| Some((hub, old.remove(&renumbering.old_slot(hub))?))));
     }
 }
 

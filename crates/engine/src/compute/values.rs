@@ -29,37 +29,56 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         self.0[round].set(slot, value)
     }
 
-    pub(super) fn make_room(&mut self, slot_count: Slot) {
-        self.0.iter_mut().for_each(|values| values.make_room(slot_count));
-    }
-
     /// Gives every slot the value that it had a round before.
-    pub(super) fn repeat_previous(&mut self, round: usize, slot_count: Slot) {
-        if let [.., previous, current] = &mut self.0[..=round] {
-            current.copy_from(previous, slot_count);
-        }
+    pub(super) fn repeat_previous(&mut self, round: usize) {
+        self.0[round] = self.0[round - 1].clone();
     }
 
-    /// Follows a compaction, given the old slot for each new one.
-    pub(super) fn compact(&mut self, old_slots: &[Slot]) {
-        self.0.iter_mut().for_each(|values| values.compact(old_slots, 0..old_slots.len() as Slot));
+    /// For following a compaction.
+    pub(super) fn columns(&mut self) -> impl Iterator<Item = &mut SlotVec<Value>> {
+        self.0.iter_mut()
     }
 
-    /// Stores what another worker has computed in a round, and calls `replaced` with each mirror and its old value.
+    /// Stores what another worker has computed in a round, and calls `replaced` with each mirror, its old value
+    /// and its new one.
     #[inline]
     pub(super) fn update_mirrors(
         &mut self,
         round: usize,
         message: &[Keyed<Value>],
         index: &IdIndex,
-        mut replaced: impl FnMut(Slot, Value),
+        mut replaced: impl FnMut(Slot, [Value; 2]),
     ) -> Result<(), EpochError> {
         let values = &mut self.0[round];
         for batch in message.chunks(PREFETCH_BATCH) {
             index.prefetch(batch.iter().map(|item| item.id), |slot| values.view().prefetch(slot));
             for &Keyed { id, data } in batch {
                 let slot = known_slot(index, id)?;
-                replaced(slot, values.set(slot, data));
+                replaced(slot, [values.set(slot, data), data]);
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for the mirrors whose values have become those of the round before.
+    #[inline]
+    pub(super) fn repeat_mirrors(
+        &mut self,
+        round: usize,
+        message: &[Keyed<()>],
+        index: &IdIndex,
+        mut replaced: impl FnMut(Slot, [Value; 2]),
+    ) -> Result<(), EpochError> {
+        let [.., previous, values] = &mut self.0[..=round] else { return Err(MALFORMED.into()) };
+        for batch in message.chunks(PREFETCH_BATCH) {
+            index.prefetch(batch.iter().map(|item| item.id), |slot| {
+                previous.view().prefetch(slot);
+                values.view().prefetch(slot);
+            });
+            for &Keyed { id, .. } in batch {
+                let slot = known_slot(index, id)?;
+                let value = previous.view().get(slot);
+                replaced(slot, [values.set(slot, value), value]);
             }
         }
         Ok(())
@@ -84,7 +103,7 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
                 buffers.write_plain(rank, &run[0]);
             }
         }
-        buffers
+        buffers.with_item_bytes(0)
     }
 
     /// Takes in one message from [`RoundValues::write_all_rounds`].
@@ -126,9 +145,7 @@ mod tests {
     use super::*;
 
     fn zeros(rounds: usize) -> RoundValues<u16> {
-        let mut values = RoundValues::new(rounds);
-        values.make_room(2);
-        values
+        RoundValues(vec![SlotVec::zeroed(); rounds])
     }
 
     /// The message for vertex 70, whose four values are in two runs.
@@ -157,8 +174,10 @@ mod tests {
     fn a_mirror_changes_in_one_round_only_and_its_old_value_is_reported() {
         let (mut values, index, mut replaced) = (zeros(3), IdIndex::from_ids([70, 80].into_iter()), Vec::new());
         values.set(0, 1, 4);
-        values.repeat_previous(1, 2);
-        values.update_mirrors(1, &[Keyed { id: 80, data: 6 }], &index, |slot, old| replaced.push((slot, old))).unwrap();
+        values.repeat_previous(1);
+        values
+            .update_mirrors(1, &[Keyed { id: 80, data: 6 }], &index, |slot, [old, _]| replaced.push((slot, old)))
+            .unwrap();
         assert_eq!(replaced, [(1, 4)]);
         assert_eq!([0, 1, 2].map(|round| values.round(round).get(1)), [4, 6, 0]);
     }

@@ -1,8 +1,8 @@
 //! What one program can see of a superstep's updates.
 
-use tidewater_graph::{CommonChange, Partition, Slot, WeightChange, clip_common};
+use tidewater_graph::{Partition, Slot, WeightChange};
 use tidewater_model::{Rank, Weights};
-use tidewater_programs::{Hubs, Program};
+use tidewater_programs::Hubs;
 
 use super::hubs::reads_neighbours;
 
@@ -11,8 +11,6 @@ use super::hubs::reads_neighbours;
 pub(super) struct VisibleChanges {
     /// At the vertices that still exist, in the order of their slots. One edge pair's changes stay in their own order.
     pub weights: Vec<WeightChange>,
-    /// For each of those, the count of common neighbours before and after. Empty unless the program reads them.
-    pub common: Vec<[u8; 2]>,
     /// Vertices that have ceased to exist, and still count in totals and groups.
     pub vanished: Vec<Slot>,
 }
@@ -46,35 +44,6 @@ impl VisibleChanges {
         (Self::ordered(weights, vanished, partition), new_mirrors)
     }
 
-    /// Lists the changes anew for a program that reads common neighbours. A count is known only for the start and the
-    /// end of a superstep, so each edge pair's changes become one.
-    pub(super) fn include_common(&mut self, program: &impl Program, partition: &Partition) {
-        let changes = partition.changes();
-        let counts = changes.common.iter().map(|&CommonChange { slot, other, before }| {
-            let weights = partition.weights(slot, other);
-            (WeightChange { slot, other, before: weights, after: weights }, Some(before))
-        });
-        let mut all = Vec::from_iter(changes.weights.iter().map(|&change| (change, None)).chain(counts));
-        all.sort_by_key(|(change, _)| (change.slot, change.other));
-
-        self.weights.clear();
-        for pair in all.chunk_by(|(a, _), (b, _)| (a.slot, a.other) == (b.slot, b.other)) {
-            let change = WeightChange { after: pair[pair.len() - 1].0.after, ..pair[0].0 };
-            let now = partition.common(change.slot, change.other);
-            let [before, after] = [pair.iter().find_map(|&(_, before)| before).unwrap_or(now), now].map(clip_common);
-            let is_visible = match [change.before, change.after].map(|weights| weights != Weights::default()) {
-                [true, true] => {
-                    program.distinguishes(change.before, change.after) || program.distinguishes_common(before, after)
-                }
-                [existed, exists] => existed != exists,
-            };
-            if is_visible && partition.exists(change.slot) {
-                self.weights.push(change);
-                self.common.push([before, after]);
-            }
-        }
-    }
-
     /// The vertices whose weights have changed, some more than once.
     pub(super) fn slots(&self) -> impl Iterator<Item = Slot> {
         self.weights.iter().map(|change| change.slot)
@@ -85,8 +54,32 @@ impl VisibleChanges {
         vanished.retain(|&slot| !partition.changes().created.contains(slot));
         vanished.sort_unstable();
         vanished.dedup();
-        Self { weights, common: Vec::new(), vanished }
+        Self { weights, vanished }
     }
+}
+
+/// What a whole superstep has done to each edge pair that came, went or changed in a way that `distinguishes` sees, in
+/// the order of their slots.
+pub(super) fn net_changes(
+    partition: &Partition,
+    distinguishes: impl Fn(Weights, Weights) -> bool,
+) -> Vec<WeightChange> {
+    let is_visible = |&WeightChange { before, after, .. }: &WeightChange| match [before.edges(), after.edges()] {
+        [0, 0] => false,
+        [0, _] | [_, 0] => true,
+        _ => distinguishes(before, after),
+    };
+    let mut changes = Vec::from_iter(partition.changes().weights.iter().copied().filter(is_visible));
+    changes.sort_by_key(|change| u64::from(change.slot) << 32 | u64::from(change.other));
+    changes.dedup_by(|later, kept| {
+        let is_same_pair = (later.slot, later.other) == (kept.slot, kept.other);
+        if is_same_pair {
+            kept.after = later.after;
+        }
+        is_same_pair
+    });
+    changes.retain(is_visible);
+    changes
 }
 
 #[cfg(test)]

@@ -53,9 +53,12 @@ mod tests {
         };
         let members = (0..1_000).map(member).collect();
         let epoch = Arc::new(Epoch {
+            cluster: Default::default(),
             number: 1,
             replica: 0,
             replicas: 1,
+            is_shadow: false,
+            is_voluntary: false,
             nonce: 0,
             home_key: 0,
             members,

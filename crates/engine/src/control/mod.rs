@@ -1,10 +1,22 @@
 //! Following the control log, and writing to it.
 
 mod assignment;
+mod backups;
+mod chunks;
+mod claims;
+mod disputes;
+mod meetings;
 mod numbering;
 mod replica;
 mod retention;
+#[cfg(test)]
+mod samples;
+#[cfg(test)]
+mod scenes;
+mod shadows;
+mod skips;
 mod state;
+mod switches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +26,22 @@ use tidewater_model::Position;
 use tidewater_model::format::FormatError;
 
 pub(crate) use self::assignment::EpochAssignment;
+pub use self::backups::{FinishedBackup, Held, Hold, Restoration};
+pub use self::chunks::Chunks;
+pub use self::claims::Configuration;
+pub(crate) use self::claims::Role;
+pub use self::disputes::{Dispute, TrustError};
+pub use self::meetings::{Arrival, Meeting, Meetings};
 pub(crate) use self::numbering::Numbering;
 pub use self::numbering::REPLICAS_MAX;
-pub use self::replica::{Checkpoint, Declaration, Halt, ReplicaState};
+pub use self::replica::{Checkpoint, Declaration, Dismissal, Halt, ReplicaState};
 pub use self::retention::Retention;
+pub use self::shadows::{Promotion, Served, Trial, TrialError};
+pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
+pub use self::switches::{Cause, SwitchError, SwitchOff};
 use crate::Epoch;
+use crate::restored_log::{Prefix, with_whole_log};
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
 
@@ -56,8 +78,8 @@ pub enum ControlError {
 pub struct Control {
     host: Host,
     view: Arc<Watched<View>>,
-    /// The newest epoch's number, apart, so that a thousand waiting heartbeats are not woken by every superstep.
-    epoch_number: Arc<Watched<u64>>,
+    /// The state's revision, apart, so that a thousand waiting heartbeats are not woken by every superstep.
+    revision: Arc<Watched<u64>>,
     _follower: Arc<Task>,
 }
 
@@ -69,8 +91,23 @@ struct View {
 impl Control {
     /// Waits, through any outage, until it has read everything that was in the log when it was called.
     pub async fn connect(host: &Host) -> Result<Self, ControlError> {
+        let mut trimmed = None;
+        loop {
+            match Self::read_from_snapshot(host).await {
+                // The log was trimmed past the snapshot that had just been found, so by now it has a newer one.
+                Err(ControlError::Log(LogError::Trimmed(position))) if Some(position) > trimmed => {
+                    trimmed = Some(position)
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn read_from_snapshot(host: &Host) -> Result<Self, ControlError> {
         let marker = append(host, &ControlRecord::Marker).await?;
-        let control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
+        let mut control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
+        let view = Arc::clone(&control.view);
+        control.host = with_whole_log(host, move || view.with(|view| Prefix::of(&view.state)));
         control.read_until(marker).await?;
         Ok(control)
     }
@@ -78,9 +115,9 @@ impl Control {
     /// Goes on from a state that someone else has read.
     pub(crate) fn resume(host: &Host, state: ControlState) -> Self {
         let mut reader = host.control.read_after(state.position);
-        let epoch_number = Arc::new(Watched::new(state.epoch_number()));
+        let revision = Arc::new(Watched::new(state.revision));
         let view = Arc::new(Watched::new(View { state, failure: None }));
-        let (shared, shared_number) = (Arc::clone(&view), Arc::clone(&epoch_number));
+        let (shared, shared_revision) = (Arc::clone(&view), Arc::clone(&revision));
         let follower = Task::spawn(&*host.runtime, async move {
             let failure = loop {
                 match reader.next().await.map(|entry| (entry.position, decode(&entry))) {
@@ -88,12 +125,18 @@ impl Control {
                     Ok((_, Err(error))) => break error.into(),
                     Err(error) => break error.into(),
                 }
-                let newest = shared.with(|view| view.state.epoch_number());
-                shared_number.update_if(|number| std::mem::replace(number, newest) != newest);
+                let newest = shared.with(|view| view.state.revision);
+                shared_revision.update_if(|number| std::mem::replace(number, newest) != newest);
             };
             shared.update(|view| view.failure = Some(failure));
         });
-        Self { host: host.clone(), view, epoch_number, _follower: Arc::new(follower) }
+        Self { host: host.clone(), view, revision, _follower: Arc::new(follower) }
+    }
+
+    /// The host that it connected with, whose update log now has the cluster's positions. After a restore those are
+    /// not the log's own, so nothing may use the update log except through this.
+    pub fn host(&self) -> &Host {
+        &self.host
     }
 
     /// Looks at the state, as far as it has been read.
@@ -108,22 +151,28 @@ impl Control {
 
     /// Waits until an epoch after this one has been claimed.
     pub(crate) async fn epoch_after(&self, number: u64) {
-        self.epoch_number.until(|newest| (*newest > number).then_some(())).await;
+        self.until_claimed(|state| (state.epoch_number() > number).then_some(())).await;
     }
 
-    /// Waits until `check` returns something. It is asked again only after each claim.
+    /// Waits until `check` returns something. It is asked again only after a claim, or another change in which
+    /// replicas there are and which of them may be read.
     pub(crate) async fn until_claimed<R>(&self, check: impl Fn(&ControlState) -> Option<R>) -> R {
         loop {
-            match self.read(|state| check(state).ok_or(state.epoch_number())) {
+            match self.read(|state| check(state).ok_or(state.revision)) {
                 Ok(found) => return found,
-                Err(newest) => self.epoch_after(newest).await,
+                Err(seen) => self.revision.until(|newest| (*newest > seen).then_some(())).await,
             }
         }
     }
 
-    /// Whether a later claim has ended this epoch, as of the log's true end.
+    /// Reads up to the log's true end.
+    pub async fn catch_up(&self) -> Result<(), ControlError> {
+        self.propose(&ControlRecord::Marker).await
+    }
+
+    /// Whether this epoch has ended, as of the log's true end.
     pub(crate) async fn has_superseded(&self, epoch: &Epoch) -> Result<bool, ControlError> {
-        self.propose(&ControlRecord::Marker).await?;
+        self.catch_up().await?;
         Ok(self.read(|state| state.has_superseded(epoch)))
     }
 
@@ -155,8 +204,9 @@ impl Control {
 
     /// Has the cluster go on without the position of the update log on which it has halted. Asking twice does no harm.
     pub async fn skip(&self, position: Position, accepts_loss: bool) -> Result<Result<(), SkipError>, ControlError> {
+        let log_end = self.host.updates.end().await.unwrap_or(position);
         loop {
-            self.propose(&ControlRecord::Skip { position, accepts_loss }).await?;
+            self.propose(&ControlRecord::Skip { position, accepts_loss, log_end }).await?;
             let outcome = self.read(|state| match state.skipped.contains_key(&position) {
                 true => Some(Ok(())),
                 // If it is allowed by now, the record came just before the halt.
@@ -166,6 +216,92 @@ impl Control {
                 return Ok(outcome);
             }
         }
+    }
+
+    /// Makes a replica a shadow with these programs, in place of any trial that is under way. `None` ends the trial.
+    pub async fn order_trial(&self, trial: Option<Trial>) -> Result<Result<(), TrialError>, ControlError> {
+        self.catch_up().await?;
+        while let Some(revision) = self.read(|state| (state.served.trial != trial).then_some(state.served.revision)) {
+            if let Err(refusal) = self.read(|state| state.may_order(trial.as_ref())) {
+                return Ok(Err(refusal));
+            }
+            self.propose(&ControlRecord::Try { revision: revision + 1, trial: trial.clone() }).await?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// Switches a served program off, or has it tried again. It is on only once a superstep with it has completed.
+    pub async fn switch(&self, program: &str, is_on: bool) -> Result<Result<(), SwitchError>, ControlError> {
+        self.catch_up().await?;
+        loop {
+            let revision = match self.read(|state| (state.would_switch(program, is_on), state.served.revision + 1)) {
+                (Ok(true), revision) => revision,
+                (outcome, _) => return Ok(outcome.map(drop)),
+            };
+            self.propose(&ControlRecord::Switch { revision, program: program.into(), is_on }).await?;
+            // A program that fails at once may be off again by now, and to try it for ever would be a crash loop.
+            if is_on && self.read(|state| state.served.switched_on_at >= revision) {
+                return Ok(Ok(()));
+            }
+        }
+    }
+
+    /// Has readers answered from the shadow from now on.
+    pub async fn promote(&self) -> Result<Result<Promotion, TrialError>, ControlError> {
+        self.catch_up().await?;
+        loop {
+            let epoch = match self.read(ControlState::may_promote) {
+                Ok(epoch) => epoch,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            self.propose(&ControlRecord::Promote { epoch }).await?;
+            let promotions = self.read(|state| Vec::from_iter(state.replicas.iter().filter_map(|it| it.promotion)));
+            if let Some(promotion) = promotions.into_iter().find(|promotion| promotion.epoch == epoch) {
+                return Ok(Ok(promotion));
+            }
+        }
+    }
+
+    /// Has a disputed replica served again, on an operator's word. Any that was trusted before halts.
+    pub async fn trust(&self, replica: usize) -> Result<Result<(), TrustError>, ControlError> {
+        self.catch_up().await?;
+        loop {
+            match self.read(|state| state.may_trust(replica)) {
+                Ok(epoch) => self.propose(&ControlRecord::Trust { epoch }).await?,
+                Err(refusal) => return Ok(Err(refusal)),
+            }
+            if self.read(|state| state.replica(replica).dispute.is_none()) {
+                return Ok(Ok(()));
+            }
+        }
+    }
+
+    /// Gives the cluster this name, unless it has one. Returns the one that it then has.
+    pub async fn name(&self, name: &str) -> Result<String, ControlError> {
+        if self.read(|state| state.name.is_none()) {
+            self.propose(&ControlRecord::Name(name.into())).await?;
+        }
+        self.until(|state| state.name.clone()).await
+    }
+
+    /// Takes or renews a hold on the newest checkpoints. Returns false if there are too many others.
+    pub async fn hold(&self, id: u64) -> Result<bool, ControlError> {
+        self.propose(&ControlRecord::Hold(id)).await?;
+        Ok(self.read(|state| state.holds.contains_key(&id)))
+    }
+
+    /// Ends a hold, and notes the backup that was made with it.
+    pub async fn end_hold(&self, id: u64, backup: Option<FinishedBackup>) -> Result<(), ControlError> {
+        self.propose(&ControlRecord::EndHold { id, backup }).await
+    }
+
+    /// Begins or completes a restore. Returns false if something else has taken these logs.
+    pub async fn restore(&self, restoration: &Restoration) -> Result<bool, ControlError> {
+        self.propose(&ControlRecord::Restore(Box::new(restoration.clone()))).await?;
+        let is_logged = |logged: &Restoration| {
+            logged.cluster == restoration.cluster && logged.is_complete >= restoration.is_complete
+        };
+        Ok(self.read(|state| state.restoration.as_ref().is_some_and(is_logged)))
     }
 
     async fn read_until(&self, position: Position) -> Result<(), ControlError> {

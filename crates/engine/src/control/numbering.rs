@@ -51,6 +51,14 @@ impl Numbering {
         }
     }
 
+    /// The least number that this cutoff can have, or 0 if numbers do not follow from cutoffs.
+    pub(crate) fn first_of(self, cutoff: Position) -> Superstep {
+        match self {
+            Self::Counted => 0,
+            Self::ByCutoff { origin } => origin + cutoff * PER_CUTOFF,
+        }
+    }
+
     /// The replica whose number this is, in a cluster of so many.
     pub(crate) fn replica_of(superstep: Superstep, replicas: usize) -> usize {
         if replicas > 1 { (superstep % PER_TURN) as usize } else { 0 }

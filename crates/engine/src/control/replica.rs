@@ -1,10 +1,12 @@
 //! What the control log says of one replica: a whole set of workers, through all its epochs.
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Omission, Position, Superstep};
 
+use super::{Dispute, Promotion};
 use crate::{Epoch, Member};
 
 /// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
@@ -21,6 +23,31 @@ pub struct Halt {
     pub is_shared: bool,
 }
 
+/// Why the control log's own rules have ended an epoch. Unlike after a [`Halt`], another is claimed at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Dismissal {
+    ProgramsChanged,
+    TrialEnded,
+    Disputed,
+    Trusted,
+    StayedDown,
+    SwitchedOff,
+}
+
+impl fmt::Display for Dismissal {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::ProgramsChanged => "other programs are served now",
+            Self::TrialEnded => "its trial as a shadow has ended",
+            Self::Disputed => "its results differed from another replica's",
+            Self::Trusted => "an operator has chosen to trust its checkpoints",
+            Self::StayedDown => "it was down for so long that the log was trimmed without it",
+            Self::SwitchedOff => "a program has been switched off",
+        })
+    }
+}
+
 /// A superstep and its cutoff.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declaration {
@@ -35,7 +62,7 @@ pub struct Declaration {
 /// A graph in the store: for each worker of an epoch, a base and the deltas after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// The epoch that wrote it.
+    /// The epoch that wrote it, without its programs: a graph does not depend on them, and their models are large.
     pub epoch: Arc<Epoch>,
     /// The number of the barrier at which the bases were taken.
     pub base: u64,
@@ -60,6 +87,16 @@ pub struct ReplicaState {
     pub checkpoints: Vec<Checkpoint>,
     /// Why the newest epoch has stopped for good, if it has.
     pub halted: Option<Halt>,
+    /// Why the newest epoch has ended without a later claim, if it has.
+    pub dismissal: Option<Dismissal>,
+    /// The last meeting that the newest epoch has reached, or 0.
+    pub met: Position,
+    /// The last meeting that does not count for it: it was late, stopped afterwards, or had not begun.
+    pub missed: Position,
+    /// Set while readers refuse it because its results have differed from another replica's.
+    pub dispute: Option<Dispute>,
+    /// The last of its shadow epochs that was promoted.
+    pub promotion: Option<Promotion>,
 }
 
 impl ReplicaState {
@@ -71,6 +108,11 @@ impl ReplicaState {
         earlier_declarations: 0,
         checkpoints: Vec::new(),
         halted: None,
+        dismissal: None,
+        met: 0,
+        missed: 0,
+        dispute: None,
+        promotion: None,
     };
 
     /// The number of the newest epoch, or 0.
@@ -92,19 +134,74 @@ impl ReplicaState {
         self.declarations >= self.earlier_declarations + 2
     }
 
+    /// Whether its newest epoch was claimed as a shadow, and has not been promoted.
+    pub fn is_shadow(&self) -> bool {
+        let is_promoted = self.promotion.is_some_and(|promotion| promotion.epoch == self.epoch_number());
+        self.epoch.as_ref().is_some_and(|epoch| epoch.is_shadow) && !is_promoted
+    }
+
+    /// Whether this is its newest epoch, and has neither halted nor been dismissed.
+    pub(crate) fn is_running(&self, epoch: u64) -> bool {
+        self.epoch.is_some() && epoch == self.epoch_number() && self.halted.is_none() && self.dismissal.is_none()
+    }
+
+    pub(super) fn is_halted_by_dispute(&self) -> bool {
+        self.halted.is_some() && self.dispute.is_some_and(|dispute| dispute.is_repeated)
+    }
+
+    /// Whether it has neither reached this meeting nor been found absent from it.
+    pub(crate) fn may_reach(&self, meeting: Position) -> bool {
+        self.met.max(self.missed) < meeting
+    }
+
+    /// Whether the log must be kept for it. If not, its next epoch borrows another replica's checkpoints.
+    pub fn holds_log(&self) -> bool {
+        self.epoch.is_some() && self.dismissal != Some(Dismissal::StayedDown)
+    }
+
+    /// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing
+    /// any one object. Neighbouring ones share the deltas that were saved while the newer one's base was on its way.
+    pub(crate) fn trim_point(&self) -> Option<Position> {
+        let [newest, .., oldest] = &self.checkpoints[..] else { return None };
+        let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;
+        let were_read_back = self.checkpoints.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
+        (are_independent && were_read_back).then_some(oldest.cutoff)
+    }
+
     /// The cutoff of its newest checkpoint.
     pub fn saved_cutoff(&self) -> Option<Position> {
         self.checkpoints.first().map(|newest| newest.cutoff)
     }
 
     /// The epoch goes on from the cluster's `highest` declaration, so that its first superstep passes every floor.
-    pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration) {
-        (self.epoch, self.declared, self.halted) = (Some(epoch), highest, None);
+    pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration, newest_meeting: Position) {
+        self.epoch = Some(epoch);
+        self.declared = highest;
         self.earlier_declarations = self.declarations;
+        self.halted = None;
+        self.dismissal = None;
+        self.met = 0;
+        self.missed = newest_meeting;
+    }
+
+    /// The next epoch has other programs or orders, so a halt need not recur, unless a serving replica found the log at fault.
+    pub(super) fn dismiss(&mut self, dismissal: Dismissal) {
+        self.dismissal.get_or_insert(dismissal);
+        let is_shadow = self.is_shadow();
+        self.halted.take_if(|halt| is_shadow || !halt.is_shared);
+    }
+
+    pub(super) fn note_absence(&mut self, epoch: u64, meeting: Position) {
+        if epoch == self.epoch_number() {
+            self.missed = self.missed.max(meeting);
+        }
     }
 
     /// This replica's own checkpoints may be damaged, so those of one that is dropped stay until it commits another.
     pub(super) fn take_checkpoints_of(&mut self, mut dropped: Self) {
+        if (dropped.dispute.is_some() || dropped.is_shadow()) && !self.checkpoints.is_empty() {
+            return;
+        }
         dropped.checkpoints.retain(|checkpoint| !self.checkpoints.contains(checkpoint));
         self.checkpoints.extend(dropped.checkpoints);
         self.checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
@@ -112,20 +209,30 @@ impl ReplicaState {
 
     pub(super) fn declare(&mut self, epoch: u64, declaration: Declaration) {
         let is_later = declaration.superstep > self.declared.superstep && declaration.cutoff >= self.declared.cutoff;
-        if is_later && epoch == self.epoch_number() {
+        if is_later && self.is_running(epoch) {
             self.declared = declaration;
             self.declarations += 1;
         }
     }
 
     pub(super) fn halt(&mut self, epoch: u64, halt: Halt) {
-        if epoch == self.epoch_number() {
+        if self.is_running(epoch) {
             self.halted = Some(halt);
         }
     }
 
     pub(super) fn commit(&mut self, epoch: u64, base: u64, head: u64, cutoff: Position) {
-        let Some(epoch) = self.epoch.clone().filter(|newest| newest.number == epoch) else { return };
+        let Some(newest) = self.epoch.as_ref().filter(|newest| newest.number == epoch && self.holds_log()) else {
+            return;
+        };
+        let epoch = match self.checkpoints.first() {
+            Some(last) if last.epoch.number == epoch => Arc::clone(&last.epoch),
+            _ => {
+                let mut writer = Epoch::clone(newest);
+                writer.settings.programs.clear();
+                Arc::new(writer)
+            }
+        };
         let checkpoint = Checkpoint { epoch, base, head, cutoff };
         let generation = |checkpoint: &Checkpoint| (checkpoint.epoch.number, checkpoint.base);
         let age = |checkpoint: &Checkpoint| (generation(checkpoint), checkpoint.head);
@@ -143,7 +250,7 @@ mod tests {
 
     fn in_epoch(number: u64) -> ReplicaState {
         let mut replica = ReplicaState::default();
-        replica.begin(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }), Declaration::default());
+        replica.begin(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }), Declaration::default(), 0);
         replica
     }
 

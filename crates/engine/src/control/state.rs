@@ -5,18 +5,21 @@
 //! they have read it back. No rule depends on a clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
-use tidewater_model::{Omission, Position};
+use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
-use super::Numbering;
-use crate::{Checkpoint, Declaration, Epoch, Halt, Member, REPLICAS_MAX, ReplicaState, Retention, Sickness};
+use super::{
+    Arrival, Chunks, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served, SwitchOff, Trial,
+};
+use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
 
-const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 4 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 10 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +33,9 @@ pub enum ControlRecord {
     Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
     /// Stops a replica until an operator has restarted a worker, or skipped what could not be read.
     Halt { epoch: u64, halt: Halt },
-    /// An operator's decision that this position of the update log counts as empty, for ever.
-    Skip { position: Position, accepts_loss: bool },
+    /// An operator's decision that this position of the update log counts as empty, for ever. If it is a stray
+    /// record, so does every other stray up to `log_end`, since strays seldom come alone.
+    Skip { position: Position, accepts_loss: bool, log_end: Position },
     /// Makes a coordinator the active one. The first record of a term wins.
     TakeOver { term: u64, coordinator: Address },
     /// An operator's orders. The first record of a revision wins.
@@ -44,6 +48,34 @@ pub enum ControlRecord {
     Retention(Retention),
     /// What the active coordinator knows of the workers. It is for operators: no decision rests on it.
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
+    /// The active coordinator's configuration.
+    Configure { term: u64, configuration: Box<Configuration> },
+    /// A leader has completed a superstep at the meeting with this cutoff.
+    Met { cutoff: Position, arrival: Arrival },
+    /// The active coordinator has found this epoch late for that meeting, or stopped since.
+    Absent { epoch: u64, cutoff: Position },
+    /// Raises the generation of chunks, or says how far they are about to be collected.
+    Chunks(Chunks),
+    /// Takes or renews the hold with this id.
+    Hold(u64),
+    /// Ends a hold, and says if a backup came of it.
+    EndHold { id: u64, backup: Option<FinishedBackup> },
+    /// The name by which the cluster's nodes know each other. The first wins.
+    Name(String),
+    /// Begins or completes a restore.
+    Restore(Box<Restoration>),
+    /// Stops keeping the log for this epoch's replica, which stays down.
+    Release { epoch: u64 },
+    /// An operator's order to begin a trial, or to end one. The first record of a revision wins.
+    Try { revision: u64, trial: Option<Trial> },
+    /// Makes this shadow epoch a serving one.
+    Promote { epoch: u64 },
+    /// An operator's decision that this epoch, whose replica is disputed, had the right results.
+    Trust { epoch: u64 },
+    /// A program has failed in this epoch.
+    Failed { epoch: u64, failure: SwitchOff },
+    /// An operator's order to switch a served program on or off. It shares the revisions of [`ControlRecord::Try`].
+    Switch { revision: u64, program: String, is_on: bool },
 }
 
 /// Why a position may not be skipped.
@@ -137,6 +169,18 @@ impl WorkerStatus {
 pub struct ControlState {
     /// The last record that was taken into account.
     pub position: Position,
+    /// The cluster's identity, which never changes once the first claim or a restore has given it one.
+    pub cluster: Option<ClusterId>,
+    /// The name that its first node had, where logs can be shared by mistake.
+    pub name: Option<String>,
+    /// The backup that it was started from, if any.
+    pub restoration: Option<Restoration>,
+    /// What is being kept for backups and verifications, by their ids.
+    pub(crate) holds: BTreeMap<u64, Hold>,
+    /// How far the collection of imports' chunks has come.
+    pub chunks: Chunks,
+    /// The backup that goes furthest.
+    pub last_backup: Option<FinishedBackup>,
     /// The position of the newest snapshot's state.
     pub snapshot_position: Position,
     /// Each set of workers that runs supersteps, and how far it has come. Empty until the first claim.
@@ -144,8 +188,24 @@ pub struct ControlState {
     /// The highest superstep that any replica has ever declared. It may never complete.
     pub declared: Declaration,
     pub(crate) numbering: Numbering,
+    /// The number of the last epoch that was claimed. Its replica may since have been dropped.
+    pub(crate) epochs_claimed: u64,
+    /// Rises with each claim, and each other change in which replicas there are and which of them may be read.
+    pub(crate) revision: u64,
+    /// The active coordinator's configuration.
+    pub(crate) configured: Option<Configuration>,
+    /// The programs that readers are answered from, and any that are on trial.
+    pub served: Served,
+    /// The last few cutoffs at which the replicas were compared.
+    pub meetings: Meetings,
+    /// Every epoch whose results have differed from another replica's. No reader is answered from these.
+    pub refused_epochs: BTreeSet<u64>,
+    /// No superstep of those epochs is above this one. A client that was shown one may have been told what is not so.
+    pub(crate) refused_through: Superstep,
     /// The positions of the update log that operators have skipped.
     pub skipped: BTreeMap<Position, Omission>,
+    /// The stretches of the update log in which every record that Tidewater never wrote is skipped as well.
+    pub skipped_strays: Vec<RangeInclusive<Position>>,
     /// Counts the changes of the active coordinator.
     pub term: u64,
     /// The active coordinator.
@@ -191,14 +251,20 @@ impl ControlState {
         self.epochs().max_by_key(|epoch| epoch.number)
     }
 
-    /// Its number, or 0.
+    /// The number of the last claim, or 0.
     pub fn epoch_number(&self) -> u64 {
-        self.newest_epoch().map_or(0, |epoch| epoch.number)
+        self.epochs_claimed
     }
 
-    /// Whether a later claim has ended this epoch: one for the same replica, or one that dropped its replica.
+    /// What holds for all replicas alike. `None` until the cluster has started.
+    pub fn cluster_settings(&self) -> Option<ClusterSettings> {
+        let newest = &self.newest_epoch()?.settings;
+        Some(self.configured.as_ref().map_or(newest, |configured| &configured.settings).of_cluster())
+    }
+
+    /// Whether this epoch has ended: it has been succeeded, dismissed or halted, or its replica has been dropped.
     pub(crate) fn has_superseded(&self, epoch: &Epoch) -> bool {
-        self.epoch_number() > epoch.number && self.replica(epoch.replica).epoch_number() != epoch.number
+        self.epoch_number() >= epoch.number && !self.replica(epoch.replica).is_running(epoch.number)
     }
 
     /// The workers of every replica's newest epoch.
@@ -236,12 +302,14 @@ impl ControlState {
         let is_skipped = |(position, _): &(Position, Omission)| self.skipped.contains_key(position);
         let own =
             self.replica(replica).halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped));
-        own.or_else(|| self.replicas.iter().filter_map(|other| other.halted.as_ref()).find(|halt| halt.is_shared))
+        // A shadow's release is on trial, so its word that the log has changed stops nobody else.
+        own.or_else(|| self.serving().filter_map(|(_, other)| other.halted.as_ref()).find(|halt| halt.is_shared))
     }
 
-    /// Why the cluster has halted, if every replica has.
+    /// Why the cluster has halted, if every serving replica has.
     pub fn halt_in_force(&self) -> Option<&Halt> {
-        self.halt_of(0).filter(|_| self.replica_numbers().all(|replica| self.halt_of(replica).is_some()))
+        let halts: Option<Vec<_>> = self.serving().map(|(replica, _)| self.halt_of(replica)).collect();
+        halts?.first().copied()
     }
 
     /// The workers with a status that are in no replica's newest epoch.
@@ -263,13 +331,17 @@ impl ControlState {
             ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
             ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
                 self.replicas.iter_mut().for_each(|replica| replica.commit(epoch, base, head, cutoff));
+                self.resize_if_safe();
             }
             ControlRecord::Halt { epoch, halt } => {
                 self.replicas.iter_mut().for_each(|replica| replica.halt(epoch, halt.clone()));
             }
-            ControlRecord::Skip { position, accepts_loss } => {
-                if let Ok(omission) = self.may_skip(position, accepts_loss) {
-                    self.skipped.insert(position, Omission { is_accepted: true, ..omission.clone() });
+            ControlRecord::Skip { position, accepts_loss, log_end } => {
+                if let Ok(omission) = self.may_skip(position, accepts_loss).cloned() {
+                    if !omission.may_lose_updates {
+                        self.skipped_strays.push(position..=log_end);
+                    }
+                    self.skipped.insert(position, Omission { is_accepted: true, ..omission });
                 }
             }
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
@@ -286,41 +358,34 @@ impl ControlState {
                 self.worker_statuses = worker_statuses
             }
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
+            ControlRecord::Configure { term, configuration } if term == self.term => {
+                self.configure(*configuration);
+            }
+            ControlRecord::Met { cutoff, arrival } => {
+                self.note_arrival(cutoff, arrival);
+                self.resize_if_safe();
+            }
+            ControlRecord::Absent { epoch, cutoff } => {
+                self.replicas.iter_mut().for_each(|replica| replica.note_absence(epoch, cutoff));
+                self.stop_disputed_epochs();
+            }
+            ControlRecord::Chunks(chunks) => self.chunks.raise(chunks),
+            ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
+            ControlRecord::Hold(id) => self.hold(id),
+            ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
+            ControlRecord::Restore(restoration) => self.restore(*restoration),
+            ControlRecord::Release { epoch } => self.release(epoch),
+            ControlRecord::Try { revision, trial } => self.order_trial(revision, trial),
+            ControlRecord::Promote { epoch } => self.promote(epoch),
+            ControlRecord::Trust { epoch } => self.trust(epoch),
+            ControlRecord::Failed { epoch, failure } => self.note_failure(epoch, failure),
+            ControlRecord::Switch { revision, program, is_on } => self.order_switch(revision, &program, is_on),
             _ => {}
         }
     }
 
     pub(crate) fn has_member(&self, name: &str) -> bool {
         self.replicas.iter().any(|replica| replica.has_member(name))
-    }
-
-    /// A lone replica numbers its supersteps in its own way, so its epoch must end as the number of replicas changes.
-    fn may_claim(&self, epoch: &Epoch) -> bool {
-        epoch.number == self.epoch_number() + 1
-            && !epoch.members.is_empty()
-            && epoch.replica < epoch.replicas
-            && epoch.replicas <= REPLICAS_MAX
-            && (epoch.replica == 0 || self.replicas.is_empty() || epoch.replicas == self.replicas.len())
-    }
-
-    fn begin(&mut self, epoch: Arc<Epoch>) {
-        // What was said of a worker before it was taken in no longer holds.
-        self.worker_statuses.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
-        // A replica that has no checkpoint, or has halted on what another got past, borrows the newest that there are.
-        let (own, lender) = (self.replica(epoch.replica), self.replicas.iter().max_by_key(|it| it.saved_cutoff()));
-        let may_borrow = own.checkpoints.is_empty() || own.halted.is_some();
-        let lender = lender.filter(|lender| may_borrow && lender.saved_cutoff() > own.saved_cutoff());
-        let borrowed = lender.map(|lender| lender.checkpoints.clone());
-
-        let dropped = self.replicas.split_off(epoch.replicas.min(self.replicas.len()));
-        self.replicas.resize_with(epoch.replicas, ReplicaState::default);
-        self.numbering = self.numbering.for_replicas(epoch.replicas, self.declared.superstep);
-        let replica = &mut self.replicas[epoch.replica];
-        if let Some(borrowed) = borrowed {
-            replica.checkpoints = borrowed;
-        }
-        dropped.into_iter().for_each(|other| replica.take_checkpoints_of(other));
-        replica.begin(epoch, self.declared);
     }
 
     fn declare(&mut self, epoch: u64, declaration: Declaration) {
@@ -332,13 +397,14 @@ impl ControlState {
                 self.declared = replica.declared;
             }
         }
+        if self.refused_epochs.contains(&epoch) {
+            self.refused_through = self.declared.superstep;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::Superstep;
-
     use super::*;
 
     fn claim(number: u64, nonce: u64) -> ControlRecord {
@@ -358,6 +424,15 @@ mod tests {
     #[test]
     fn the_first_claim_of_an_epoch_wins() {
         assert_eq!(fold([claim(1, 7), claim(1, 8), claim(3, 9)]).newest_epoch().unwrap().nonce, 7);
+    }
+
+    #[test]
+    fn the_first_claim_gives_the_cluster_its_identity_for_good() {
+        let [first, other] = [1, 2].map(ClusterId::from_seed);
+        let claim =
+            |number, cluster| ControlRecord::Claim(Arc::new(Epoch { number, cluster, ..Epoch::on_machines(["m"]) }));
+        let state = fold([claim(1, first), claim(1, other), claim(2, other)]);
+        assert_eq!((state.cluster, state.epoch_number()), (Some(first), 1));
     }
 
     #[test]
@@ -423,7 +498,7 @@ mod tests {
                 halt: Halt { reason: String::new(), unreadable: Some((7, omission)), is_shared: false },
             }
         };
-        let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss };
+        let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss, log_end: 9 };
         let checkpoint = |cutoff| ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff };
         for (records, is_skipped) in [
             (vec![halt(false), skip(7, false)], true),

@@ -12,6 +12,8 @@ use crate::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness};
 const TIMES_SLOWER: u32 = 4;
 /// How long a member's results must be bad. It outlasts what the logs' clients take to get over the loss of a server.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The same for failing to reach a store that seems to be at fault itself. Supersteps do not need the store meanwhile.
+const SUSPECT_STORE_PATIENCE: Duration = Duration::from_secs(120);
 /// To be found sick a worker must be bad for over three parts in four of the time, and to get well, good for as much.
 const CONTRARY_WEIGHT: u32 = 3;
 /// A worker must do well for [`PATIENCE`] to come back, and twice as long after each relapse, up to this.
@@ -20,9 +22,19 @@ const PROBATION_MAX: Duration = Duration::from_secs(3600);
 /// What is known of one worker just now.
 pub(super) struct Report<'a> {
     pub name: &'a str,
+    pub machine: &'a str,
     pub incarnation: u64,
     pub is_member: bool,
     pub checks: CheckResults,
+}
+
+/// What else could explain a bad result.
+#[derive(Clone, Copy)]
+pub(super) struct Excuses {
+    /// A recovery fills some workers' links and not others', and to end it would waste it. So slowness does not count
+    /// against a member meanwhile.
+    pub is_recovering: bool,
+    pub is_store_suspect: bool,
 }
 
 #[derive(Debug, Default)]
@@ -33,7 +45,8 @@ struct Diagnosis {
     /// The run that was examined. A restart may have mended anything, so only `probation` outlasts one.
     incarnation: Option<u64>,
     sickness: Option<Sickness>,
-    last_symptom: Option<Sickness>,
+    /// The last bad result, and when it was.
+    last_symptom: Option<(Sickness, Duration)>,
     /// Rises towards [`PATIENCE`] while a well worker's results are bad, and falls to zero as a sick one's are good.
     evidence: Duration,
     /// What it was last given. Zero if it has never been found sick at work, or not for a long time.
@@ -43,10 +56,7 @@ struct Diagnosis {
 
 impl Diagnoses {
     /// Takes the reports of all responsive workers to have held for the time that has `elapsed`.
-    ///
-    /// A recovery fills some workers' links and not others', and to end it would waste it. So slowness does not count
-    /// against a member meanwhile.
-    pub(super) fn examine(&mut self, reports: &[Report], is_recovering: bool, elapsed: Duration, now: Duration) {
+    pub(super) fn examine(&mut self, reports: &[Report], excuses: Excuses, elapsed: Duration, now: Duration) {
         let (members, everyone) = (Results::of(reports.iter().filter(|it| it.is_member)), Results::of(reports.iter()));
         let is_lone = reports.iter().filter(|report| report.is_member).count() == 1;
         let mut proven = Vec::new();
@@ -60,19 +70,29 @@ impl Diagnoses {
                 // To keep a newcomer out costs nothing, so one bad result is enough.
                 (diagnosis.sickness, diagnosis.evidence) = (symptom.filter(|_| !report.is_member), Duration::ZERO);
             }
-            if !(report.is_member && is_recovering && symptom.is_some_and(Sickness::is_slowness)) {
-                diagnosis.weigh(symptom, elapsed, now);
-                proven.extend(symptom.filter(|_| diagnosis.sickness.is_none() && diagnosis.evidence >= PATIENCE));
+            if !(report.is_member && excuses.is_recovering && symptom.is_some_and(Sickness::is_slowness)) {
+                let is_doubtful = excuses.is_store_suspect && symptom == Some(Sickness::NoStore);
+                let weight = if is_doubtful { PATIENCE.div_duration_f64(SUSPECT_STORE_PATIENCE) } else { 1.0 };
+                diagnosis.weigh(symptom, elapsed.mul_f64(weight), now);
+                if diagnosis.sickness.is_none() && diagnosis.evidence >= PATIENCE {
+                    proven.extend(symptom.map(|symptom| (symptom, report.machine)));
+                }
             }
         }
         // A machine's workers fall sick a check or two apart, and should cost one epoch between them.
         for report in reports.iter().filter(|_| !proven.is_empty()) {
             if let Some(diagnosis) = self.0.get_mut(report.name)
-                && let Some(symptom) = diagnosis.last_symptom.filter(|symptom| proven.contains(symptom))
+                && let Some((symptom, shown_at)) = diagnosis.last_symptom
                 && diagnosis.sickness.is_none()
-                && diagnosis.evidence >= PATIENCE / 4
             {
-                diagnosis.confirm(symptom, report.is_member, now);
+                let has_evidence = diagnosis.evidence >= PATIENCE / 4 && proven.iter().any(|(it, _)| *it == symptom);
+                // A machine's workers share its link, so a few lucky checks do not clear one of them.
+                let shares_link = symptom == Sickness::SlowNetwork
+                    && now < shown_at + PATIENCE
+                    && proven.contains(&(symptom, report.machine));
+                if has_evidence || shares_link {
+                    diagnosis.confirm(symptom, report.is_member, now);
+                }
             }
         }
     }
@@ -92,7 +112,7 @@ impl Diagnoses {
 
 impl Diagnosis {
     fn weigh(&mut self, symptom: Option<Sickness>, elapsed: Duration, now: Duration) {
-        self.last_symptom = symptom.or(self.last_symptom);
+        self.last_symptom = symptom.map(|symptom| (symptom, now)).or(self.last_symptom);
         let contrary = elapsed * CONTRARY_WEIGHT;
         self.evidence = match (self.sickness, symptom) {
             (None, Some(_)) => self.evidence + elapsed,

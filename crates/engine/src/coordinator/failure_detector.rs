@@ -23,6 +23,8 @@ pub(super) struct FailureDetector {
     last_arrival: Duration,
     last_running: Duration,
     slow_until: Duration,
+    /// How many workers a standby coordinator last said that it hears, and when.
+    second_opinion: Option<(usize, Duration)>,
     heard: BTreeMap<String, Heard>,
 }
 
@@ -44,6 +46,7 @@ impl FailureDetector {
             last_arrival: now,
             last_running: now,
             slow_until: now,
+            second_opinion: None,
             heard: BTreeMap::new(),
         }
     }
@@ -72,12 +75,25 @@ impl FailureDetector {
                 None
             }
         };
-        if heartbeat.pace >= SLOW_SUPERSTEP {
-            self.slow_until = now + SLOW_PERIOD;
-        }
         let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
         let since = same_run.map_or(now, |known| known.since);
         self.heard.insert(name, Heard { heartbeat, at: now, since, predecessor });
+    }
+
+    pub(super) fn note_pace(&mut self, pace: Duration, now: Duration) {
+        if pace >= SLOW_SUPERSTEP {
+            self.slow_until = now + SLOW_PERIOD;
+        }
+    }
+
+    pub(super) fn note_second_opinion(&mut self, workers_heard: usize, now: Duration) {
+        self.second_opinion = Some((workers_heard, now));
+    }
+
+    /// Whether a standby has just said that it hears no more workers than this coordinator does.
+    pub(super) fn does_standby_agree(&self, now: Duration) -> bool {
+        self.second_opinion
+            .is_some_and(|(heard, at)| now < at + self.failure_timeout / 4 && heard <= self.responsive(now).count())
     }
 
     /// Must be called often, so that the coordinator does not take a pause of its own for everyone else's death.
@@ -109,13 +125,19 @@ impl FailureDetector {
         self.heard.get(name).is_some_and(|heard| self.is_recent(heard, now))
     }
 
+    pub(super) fn was_heard_since(&self, name: &str, time: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| heard.at >= time)
+    }
+
     pub(super) fn is_silent(&self, name: &str, now: Duration) -> bool {
         let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
         now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
     }
 
-    pub(super) fn have_most_just_started(&self, now: Duration) -> bool {
-        self.heard.values().filter(|heard| now - heard.since < self.failure_timeout).count() * 2 > self.heard.len()
+    /// Whether most of a replica's own workers and the spares have only just been started.
+    pub(super) fn have_most_just_started(&self, replica: usize, now: Duration) -> bool {
+        let workers = self.heard.values().filter(|heard| heard.heartbeat.is_meant_for(replica));
+        workers.clone().filter(|heard| now - heard.since < self.failure_timeout).count() * 2 > workers.count()
     }
 
     pub(super) fn has_restarted(&self, member: &Member) -> bool {

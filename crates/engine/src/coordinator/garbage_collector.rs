@@ -1,14 +1,17 @@
 //! Deleting old checkpoints, and keeping both logs short. No superstep waits for either.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_host::{Host, Log, StoreError};
 use tidewater_model::Position;
 
 use super::CoordinatorError;
-use crate::checkpoint::{FOLDER, Origin};
-use crate::{Checkpoint, Control, ControlRecord, ControlState};
+use super::chunk_collector::ChunkCollector;
+use crate::checkpoint::{FOLDER, Origin, identifying_keys};
+use crate::{Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
@@ -16,12 +19,21 @@ const DELETES_AT_ONCE: usize = 16;
 const RELISTING: Duration = Duration::from_secs(60);
 /// The most that one run adds to the log's wait, in case even monotonic time has jumped.
 const COUNTED_MAX: Duration = Duration::from_secs(60);
+/// However soon the log is to be trimmed, a replica may be down for this long and keep its own checkpoints.
+const DOWNTIME_MIN: Duration = Duration::from_secs(30);
+/// A hold that is not renewed for this long is taken to be that of a command which has died.
+const HOLD_LEASE: Duration = Duration::from_secs(300);
 
 pub(super) struct GarbageCollector<'a> {
     host: &'a Host,
     control: &'a Control,
     /// The revision of the log's retention at the last run, and when that was.
     counted: Option<(u64, Duration)>,
+    /// The epochs that have stopped and have no successor, and since when.
+    down: BTreeMap<u64, Duration>,
+    /// Each hold's last renewal, and when that was first seen.
+    renewals: BTreeMap<Position, Duration>,
+    chunks: ChunkCollector,
     updates_trimmed: Position,
     control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
@@ -30,35 +42,58 @@ pub(super) struct GarbageCollector<'a> {
 
 impl<'a> GarbageCollector<'a> {
     pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
-        Self { host, control, counted: None, updates_trimmed: 0, control_trimmed: 0, collected: None }
+        Self {
+            host,
+            control,
+            counted: None,
+            down: BTreeMap::new(),
+            renewals: BTreeMap::new(),
+            chunks: ChunkCollector::default(),
+            updates_trimmed: 0,
+            control_trimmed: 0,
+            collected: None,
+        }
     }
 
     /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
-    pub(super) async fn run(&mut self, is_store_shared: bool) -> Result<(), CoordinatorError> {
+    pub(super) async fn run(&mut self, is_store_shared: bool, has_stopped: &[bool]) -> Result<(), CoordinatorError> {
         let state = self.control.read(ControlState::clone);
-        let Some(epoch) = state.newest_epoch() else { return Ok(()) };
-        if state.position >= state.snapshot_position + epoch.settings.limits.snapshot_records {
+        let Some(settings) = state.cluster_settings() else { return Ok(()) };
+        if state.position >= state.snapshot_position + settings.snapshot_records {
             let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
             self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
-        let needed = self
-            .control
-            .read(|state| state.snapshot_position)
-            .saturating_sub(epoch.settings.limits.control_records_kept);
+        let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
+        self.end_abandoned_holds(&state).await?;
         if !is_store_shared || state.checkpoints().next().is_none() {
             return Ok(());
         }
-        if let Some(margin) = epoch.settings.trim_after {
+        if let Some(margin) = settings.trim_after {
+            self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
         }
-        let kept = state.checkpoints().flat_map(|checkpoint| [checkpoint.epoch.number, checkpoint.base]);
-        let (kept, now) = (kept.chain([epoch.number]).collect(), self.host.runtime.now());
+        self.chunks.run(self.control, &state, self.updates_trimmed).await?;
+        let kept = state.checkpoints().chain(state.held_checkpoints()).flat_map(|it| [it.epoch.number, it.base]);
+        let (kept, now) = (kept.chain([state.epoch_number()]).collect(), self.host.runtime.now());
         if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
             match self.collect(&state).await {
                 Ok(()) => self.collected = Some((kept, now)),
                 Err(error) => tracing::warn!("could not collect old checkpoints: {error}"),
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {
+        let now = self.host.runtime.now();
+        let before = std::mem::take(&mut self.renewals);
+        for (&id, hold) in &state.holds {
+            let since = before.get(&hold.renewed).copied().unwrap_or(now);
+            self.renewals.insert(hold.renewed, since);
+            if now - since >= HOLD_LEASE {
+                self.control.end_hold(id, None).await?;
             }
         }
         Ok(())
@@ -71,11 +106,43 @@ impl<'a> GarbageCollector<'a> {
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
 
+    /// Stops keeping the log for each replica that has been down for longer than the log is to be kept.
+    async fn release_replicas(
+        &mut self,
+        state: &ControlState,
+        has_stopped: &[bool],
+        margin: Duration,
+    ) -> Result<(), CoordinatorError> {
+        let now = self.host.runtime.now();
+        let before = std::mem::take(&mut self.down);
+        for epoch in state.epochs().filter(|epoch| has_stopped.get(epoch.replica) == Some(&true)) {
+            let since = before.get(&epoch.number).copied().unwrap_or(now);
+            self.down.insert(epoch.number, since);
+            if now - since >= margin.max(DOWNTIME_MIN) && state.may_release(epoch.replica) {
+                tracing::info!(epoch.replica, "no longer keeping the log for a replica that stays down");
+                self.control.propose(&ControlRecord::Release { epoch: epoch.number }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the store has the checkpoint that each replica would recover from.
+    async fn finds_checkpoints(&self, state: &ControlState) -> bool {
+        let newest = state.replicas.iter().filter_map(|replica| replica.checkpoints.first());
+        let keys = Vec::from_iter(newest.flat_map(identifying_keys));
+        join_all(keys.iter().map(|key| self.host.store.contains(key))).await.into_iter().all(|found| found == Ok(true))
+    }
+
     /// Logs the time that has passed for the points that wait, and trims behind those that have waited enough.
     async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
         // Each replica must be able to recover by itself, so one that has no point holds all of the log.
-        let points = state.replicas.iter().map(|replica| trim_point(&replica.checkpoints).unwrap_or(0));
-        let (point, now) = (points.min().unwrap_or(0), self.host.runtime.now());
+        let points = state.replicas.iter().filter(|it| it.holds_log()).map(|it| it.trim_point().unwrap_or(0));
+        let point = points.min().unwrap_or(0);
+        // Until the log has been trimmed, a cluster goes on with a store that has lost its checkpoints.
+        if point > self.updates_trimmed && !self.finds_checkpoints(state).await {
+            return Ok(());
+        }
+        let now = self.host.runtime.now();
         // If another coordinator has written a revision, it has counted some of that time.
         let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention.revision());
         let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));
@@ -84,7 +151,8 @@ impl<'a> GarbageCollector<'a> {
         }
         let (revision, due) = self.control.read(|state| (state.retention.revision(), state.retention.due()));
         self.counted = Some((revision, self.host.runtime.now()));
-        trim(&*self.host.updates, due.min(point), &mut self.updates_trimmed).await;
+        let needed = due.min(point).min(state.held_position().unwrap_or(point));
+        trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
         Ok(())
     }
 }
@@ -99,41 +167,16 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
     }
 }
 
-/// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing
-/// any one object. Neighbouring ones share the deltas that were saved while the newer one's base was on its way.
-fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
-    let [newest, .., oldest] = kept else { return None };
-    let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;
-    let were_read_back = kept.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-    (are_independent && were_read_back).then_some(oldest.cutoff)
-}
-
-/// Checkpoints from an epoch that the control log has never heard of mean that it was wiped or rolled back. Going on
-/// would give old superstep numbers new meanings.
-pub(super) async fn check_control_log(host: &Host, control: &Control, limit: Duration) -> Result<(), CoordinatorError> {
-    // A large cluster's checkpoints take long to list. That must not hold up a running one, but a blank log can wait.
-    let keys = match control.read(ControlState::epoch_number) {
-        0 => host.store.list(FOLDER).await.ok(),
-        _ => host.runtime.within(limit, host.store.list(FOLDER)).await.and_then(Result::ok),
-    };
-    let keys = keys.unwrap_or_default();
-    let stored = keys.iter().filter_map(|key| Origin::of(key)).map(|origin| origin.epoch).max().unwrap_or(0);
-    if stored > control.read(ControlState::epoch_number) {
-        // The epoch may just be newer than what has been read so far.
-        control.propose(&ControlRecord::Marker).await?;
-    }
-    match control.read(ControlState::epoch_number) {
-        logged if logged < stored => Err(CoordinatorError::ControlLogChanged { logged, stored }),
-        _ => Ok(()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Epoch, Settings};
+    use crate::{Checkpoint, Epoch, ReplicaState, Settings};
+
+    fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
+        ReplicaState { checkpoints: kept.to_vec(), ..ReplicaState::default() }.trim_point()
+    }
 
     fn checkpoint(number: u64, base: u64, head: u64) -> Checkpoint {
         let settings = Settings { trim_after: Some(Duration::ZERO), ..Settings::default() };

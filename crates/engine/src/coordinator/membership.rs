@@ -1,23 +1,27 @@
-//! Whether to start a new epoch, and with whom. A wrong decision here costs time, never an answer.
+//! Whether to start a new epoch, and when. A wrong decision here costs time, never an answer.
 //!
-//! There are three questions: is there a *reason* for a new epoch, *who* would be in it, and is it worth *waiting* for
-//! more of them. Every wait is bounded, so no worker's behaviour can put off a decision for ever.
+//! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
+//! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
+//! most one more. Only the wait for enough workers to hold the graph has no bound.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_model::hash::Map;
-
 use super::quarantine::Failure;
-use super::worker_pool::{Fitness, GATHERING, WorkerPool};
-use crate::protocol::{Heartbeat, Trouble};
-use crate::{ControlState, Halt, Member};
+use super::roster::{Merit, Roster, Target};
+use super::worker_pool::{GATHERING, WorkerPool};
+use crate::error::OUT_OF_MEMORY;
+use crate::protocol::{Ending, Trouble};
+use crate::{ControlState, Halt, Member, ReplicaState, SwitchOff};
 
-/// The longest wait for missing workers, in failure timeouts.
+/// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
+/// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
+const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
+/// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
+const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
 /// A recovery that takes longer than this may need the workers that are being left out.
 const RECOVERY_MAX: Duration = Duration::from_secs(300);
 
@@ -26,44 +30,65 @@ pub(super) enum Decision {
     Wait,
     Claim { members: Vec<Member>, reason: String },
     Halt(Halt),
+    Fail(SwitchOff),
 }
 
 /// A coordinator's decisions about one replica. What it knows of the workers themselves is in the [`WorkerPool`].
 #[derive(Debug)]
 pub(super) struct Membership {
     replica: usize,
-    /// How many replicas there should be.
-    replicas: usize,
-    expected_workers: usize,
+    target: Target,
     /// Since when this coordinator has had a reason for a new epoch, and been the active one without a break.
     waiting_since: Duration,
     last_decision: Duration,
-    recovery: Recovery,
+    progress: Progress,
+    /// The best that could have replaced the present epoch's workers, and when it became available.
+    best_offer: Option<(Merit, Duration)>,
+    /// Whether, in the present wait, there have been too few workers to hold the graph.
+    was_short: bool,
 }
 
-/// When the recovery that the last claim set off counts as over: after so many declarations, or else at a time.
+/// When this coordinator saw the replica's steps in the control log, which has no clock.
 #[derive(Debug, Default)]
-struct Recovery {
+struct Progress {
+    epoch: u64,
+    claimed_at: Duration,
     declarations: u64,
-    deadline: Duration,
+    declared_at: Duration,
+    /// The size of the largest epoch, which tells how many workers may come back if more were added than were wanted.
+    most_members: usize,
+}
+
+impl Progress {
+    fn note(&mut self, replica: &ReplicaState, now: Duration) {
+        if replica.epoch_number() != self.epoch {
+            self.epoch = replica.epoch_number();
+            self.claimed_at = now;
+        }
+        if replica.declarations != self.declarations {
+            self.declarations = replica.declarations;
+            self.declared_at = now;
+        }
+        self.most_members = self.most_members.max(replica.members().len());
+    }
 }
 
 impl Membership {
-    pub(super) fn new(replica: usize, replicas: usize, expected_workers: usize, now: Duration) -> Self {
+    pub(super) fn new(replica: usize, target: Target, now: Duration) -> Self {
         Self {
             replica,
-            replicas,
-            expected_workers,
+            target,
             waiting_since: now,
             last_decision: now,
-            recovery: Recovery::default(),
+            progress: Progress::default(),
+            best_offer: None,
+            was_short: false,
         }
     }
 
     /// The active coordinator calls this often, and a standby never does.
     ///
-    /// The last replica in step gives up its epoch only for a fault. Two cannot both make way on the strength of the
-    /// other, since their claims would have the same number, and the second would be refused.
+    /// The last replica in step gives up its epoch only for a fault. The control log would refuse any other claim.
     pub(super) fn decide(
         &mut self,
         pool: &mut WorkerPool,
@@ -72,8 +97,8 @@ impl Membership {
         now: Duration,
     ) -> Decision {
         pool.note_running(now);
-        // It waits for the claim that changes the number of replicas.
-        if self.replica > 0 && !state.replicas.is_empty() && state.replicas.len() != self.replicas {
+        // It waits for the claim by which a lone replica makes room for others.
+        if self.replica > 0 && state.replicas.len() == 1 {
             return Decision::Wait;
         }
         let replica = state.replica(self.replica);
@@ -82,60 +107,112 @@ impl Membership {
         if was_paused {
             self.waiting_since = now;
         }
+        self.progress.note(replica, now);
+        let is_recovering =
+            replica.epoch.is_some() && !replica.has_recovered() && now < self.progress.claimed_at + RECOVERY_MAX;
         // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
-        let is_recovering = replica.declarations < self.recovery.declarations && now < self.recovery.deadline;
         if is_recovering {
             pool.extend_quarantines(elapsed);
         }
-        pool.examine(replica.members(), is_recovering, if was_paused { Duration::ZERO } else { elapsed }, now);
-        if replica.halted.is_none()
-            && let Some(halt) = pool.troubles(replica).find_map(|(_, trouble)| trouble.halt.clone())
+        pool.examine(state, is_recovering, if was_paused { Duration::ZERO } else { elapsed }, now);
+        if replica.is_running(replica.epoch_number())
+            && let Some(ending) = pool.troubles(replica).find_map(|(_, trouble)| trouble.ending.clone())
         {
-            return Decision::Halt(*halt);
+            return match *ending {
+                Ending::Halt(halt) => Decision::Halt(halt),
+                Ending::Failure(failure) => Decision::Fail(failure),
+            };
         }
 
         let is_held = state.halt_of(self.replica).is_some()
             && !replica.members().iter().any(|member| pool.detector().has_restarted(member));
         let fault = self.fault(pool, state, is_last_in_step, now);
         pool.excuse_shared_restart(now);
+        let roster = Roster::new(pool, state, self.target, now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
-        let members = self.choose(pool, state, fault.is_some() || replica.epoch.is_none(), now);
-        let improvement = || self.improvement(pool, state, &members, is_recovering).filter(|_| !is_last_in_step);
-        let reason = fault.or_else(improvement).filter(|_| !is_held);
-        if reason.is_some() && self.should_wait(pool, state, &members, now) {
+        let is_needed = fault.is_some() || replica.epoch.is_none();
+        let members = roster.choose(is_needed);
+        let reason = if is_held {
+            None
+        } else if is_needed {
+            fault.or_else(|| Some(format!("{} workers are ready", members.len())))
+        } else {
+            let improvement = self.improvement(pool, state, &roster, &members, is_recovering, now);
+            if is_last_in_step { None } else { improvement.or_else(|| state.wanted_change(self.replica)) }
+        };
+        if reason.is_some() && (self.is_short(&roster, &members, now) || self.should_wait(pool, &roster, &members, now))
+        {
             return Decision::Wait;
         }
         self.waiting_since = now;
+        self.was_short = false;
         let Some(reason) = reason else { return Decision::Wait };
-        // An epoch's second declaration is the log's first sign that it has completed a superstep.
-        self.recovery = Recovery { declarations: replica.declarations + 2, deadline: now + RECOVERY_MAX };
+        self.best_offer = None;
         Decision::Claim { members, reason }
     }
 
-    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or larger.
+    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or be better.
     ///
     /// An epoch that is completing supersteps is not given up for one that could not load or hold the graph.
     fn improvement(
-        &self,
+        &mut self,
         pool: &WorkerPool,
         state: &ControlState,
+        roster: &Roster,
         chosen: &[Member],
         is_recovering: bool,
+        now: Duration,
     ) -> Option<String> {
-        let can_load = || {
-            state.replica(self.replica).checkpoints.is_empty() || !chosen.iter().any(|member| pool.lacks_store(member))
-        };
-        let is_safe =
-            || is_recovering || (can_load() && pool.has_memory(state.replica(self.replica).members(), chosen.len()));
-        let mut sick =
-            state.replica(self.replica).members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
-        match sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_safe())) {
-            Some((member, sickness)) => Some(format!("{} is sick ({})", member.name, sickness.name())),
-            None if chosen.len() > state.replica(self.replica).members().len() && is_safe() => {
-                Some(format!("{} workers are ready", chosen.len()))
-            }
-            None => None,
+        let can_load =
+            state.replica(self.replica).checkpoints.is_empty() || !chosen.iter().any(|member| pool.lacks_store(member));
+        let is_safe = can_load && roster.has_room(chosen.len());
+        let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
+        let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
+        if let Some((member, sickness)) =
+            sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_worth_ending))
+        {
+            return Some(format!("{} is sick ({})", member.name, sickness.name()));
         }
+        // Workers that have run out of memory twice rest for a minute, so this recovery may not be under way at all.
+        let epoch = state.replica(self.replica).epoch.as_ref();
+        let is_hopeless = epoch.is_some_and(|epoch| epoch.reason.contains(OUT_OF_MEMORY));
+        let is_due = self.have_gathered(pool, roster, chosen, is_recovering && !is_hopeless, now);
+        let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
+        (is_due && is_safe).then(|| format!("{} workers {what}", chosen.len()))
+    }
+
+    /// Whether `chosen` are better than the present workers, and no more are worth waiting for.
+    fn have_gathered(
+        &mut self,
+        pool: &WorkerPool,
+        roster: &Roster,
+        chosen: &[Member],
+        is_recovering: bool,
+        now: Duration,
+    ) -> bool {
+        let merit = roster.merit(chosen);
+        if merit <= roster.merit(roster.members()) {
+            self.best_offer = None;
+            return false;
+        }
+        let since = self.offered_since(merit, now);
+
+        let whole = roster.wanted().max(self.progress.most_members.saturating_sub(roster.retired()));
+        let is_growth = chosen.len() > roster.members().len();
+        // With several replicas, stand-ins would be given back in yet another epoch when the stragglers come.
+        let are_some_missing = chosen.len() < whole
+            || roster.is_any_unexamined()
+            || (self.target.replicas > 1 && chosen.iter().any(|member| roster.is_stand_in(member)));
+        let wait = if are_some_missing {
+            STRAGGLERS_WAIT
+        } else if chosen.len() > whole {
+            // Nothing says how many workers an operator is adding.
+            pool.detector().failure_timeout()
+        } else {
+            Duration::ZERO
+        };
+        let may_interrupt = !is_recovering || (is_growth && now < self.progress.claimed_at + RECOVERY_YOUTH);
+        may_interrupt && now >= since + wait
     }
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
@@ -160,8 +237,8 @@ impl Membership {
         {
             return Some(format!("{} is retired", member.name));
         }
-        if !members.is_empty() && state.replicas.len() != self.replicas {
-            return Some(format!("the cluster is to have {} replicas", self.replicas));
+        if let Some(reason) = state.required_change(self.replica) {
+            return Some(reason);
         }
         let (member, Trouble { reason, suspect, .. }) =
             pool.troubles(state.replica(self.replica)).max_by_key(|(_, trouble)| trouble.suspect.is_some())?;
@@ -175,86 +252,68 @@ impl Membership {
         Some(reason)
     }
 
-    /// The well workers. Slow ones too if those could not carry the graph, and any at all rather than none.
-    fn choose(&self, pool: &WorkerPool, state: &ControlState, takes_unexamined: bool, now: Duration) -> Vec<Member> {
-        let at_work: BTreeSet<&str> =
-            state.replica(self.replica).members().iter().map(|member| &*member.name).collect();
-        let is_willing = |member: &Member| {
-            !state.orders.retired.contains(&member.name)
-                && (takes_unexamined || at_work.contains(&*member.name) || pool.is_examined(member))
-        };
-        let at_least = |fitness: Fitness| {
-            let is_eligible = |member: &Member| is_willing(member) && pool.fitness(member, now) >= fitness;
-            self.fill(pool, state, pool.detector().responsive(now).filter(|heartbeat| is_eligible(&heartbeat.member)))
-        };
-        let (well, able) = (at_least(Fitness::Well), at_least(Fitness::Slow));
-        let can_carry = |count| pool.has_memory(state.replica(self.replica).members(), count);
-        match (well.len(), able.len()) {
-            (_, 0) => at_least(Fitness::Unfit),
-            (count, most) if count < most && (count * 2 < most || !can_carry(count)) => able,
-            _ => well,
+    /// When workers of this merit, or better, first became available.
+    fn offered_since(&mut self, merit: Merit, now: Duration) -> Duration {
+        self.best_offer.take_if(|(best, _)| *best < merit);
+        self.best_offer.get_or_insert((merit, now)).1
+    }
+
+    /// Whether `chosen` are too few to hold the graph. Once they have been, the rest are likely to be on their way back
+    /// too, and are waited for if another replica serves meanwhile.
+    fn is_short(&mut self, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
+        if roster.can_hold(chosen.len()) {
+            let may_gather = self.was_short && roster.is_covered() && chosen.len() < roster.wanted();
+            return may_gather && now < self.offered_since(roster.merit(chosen), now) + STRAGGLERS_WAIT;
         }
+        if !std::mem::replace(&mut self.was_short, true) {
+            let workers = chosen.len();
+            tracing::error!(
+                replica = self.replica,
+                workers,
+                "too few workers are left to hold the graph; waiting for more"
+            );
+        }
+        self.best_offer = None;
+        true
     }
 
-    /// Every regular worker, and as many spares as make up the number: first those that are at work already.
-    fn fill<'a>(
-        &self,
-        pool: &WorkerPool,
-        state: &ControlState,
-        eligible: impl Iterator<Item = &'a Heartbeat>,
-    ) -> Vec<Member> {
-        let (mut spares, mut chosen): (Vec<_>, Vec<_>) = eligible.partition(|heartbeat| heartbeat.is_spare);
-        spares.retain(|spare| self.is_free(&spare.member, state));
-        // Each has a partition to fetch, so they are drawn from as many machines as there are.
-        let mut counts: Map<&str, usize> = Map::default();
-        spares.sort_by_cached_key(|&spare| {
-            let count = counts.entry(&spare.member.machine).or_default();
-            *count += 1;
-            (!state.replica(self.replica).members().contains(&spare.member), *count)
-        });
-        chosen.extend(spares.into_iter().take(self.wanted(pool, state).saturating_sub(chosen.len())));
-        let mut members: Vec<Member> = chosen.into_iter().map(|heartbeat| heartbeat.member.clone()).collect();
-        // Shorter names first puts worker-9 before worker-10.
-        members.sort_by_cached_key(|member| {
-            (member.machine.len(), member.machine.clone(), member.name.len(), member.name.clone())
-        });
-        members
-    }
-
-    fn should_wait(&self, pool: &WorkerPool, state: &ControlState, members: &[Member], now: Duration) -> bool {
-        let (detector, current, wanted) =
-            (pool.detector(), state.replica(self.replica).members(), self.wanted(pool, state));
-        if members.is_empty() {
+    fn should_wait(&self, pool: &WorkerPool, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
+        let (detector, current) = (pool.detector(), roster.members());
+        if chosen.is_empty() {
             return true;
         }
-        let is_whole = members.len() == wanted || members.len() == current.len().max(wanted);
-        if is_whole || now - self.waiting_since >= detector.failure_timeout() * PATIENCE {
+        if now - self.waiting_since >= detector.failure_timeout() * PATIENCE {
             return false;
         }
-        // Hearing under half of the last epoch, it is more likely this coordinator that is cut off, while another runs
-        // the cluster. And if so many really are gone, the rest may not have the memory.
+        // What ended the epoch may have struck more workers than have been missed so far.
+        if !current.is_empty()
+            && !chosen.iter().all(|member| detector.was_heard_since(&member.name, self.waiting_since))
+        {
+            return true;
+        }
+        let wanted = roster.wanted();
+        let is_whole = chosen.len() == wanted || chosen.len() == current.len().max(wanted);
+        let takes_stand_ins = chosen.iter().any(|member| roster.is_stand_in(member) && !current.contains(member));
+        if is_whole && !takes_stand_ins {
+            return false;
+        }
+        // Hearing under half of the last epoch, this coordinator may be cut off, while another runs the cluster.
         let has_lost_most = match current.len() {
-            0 => members.len() * 2 < wanted,
+            0 => chosen.len() * 2 < wanted,
             count => current.iter().filter(|member| detector.is_responsive(&member.name, now)).count() * 2 < count,
         };
-        has_lost_most
+        (has_lost_most && !is_whole && (roster.is_covered() || !self.is_loss_certain(pool, current, now)))
             || detector.since_last_arrival(now) < GATHERING
             || detector.listened_for(now) < detector.failure_timeout()
     }
 
-    /// Whether no other replica has this spare, or has its machine to itself. One failure should harm one replica.
-    fn is_free(&self, spare: &Member, state: &ControlState) -> bool {
-        let is_on_machine = |member: &Member| member.machine == spare.machine;
-        let is_shared = state.replica(self.replica).members().iter().any(is_on_machine);
-        let others = state.epochs().filter(|epoch| epoch.replica != self.replica && epoch.replica < self.replicas);
-        !others
-            .flat_map(|epoch| &epoch.members)
-            .any(|member| member.name == spare.name || (!is_shared && is_on_machine(member)))
-    }
-
-    fn wanted(&self, pool: &WorkerPool, state: &ControlState) -> usize {
-        let is_own = |name: &&String| self.replicas == 1 || pool.detector().latest(name).is_some();
-        let retired_at_work = state.orders.retired.difference(&state.orders.retired_idle);
-        self.expected_workers.saturating_sub(retired_at_work.filter(is_own).count())
+    /// Whether the silent members are really out of action, and are not merely restarting along with the others.
+    fn is_loss_certain(&self, pool: &WorkerPool, members: &[Member], now: Duration) -> bool {
+        let detector = pool.detector();
+        let has_stalled = now >= self.progress.declared_at + detector.failure_timeout() / 2;
+        has_stalled
+            && detector.does_standby_agree(now)
+            && members.iter().all(|member| detector.latest(&member.name).is_some_and(|it| it.member == *member))
+            && members.iter().any(|member| detector.is_responsive(&member.name, now))
     }
 }

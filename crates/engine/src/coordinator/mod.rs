@@ -4,11 +4,15 @@
 //! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
 
 mod backoff;
+mod chunk_collector;
+mod convener;
 mod diagnosis;
 mod failure_detector;
 mod garbage_collector;
 mod membership;
+mod provenance;
 mod quarantine;
+mod roster;
 mod service;
 mod worker_pool;
 
@@ -17,21 +21,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Service};
-use tidewater_model::Time;
 use tidewater_model::hash::mix_all;
+use tidewater_model::{ClusterId, Record, Time};
 
 use self::backoff::Backoff;
-use self::garbage_collector::{GarbageCollector, check_control_log};
+use self::convener::Convener;
+use self::garbage_collector::GarbageCollector;
 use self::membership::{Decision, Membership};
+use self::roster::Target;
 use self::service::CoordinatorState;
 use self::worker_pool::WorkerPool;
 use crate::calls::ask;
-use crate::protocol::ToCoordinator;
+use crate::control::Role;
+use crate::protocol::to_coordinator;
 use crate::tasks::race;
-use crate::{Control, ControlError, ControlRecord, Epoch, Member, REPLICAS_MAX, Settings, SharedStore};
+use crate::{
+    Configuration, Control, ControlError, ControlRecord, ControlState, Epoch, Member, REPLICAS_MAX, Settings,
+    SharedStore,
+};
 
 const TICK: Duration = Duration::from_millis(50);
+const CONVENER_TICK: Duration = Duration::from_millis(100);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,6 +53,8 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 pub struct CoordinatorConfig {
     /// Where the other coordinators reach it.
     pub address: Address,
+    /// Nodes with the same machine have one vote between them on what the store holds.
+    pub machine: String,
     /// How many replicas the cluster should have, from 1 to [`REPLICAS_MAX`].
     pub replicas: usize,
     /// How many workers each should have. More are welcome; spares make up for fewer.
@@ -48,6 +63,9 @@ pub struct CoordinatorConfig {
     pub failure_timeout: Duration,
     /// The settings for the epochs that it claims.
     pub settings: Settings,
+    /// Any text that changes when an operator names other programs or another model, and not when a release has other
+    /// defaults. Only such a change displaces programs that were promoted from a shadow.
+    pub programs_as_written: String,
     /// Drawn at random for each run.
     pub seed: u64,
 }
@@ -61,14 +79,45 @@ pub enum CoordinatorError {
     #[error("this cluster was created with {}, and cannot be restarted with {}", describe(*.logged), describe(*.configured))]
     WindowChanged { logged: Option<Time>, configured: Option<Time> },
     #[error(
+        "going down to one replica would serve results that are disputed; keep the replicas until they agree, or \
+         until one that `tidewater trust` has chosen has saved a checkpoint"
+    )]
+    LoneReplicaDisputed,
+    #[error(
         "the store has checkpoints of epoch {stored}, but the control log ends at epoch {logged}: \
-         it was wiped or rolled back, or the store belongs to another cluster"
+         it was wiped or rolled back"
     )]
     ControlLogChanged { logged: u64, stored: u64 },
+    #[error(
+        "the control log is blank, but the store has checkpoints of cluster {0}. If that is this cluster, its log is \
+         elsewhere, or it was wiped or rolled back: correct `log`, or restore a backup. If it is another cluster, \
+         give this one a store or a prefix of its own"
+    )]
+    StoreInUse(ClusterId),
+    #[error("a restore into this cluster has not finished; run it again, and start the nodes when it says so")]
+    RestoreUnfinished,
+    #[error(
+        "the control log is blank, but the update log is that of a restored cluster, and lacks all that its backup \
+         held: put the control log back, or restore a backup"
+    )]
+    LogLacksBackup,
 }
 
 fn describe(window: Option<Time>) -> String {
     window.map_or("no window".into(), |seconds| format!("a window of {seconds}s"))
+}
+
+/// What a coordinator can tell a monitor of itself.
+#[derive(Clone, Debug)]
+pub struct CoordinatorVitals {
+    /// Whether it is the one that decides.
+    pub is_active: bool,
+    /// The workers whose heartbeats reach it. A spare counts once for each replica.
+    pub workers_heard: usize,
+    /// How far it has read the control log.
+    pub control_position: u64,
+    /// Whether it could decide, or else why not.
+    pub readiness: Result<(), String>,
 }
 
 /// One coordinator.
@@ -80,10 +129,12 @@ fn describe(window: Option<Time>) -> String {
 /// let cluster = tidewater_host::MemoryCluster::default();
 /// let config = CoordinatorConfig {
 ///     address: "coordinator".into(),
+///     machine: "m".into(),
 ///     replicas: 1,
 ///     expected_workers: 3,
 ///     failure_timeout: std::time::Duration::from_secs(2),
 ///     settings: Settings::default(),
+///     programs_as_written: String::new(),
 ///     seed: 7,
 /// };
 /// let coordinator = Coordinator::new(cluster.host(), config);
@@ -99,6 +150,8 @@ fn describe(window: Option<Time>) -> String {
 pub struct Coordinator {
     host: Host,
     config: CoordinatorConfig,
+    /// The part of it that goes into the control log.
+    configuration: Configuration,
     state: Arc<CoordinatorState>,
     created: Duration,
 }
@@ -107,8 +160,10 @@ impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
-        let state = Arc::new(CoordinatorState::new(&host, config.replicas, config.failure_timeout));
-        Self { created: host.runtime.now(), host, config, state }
+        let state = Arc::new(CoordinatorState::new(&host, &config.machine, config.replicas, config.failure_timeout));
+        let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
+        let configuration = Configuration { settings, replicas, programs_as_written };
+        Self { created: host.runtime.now(), host, config, configuration, state }
     }
 
     /// What to serve at the coordinator's address.
@@ -116,15 +171,25 @@ impl Coordinator {
         Arc::clone(&self.state) as Arc<dyn Service>
     }
 
+    /// A way to look at the coordinator while it runs.
+    pub fn vitals(&self) -> impl Fn() -> CoordinatorVitals + use<> {
+        let (state, address) = (Arc::clone(&self.state), self.config.address.clone());
+        move || state.vitals(&address)
+    }
+
     /// Coordinates until it meets something that only an operator can mend.
     pub async fn run(self) -> Result<Infallible, CoordinatorError> {
         let control = &Control::connect(&self.host).await?;
         self.check_window(control)?;
-        check_control_log(&self.host, control, self.config.failure_timeout).await?;
+        provenance::check(&self.host, control, self.config.failure_timeout).await?;
+        self.note_promoted_programs(control);
         let store = self.state.connect(control);
         let deciding =
             select_all((0..self.config.replicas).map(|replica| Box::pin(self.decide_epochs(control, replica))));
         let deciding = race(async { deciding.await.0 }, self.notice_own_pauses());
+        let convener = &Mutex::default();
+        let deciding =
+            race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
         let assisting =
             race(self.stand_by(control), race(self.collect_garbage(control, store), self.log_statuses(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
@@ -136,7 +201,8 @@ impl Coordinator {
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
         let configured = self.config.settings.window;
-        match control.read(|state| state.newest_epoch().map(|epoch| epoch.settings.window)) {
+        let restored = |state: &ControlState| state.restoration.as_ref().map(|restoration| restoration.window);
+        match control.read(|state| state.cluster_settings().map(|cluster| cluster.window).or(restored(state))) {
             Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
             _ => Ok(()),
         }
@@ -144,23 +210,29 @@ impl Coordinator {
 
     async fn decide_epochs(&self, control: &Control, replica: usize) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
-        let mut membership = Membership::new(replica, self.config.replicas, self.config.expected_workers, self.created);
+        let target = Target { replicas: self.config.replicas, workers: self.config.expected_workers };
+        let mut membership = Membership::new(replica, target, self.created);
         loop {
             runtime.sleep(TICK).await;
             if !self.is_active(control) || !backoff.allows(runtime.now()) {
                 continue;
             }
+            if !self.configure(control).await? {
+                continue;
+            }
             let (newest, epoch, decision) = control.read(|state| {
-                let is_last = self.state.is_last_in_step(replica, state);
-                let decision = self.state.with_pool(replica, |pool, now| membership.decide(pool, state, is_last, now));
+                let decision = self.state.with_pool(replica, |pool, now| {
+                    let is_last = state.is_last_in_step(replica) && !pool.has_stopped(state.replica(replica), now);
+                    membership.decide(pool, state, is_last, now)
+                });
                 (state.epoch_number(), state.replica(replica).epoch_number(), decision)
             });
             match decision {
                 Decision::Wait => {}
                 Decision::Claim { members, reason } => {
-                    self.check_window(control)?;
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
-                    control.propose(&self.claim(control, newest + 1, replica, members, reason)).await?;
+                    let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));
+                    control.propose(&ControlRecord::Claim(Arc::new(claim))).await?;
                     // A claim that lost its number to another replica's is made again at once.
                     if control
                         .read(|state| state.replica(replica).epoch_number() > epoch || state.epoch_number() == newest)
@@ -172,23 +244,104 @@ impl Coordinator {
                     tracing::error!(replica, "the cluster has stopped: {}", halt.reason);
                     control.propose(&ControlRecord::Halt { epoch, halt }).await?;
                 }
+                Decision::Fail(failure) => {
+                    tracing::error!(epoch, replica, "{failure}");
+                    control.propose(&ControlRecord::Failed { epoch, failure }).await?;
+                }
             }
         }
     }
 
-    fn claim(
+    /// Logs this coordinator's settings, unless they are the cluster's already. Returns whether they are now.
+    async fn configure(&self, control: &Control) -> Result<bool, CoordinatorError> {
+        let is_logged = |state: &ControlState| state.configured.as_ref() == Some(&self.configuration);
+        let term = control.read(|state| state.term);
+        if self.config.replicas == 1 && !control.read(ControlState::may_go_alone) {
+            return Err(CoordinatorError::LoneReplicaDisputed);
+        }
+        if !control.read(is_logged) && self.is_active(control) {
+            self.check_window(control)?;
+            let configuration = Box::new(self.configuration.clone());
+            control.propose(&ControlRecord::Configure { term, configuration }).await?;
+        }
+        Ok(control.read(is_logged))
+    }
+
+    fn note_promoted_programs(&self, control: &Control) {
+        control.read(|state| {
+            let is_known =
+                state.configured.as_ref().is_some_and(|it| it.programs_as_written == self.config.programs_as_written);
+            let configured = state.with_switches_kept(self.config.settings.programs.clone());
+            if is_known && state.served.trial.is_none() && state.served.programs != configured {
+                let served = state.served.programs.iter().format(", ");
+                tracing::info!("a promoted shadow's programs are served, and not those in the settings: {served}");
+            }
+        });
+    }
+
+    fn claim(&self, state: &ControlState, number: u64, replica: usize, members: Vec<Member>, reason: String) -> Epoch {
+        let role = state.next_role(replica, self.state.is_none_at_work(state));
+        let Role { settings, replicas, is_shadow } = role.expect("settings are logged before any claim");
+        Epoch {
+            cluster: state.cluster.unwrap_or_else(|| ClusterId::from_seed(self.config.seed)),
+            number,
+            replica,
+            replicas,
+            is_shadow,
+            is_voluntary: !self.state.stopped(state)[replica] && state.required_change(replica).is_none(),
+            nonce: mix_all([self.config.seed, number]),
+            // It is kept, so that vertices which were placed at their homes are still there after a recovery.
+            home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),
+            members,
+            settings,
+            reason,
+        }
+    }
+
+    /// Calls meetings. They go to the update log, whose outages must not hold up anything else.
+    async fn call_meetings(
         &self,
         control: &Control,
-        number: u64,
-        replica: usize,
-        members: Vec<Member>,
-        reason: String,
-    ) -> ControlRecord {
-        let (nonce, settings) = (mix_all([self.config.seed, number]), self.config.settings.clone());
-        // It is kept, so that vertices which were placed at their homes are still there after a recovery.
-        let home_key = control.read(|state| state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key));
-        let replicas = self.config.replicas;
-        ControlRecord::Claim(Arc::new(Epoch { number, replica, replicas, nonce, home_key, members, settings, reason }))
+        convener: &Mutex<Convener>,
+    ) -> Result<Infallible, CoordinatorError> {
+        let runtime = &self.host.runtime;
+        loop {
+            runtime.sleep(CONVENER_TICK).await;
+            let is_due = |state: &_| convener.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
+            if self.config.replicas > 1 && self.is_active(control) && control.read(is_due) {
+                // After a failure the next attempt waits its turn too, since the record may have been logged.
+                let position = control.host().updates.append(Record::Meeting.encode()).await.unwrap_or(0);
+                convener.lock().note_call(position, runtime.now());
+            }
+        }
+    }
+
+    /// Logs what follows from the meetings: who is out of step, and that new programs are ready to be served.
+    async fn follow_meetings(
+        &self,
+        control: &Control,
+        convener: &Mutex<Convener>,
+    ) -> Result<Infallible, CoordinatorError> {
+        let mut refused = control.read(|state| state.refused_epochs.clone());
+        loop {
+            self.host.runtime.sleep(CONVENER_TICK).await;
+            if self.config.replicas == 1 || !self.is_active(control) {
+                continue;
+            }
+            let records = control.read(|state| {
+                for epoch in state.refused_epochs.iter().filter(|&&epoch| refused.insert(epoch)) {
+                    tracing::error!(epoch, "the replicas' results differ, so readers are refusing this epoch");
+                }
+                let mut records = convener.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
+                if state.served.trial.as_ref().is_some_and(|trial| trial.is_automatic) {
+                    records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
+                }
+                records
+            });
+            for record in records {
+                control.propose(&record).await?;
+            }
+        }
     }
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
@@ -208,7 +361,8 @@ impl Coordinator {
                 None => false,
                 Some(active) if *active == self.config.address => true,
                 Some(active) => {
-                    let theirs = ask(&self.host, active, &ToCoordinator::WorkersHeard, patience).await.unwrap_or(0);
+                    let question = to_coordinator::WorkersHeard { heard_by_asker: self.state.second_opinion() };
+                    let theirs = ask(&self.host, active, &question, patience).await.unwrap_or(0);
                     self.state.workers_heard() <= theirs
                 }
             };
@@ -228,12 +382,12 @@ impl Coordinator {
     }
 
     async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
-        let mut collector = GarbageCollector::new(&self.host, control);
+        let mut collector = GarbageCollector::new(control.host(), control);
         loop {
             self.host.runtime.sleep(COLLECTION_INTERVAL).await;
             let is_store_shared = store.check().await.is_ok();
             if self.is_active(control) {
-                collector.run(is_store_shared).await?;
+                collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
             }
         }
     }

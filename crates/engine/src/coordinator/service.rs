@@ -7,13 +7,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_host::{Host, Service};
+use tidewater_host::{Address, Host, Service};
 
+use super::CoordinatorVitals;
 use super::worker_pool::WorkerPool;
-use crate::calls::{respond, serve};
+use crate::calls::serve;
 use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
-use crate::shared_store::Voters;
+use crate::shared_store::{Vote, Voters};
 use crate::{Control, ControlState, SharedStore, WorkerStatus, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
@@ -24,8 +25,9 @@ const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
 /// What a coordinator's own loops share with the network's threads.
 pub(super) struct CoordinatorState {
     host: Host,
+    machine: String,
     heartbeat_hold: Duration,
-    /// By replica. Spares are in all of them.
+    /// By replica. Each hears every worker, since an idle one may stand in anywhere.
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
@@ -36,11 +38,13 @@ pub(super) struct CoordinatorState {
 }
 
 impl CoordinatorState {
-    pub(super) fn new(host: &Host, replicas: usize, failure_timeout: Duration) -> Self {
+    pub(super) fn new(host: &Host, machine: &str, replicas: usize, failure_timeout: Duration) -> Self {
+        let pool = |replica| Mutex::new(WorkerPool::new(replica, failure_timeout, host.runtime.now()));
         Self {
             host: host.clone(),
+            machine: machine.into(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
-            pools: (0..replicas).map(|_| Mutex::new(WorkerPool::new(failure_timeout, host.runtime.now()))).collect(),
+            pools: (0..replicas).map(pool).collect(),
             foreign_stores: Mutex::default(),
             connected: OnceLock::new(),
             assignment: Mutex::default(),
@@ -58,19 +62,23 @@ impl CoordinatorState {
         use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
     }
 
-    /// Whether this is the only one of several replicas that is in step.
-    pub(super) fn is_last_in_step(&self, replica: usize, state: &ControlState) -> bool {
-        let is_in_step = |&other: &usize| self.with_pool(other, |pool, now| pool.is_in_step(state.replica(other), now));
-        self.pools.len() > 1 && (0..self.pools.len()).filter(is_in_step).eq([replica])
+    /// By replica, whether something is known that stops its supersteps.
+    pub(super) fn stopped(&self, state: &ControlState) -> Vec<bool> {
+        let has_stopped = |replica| self.with_pool(replica, |pool, now| pool.has_stopped(state.replica(replica), now));
+        (0..self.pools.len()).map(has_stopped).collect()
     }
 
-    /// What to tell operators. Of a spare, the replica that has it at work knows best.
+    /// Whether no replica is at work.
+    pub(super) fn is_none_at_work(&self, state: &ControlState) -> bool {
+        !(0..self.pools.len())
+            .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
+    }
+
+    /// What to tell operators.
     pub(super) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
         let mut all = WorkerStatuses::new();
         for replica in 0..self.pools.len() {
-            let statuses = self.with_pool(replica, |pool, now| pool.statuses(state, now))?;
-            let is_elsewhere = |name: &str| !state.replica(replica).has_member(name) && state.has_member(name);
-            all.extend(statuses.into_iter().filter(|(name, _)| !is_elsewhere(name)));
+            all.extend(self.with_pool(replica, |pool, now| pool.statuses(state, now))?);
         }
         let mut foreign_stores = self.foreign_stores.lock();
         foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
@@ -84,11 +92,29 @@ impl CoordinatorState {
     pub(super) fn workers_heard(&self) -> usize {
         match self.connected.get() {
             Some((_, store)) if !store.is_foreign() => {
-                let heard = |replica| self.with_pool(replica, |pool, now| pool.detector().responsive(now).count());
-                (0..self.pools.len()).map(heard).sum()
+                self.with_pool(0, |pool, now| pool.detector().responsive(now).count())
             }
             _ => 0,
         }
+    }
+
+    /// How many workers it hears, once it has listened for long enough to have heard all that it can.
+    pub(super) fn second_opinion(&self) -> Option<usize> {
+        self.with_pool(0, |pool, now| {
+            let detector = pool.detector();
+            (detector.listened_for(now) >= detector.failure_timeout()).then(|| detector.responsive(now).count())
+        })
+    }
+
+    pub(super) fn vitals(&self, address: &Address) -> CoordinatorVitals {
+        let standing = |state: &ControlState| (state.coordinator.as_ref() == Some(address), state.position);
+        let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
+        let readiness = match self.connected.get() {
+            None => Err("it has not yet read the control log".into()),
+            Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's".into()),
+            Some(_) => Ok(()),
+        };
+        CoordinatorVitals { is_active, workers_heard: self.workers_heard(), control_position, readiness }
     }
 
     fn control(&self) -> Option<&Control> {
@@ -96,15 +122,21 @@ impl CoordinatorState {
     }
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
-        let Heartbeat { member, is_spare, replica: last, epoch: known, .. } = &heartbeat;
+        let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
-        for replica in (0..self.pools.len()).filter(|replica| *is_spare || replica == last) {
-            self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
+        let own = own_replica.unwrap_or(0);
+        if own < self.pools.len() {
+            for replica in 0..self.pools.len() {
+                self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
+            }
         }
         let newer = |state: &ControlState| {
-            let joined = state.epochs().find(|epoch| *is_spare && epoch.members.contains(member));
-            let replica = joined.map_or(*last, |epoch| epoch.replica);
-            (state.replica(replica).epoch_number() > *known).then(|| (replica, self.assignment(state)))
+            let is_newer = |replica: &usize| state.replica(*replica).epoch_number() > *known;
+            let replica = match state.epochs().find(|epoch| epoch.members.contains(member)) {
+                Some(joined) => Some(joined.replica).filter(is_newer),
+                None => [*last, own].into_iter().find(is_newer),
+            };
+            replica.map(|replica| (replica, self.assignment(state)))
         };
         let newer = async {
             let Some(control) = self.control() else { return std::future::pending().await };
@@ -131,15 +163,24 @@ impl Service for CoordinatorState {
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| async move {
             match request {
-                ToCoordinator::Heartbeat(heartbeat) => respond(&self.hear(heartbeat).await),
-                ToCoordinator::ForeignStore(name) => {
+                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(heartbeat).await),
+                ToCoordinator::ForeignStore { name, reply } => {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
-                    respond(&())
+                    reply.with(())
                 }
-                ToCoordinator::WorkersHeard => respond(&self.workers_heard()),
-                ToCoordinator::UnixTime => respond(&self.host.runtime.unix_time()),
-                ToCoordinator::Voters => respond(&self.control().map(|control| control.read(Voters::of))),
-                ToCoordinator::Search(search) => respond(&search.run(&*self.host.store).await),
+                ToCoordinator::WorkersHeard { heard_by_asker, reply } => {
+                    if let Some(heard) = heard_by_asker {
+                        for replica in 0..self.pools.len() {
+                            self.with_pool(replica, |pool, now| pool.note_second_opinion(heard, now));
+                        }
+                    }
+                    reply.with(self.workers_heard())
+                }
+                ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
+                ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),
+                ToCoordinator::Search { search, reply } => {
+                    reply.with(Vote { machine: self.machine.clone(), finding: search.run(&*self.host.store).await })
+                }
             }
         })
         .await

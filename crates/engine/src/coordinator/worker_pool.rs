@@ -1,18 +1,19 @@
-//! Everything that a coordinator knows of one replica's workers and of the spares, and the one place that says
-//! which of them are well.
+//! Everything that a coordinator knows of the workers as one replica sees them, and the one place that says which of
+//! them are well.
 //!
 //! A worker can be unwell in three ways, each with its own evidence: it is *silent* (the failure detector), *sick* (its
 //! checks are worse than its peers'), or *quarantined* (epochs with it keep failing).
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::diagnosis::{Diagnoses, Report};
+use itertools::Itertools;
+
+use super::diagnosis::{Diagnoses, Excuses, Report};
 use super::failure_detector::FailureDetector;
 use super::quarantine::{Failure, Quarantine};
+use super::roster::names;
 use crate::protocol::{Heartbeat, Trouble};
 use crate::sickness::FAILED;
-use crate::worker::MEMORY_FULL_PERCENT;
 use crate::{ControlState, Member, ReplicaState, Sickness, WorkerStatus, WorkerStatuses};
 
 /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
@@ -30,15 +31,20 @@ pub(super) enum Fitness {
 
 #[derive(Debug)]
 pub(super) struct WorkerPool {
+    replica: usize,
     detector: FailureDetector,
     diagnoses: Diagnoses,
     quarantine: Quarantine,
 }
 
 impl WorkerPool {
-    pub(super) fn new(failure_timeout: Duration, now: Duration) -> Self {
+    pub(super) fn new(replica: usize, failure_timeout: Duration, now: Duration) -> Self {
         let (diagnoses, quarantine) = Default::default();
-        Self { detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine }
+        Self { replica, detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine }
+    }
+
+    pub(super) fn replica(&self) -> usize {
+        self.replica
     }
 
     pub(super) fn detector(&self) -> &FailureDetector {
@@ -46,7 +52,15 @@ impl WorkerPool {
     }
 
     pub(super) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+        if heartbeat.replica == self.replica {
+            self.detector.note_pace(heartbeat.pace, now);
+        }
         self.detector.hear(heartbeat, now);
+    }
+
+    /// Notes how many workers a standby coordinator hears.
+    pub(super) fn note_second_opinion(&mut self, workers_heard: usize, now: Duration) {
+        self.detector.note_second_opinion(workers_heard, now);
     }
 
     /// Must be called often: see [`FailureDetector::note_running`].
@@ -54,21 +68,34 @@ impl WorkerPool {
         self.detector.note_running(now);
     }
 
-    /// Compares every worker's checks with those of an epoch's `members`, as having held for the time `elapsed`.
-    pub(super) fn examine(&mut self, members: &[Member], is_recovering: bool, elapsed: Duration, now: Duration) {
+    /// Compares the checks of the members, and of every idle worker, with the members'. They count as having held for
+    /// the time `elapsed`.
+    pub(super) fn examine(&mut self, state: &ControlState, is_recovering: bool, elapsed: Duration, now: Duration) {
+        let members = names(state.replica(self.replica).members());
+        let elsewhere = &names(state.members()) - &members;
+        self.diagnoses.forget_all_but(|name| self.detector.latest(name).is_some() && !elsewhere.contains(name));
         // Workers check the network against members, so the results mean little while some of those are gone.
-        if members.iter().any(|member| self.detector.is_silent(&member.name, now)) {
+        if members.iter().any(|name| self.detector.is_silent(name, now)) {
             return;
         }
-        let at_work = names(members);
         let reports = self.detector.responsive(now).map(|Heartbeat { member, checks, .. }| Report {
             name: &member.name,
+            machine: &member.machine,
             incarnation: member.incarnation,
-            is_member: at_work.contains(&*member.name),
+            is_member: members.contains(&*member.name),
             checks: *checks,
         });
-        self.diagnoses.examine(&reports.collect::<Vec<_>>(), is_recovering, elapsed, now);
-        self.diagnoses.forget_all_but(|name| self.detector.latest(name).is_some());
+        let reports = Vec::from_iter(reports.filter(|report| !elsewhere.contains(report.name)));
+        let excuses = Excuses { is_recovering, is_store_suspect: self.is_store_suspect(now) };
+        self.diagnoses.examine(&reports, excuses, elapsed, now);
+    }
+
+    /// Whether the store is a likelier cause of a failed check than the worker is. It is if it fails workers on several
+    /// machines, and if a worker is silent, since that one's machine may have served a part of the store.
+    fn is_store_suspect(&self, now: Duration) -> bool {
+        let failing = self.detector.responsive(now).filter(|heartbeat| heartbeat.checks.has_store_failed());
+        !failing.map(|heartbeat| &heartbeat.member.machine).all_equal()
+            || self.detector.known().any(|heartbeat| self.detector.is_silent(&heartbeat.member.name, now))
     }
 
     /// Notes that this worker ended an epoch.
@@ -78,7 +105,7 @@ impl WorkerPool {
 
     /// What takes most workers down at once is not the fault of the one that was noticed first.
     pub(super) fn excuse_shared_restart(&mut self, now: Duration) {
-        if self.detector.have_most_just_started(now) {
+        if self.detector.have_most_just_started(self.replica, now) {
             self.quarantine.forget_absences();
         }
     }
@@ -109,12 +136,11 @@ impl WorkerPool {
         self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
     }
 
-    /// Whether so many workers could hold what `members` do, and still take inserts.
-    pub(super) fn has_memory(&self, members: &[Member], count: usize) -> bool {
+    /// Whether `count` workers could hold what `members` do, and stay under this share of their memory limits.
+    pub(super) fn has_memory(&self, members: &[Member], count: usize, percent: u64) -> bool {
         let heartbeats = members.iter().filter_map(|member| self.detector.latest(&member.name));
-        let fullest = heartbeats.map(|heartbeat| heartbeat.checks.memory_percent).max().unwrap_or(0);
-        let (present, count) = (members.len() as u64, count as u64);
-        count >= present || fullest.saturating_mul(present) < MEMORY_FULL_PERCENT * count
+        let needed = heartbeats.map(|heartbeat| heartbeat.checks.graph_percent).max().unwrap_or(0);
+        count >= members.len() || needed <= percent * count as u64
     }
 
     /// The members that have given up the present epoch.
@@ -126,20 +152,27 @@ impl WorkerPool {
         })
     }
 
-    /// Whether a replica has recovered, and nothing is known that would stop its supersteps.
-    pub(super) fn is_in_step(&self, replica: &ReplicaState, now: Duration) -> bool {
-        let is_at_work = |member: &Member| {
-            self.detector.is_responsive(&member.name, now)
-                && !self.detector.has_restarted(member)
-                && !self.sickness(member).is_some_and(Sickness::stops_supersteps)
+    /// Whether something is known that stops a replica's supersteps.
+    pub(super) fn has_stopped(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let is_lost = |member: &Member| {
+            self.detector.is_silent(&member.name, now)
+                || self.detector.has_restarted(member)
+                || self.sickness(member).is_some_and(Sickness::stops_supersteps)
         };
-        let is_untroubled = replica.halted.is_none() && self.troubles(replica).next().is_none();
-        replica.has_recovered() && is_untroubled && replica.members().iter().all(is_at_work)
+        !replica.is_running(replica.epoch_number())
+            || self.troubles(replica).next().is_some()
+            || replica.members().iter().any(is_lost)
+    }
+
+    /// Whether all of a replica's workers have been heard lately, and it has not stopped.
+    pub(super) fn is_at_work(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let is_heard = |member: &Member| self.detector.is_responsive(&member.name, now);
+        replica.members().iter().all(is_heard) && !self.has_stopped(replica, now)
     }
 
     /// What to tell operators. `None` until this coordinator has listened for long enough to know.
     pub(super) fn statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
-        let at_work: BTreeSet<&str> = state.members().map(|member| &*member.name).collect();
+        let at_work = names(state.members());
         let describe = |Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let status = match self.sickness(member) {
@@ -152,18 +185,21 @@ impl WorkerPool {
             };
             Some((name.clone(), status))
         };
-        (self.detector.listened_for(now) >= GATHERING).then(|| self.detector.known().filter_map(describe).collect())
+        // The replica that has a worker at work knows it best, and otherwise the one that it was started for.
+        let members = names(state.replica(self.replica).members());
+        let known_best = self.detector.known().filter(|heartbeat| {
+            let name = &*heartbeat.member.name;
+            if at_work.contains(name) { members.contains(name) } else { heartbeat.is_meant_for(self.replica) }
+        });
+        (self.detector.listened_for(now) >= GATHERING).then(|| known_best.filter_map(describe).collect())
     }
-}
-
-fn names(members: &[Member]) -> BTreeSet<&str> {
-    members.iter().map(|member| &*member.name).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::sickness::CheckResults;
+    use crate::{ControlRecord, Epoch};
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -173,16 +209,20 @@ mod tests {
 
     #[test]
     fn a_slow_worker_is_fitter_than_one_that_is_unreachable_or_quarantined() {
-        let (mut pool, quick) = (WorkerPool::new(2 * SECOND, Duration::ZERO), Some(Duration::ZERO));
+        let (mut pool, quick) = (WorkerPool::new(0, 2 * SECOND, Duration::ZERO), Some(Duration::ZERO));
         let networks =
             [("well", Duration::ZERO), ("slow", SECOND), ("unreachable", FAILED), ("blamed", Duration::ZERO)];
         for (name, network) in networks {
             let checks =
-                CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, memory_percent: 0 };
+                CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, graph_percent: 0 };
             let (member, pace) = (member(name), Duration::ZERO);
-            pool.hear(Heartbeat { member, is_spare: false, replica: 0, epoch: 1, trouble: None, pace, checks }, SECOND);
+            let own_replica = Some(0);
+            pool.hear(Heartbeat { member, own_replica, replica: 0, epoch: 1, trouble: None, pace, checks }, SECOND);
         }
-        pool.examine(&[member("well"), member("blamed")], false, SECOND, SECOND);
+        let mut state = ControlState::default();
+        let epoch = Epoch { members: vec![member("well"), member("blamed")], ..Epoch::on_machines([0]) };
+        state.apply(1, ControlRecord::Claim(epoch.into()));
+        pool.examine(&state, false, SECOND, SECOND);
         pool.blame(1, "blamed", Failure::Unreachable, SECOND);
         let fitness = networks.map(|(name, _)| pool.fitness(&member(name), SECOND));
         assert_eq!(fitness, [Fitness::Well, Fitness::Slow, Fitness::Unfit, Fitness::Unfit]);

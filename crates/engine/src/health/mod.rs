@@ -3,7 +3,7 @@
 //! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
 //! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
 //! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision
-//! of the engine's. Each replica has a health of its own, and the cluster's is the best of them.
+//! of the engine's. Each replica has a health of its own, and the cluster's is the best of those that are not shadows.
 
 mod probe_results;
 
@@ -17,7 +17,7 @@ use tidewater_host::{Host, Log};
 
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
 use crate::calls::ask_all;
-use crate::protocol::ToWorker;
+use crate::protocol::to_worker;
 use crate::tasks::Task;
 use crate::{ControlState, Epoch, REPLICAS_MAX, Reader};
 
@@ -32,6 +32,8 @@ pub enum Health {
     Halted(String),
     /// This gateway reaches no worker, or cannot reach a log that workers can.
     CutOff(Dependency),
+    /// Its results have differed from another replica's, so nobody is answered from them.
+    Disputed,
     /// This gateway has no superstep to answer from yet.
     Starting,
     /// An epoch has been claimed, and has completed no superstep yet.
@@ -66,9 +68,14 @@ impl Health {
         !matches!(self, Self::Halted(_) | Self::CutOff(_) | Self::Starting)
     }
 
-    /// Whether a replica in this state could carry the cluster alone.
-    pub fn is_in_step(&self) -> bool {
+    /// Whether reads show every update that is more than a moment old.
+    pub fn is_up_to_date(&self) -> bool {
         matches!(self, Self::Running | Self::Unstable { .. })
+    }
+
+    /// Whether results wait for an epoch because the one before it ran out of memory.
+    pub fn is_out_of_memory(&self) -> bool {
+        matches!(self, Self::Recovering { reason, .. } if reason.contains(crate::error::OUT_OF_MEMORY))
     }
 
     /// Its place in the list of states.
@@ -76,13 +83,14 @@ impl Health {
         match self {
             Self::Halted(_) => 0,
             Self::CutOff(_) => 1,
-            Self::Starting => 2,
-            Self::Recovering { .. } => 3,
-            Self::LogDown(_) => 4,
-            Self::WorkerDown { .. } => 5,
-            Self::Stale(_) => 6,
-            Self::Unstable { .. } => 7,
-            Self::Running => 8,
+            Self::Disputed => 2,
+            Self::Starting => 3,
+            Self::Recovering { .. } => 4,
+            Self::LogDown(_) => 5,
+            Self::WorkerDown { .. } => 6,
+            Self::Stale(_) => 7,
+            Self::Unstable { .. } => 8,
+            Self::Running => 9,
         }
     }
 }
@@ -93,6 +101,7 @@ impl fmt::Display for Health {
             Self::Halted(reason) => write!(out, "the cluster has halted: {reason}"),
             Self::CutOff(Dependency::Workers) => write!(out, "this gateway can reach no worker"),
             Self::CutOff(log) => write!(out, "this gateway cannot reach {log}, though workers can"),
+            Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
             Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
             Self::LogDown(log) => write!(out, "{log} does not answer"),
@@ -147,7 +156,7 @@ impl Monitor {
         let prober = Arc::new(Prober { host: host.clone(), reader: reader.clone(), results: Mutex::default() });
         let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
-            let updates = probing.probe_log(Dependency::UpdateLog, &*probing.host.updates);
+            let updates = probing.probe_log(Dependency::UpdateLog, &*probing.reader.control().host().updates);
             let control = probing.probe_log(Dependency::ControlLog, &*probing.host.control);
             let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
             join3(updates, control, join_all((0..REPLICAS_MAX).map(of_replica))).await;
@@ -157,7 +166,7 @@ impl Monitor {
 
     /// The state just now. It can lag the truth by a probe: about a second, or four if the probe goes unanswered.
     pub fn health(&self) -> Health {
-        self.replicas().into_iter().max_by_key(Health::soundness).unwrap_or(Health::Starting)
+        self.serving(self.replicas()).max_by_key(Health::soundness).unwrap_or(Health::Starting)
     }
 
     /// The state of each replica, as if it were the only one.
@@ -167,7 +176,13 @@ impl Monitor {
 
     /// How long the oldest update that no superstep has is known to have been in the log, whoever wrote it.
     pub fn behind(&self) -> Duration {
-        self.prober.conclude(ProbeResults::behind).into_iter().min().unwrap_or_default()
+        self.serving(self.prober.conclude(ProbeResults::behind)).min().unwrap_or_default()
+    }
+
+    /// Leaves out what concerns a shadow, since however well that is, no reader gains from it.
+    fn serving<T>(&self, by_replica: Vec<T>) -> impl Iterator<Item = T> {
+        let is_shadow = |replica| self.prober.reader.control().read(|state| state.replica(replica).is_shadow());
+        by_replica.into_iter().enumerate().filter(move |(replica, _)| !is_shadow(*replica)).map(|(_, value)| value)
     }
 }
 
@@ -188,6 +203,7 @@ impl Prober {
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
             claimed: state.replica(replica).epoch.clone(),
             halted: state.halt_of(replica).map(|halt| halt.reason.clone()),
+            is_disputed: state.replica(replica).dispute.is_some(),
             control_position: state.position,
         })
     }
@@ -215,7 +231,7 @@ impl Prober {
 
     async fn does_any_worker_reach_logs(&self, epochs: Vec<&Epoch>) -> bool {
         let sample = Vec::from_iter(epochs.into_iter().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))));
-        ask_all(&self.host, &sample, &ToWorker::ReachesLogs, PROBE_LIMIT).await.contains(&Some(true))
+        ask_all(&self.host, &sample, &to_worker::ReachesLogs {}, PROBE_LIMIT).await.contains(&Some(true))
     }
 
     async fn probe_workers(&self, replica: usize) {
@@ -224,7 +240,8 @@ impl Prober {
             let Known { claimed, completed_epoch, .. } = self.known(replica);
             if let Some(epoch) = claimed {
                 let everyone = epoch.addresses(0..epoch.members.len());
-                let answers = ask_all(&self.host, &everyone, &ToWorker::IsAtWork, PROBE_LIMIT).await;
+                let pulses = ask_all(&self.host, &everyone, &to_worker::Probe {}, PROBE_LIMIT).await;
+                let answers = pulses.into_iter().map(|pulse| Some(pulse?.at_work)).collect();
                 self.results.lock()[replica].note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;

@@ -26,6 +26,7 @@ pub(super) struct Known {
     /// From the control log, as far as it has been read.
     pub claimed: Option<Arc<Epoch>>,
     pub halted: Option<String>,
+    pub is_disputed: bool,
     pub control_position: Position,
 }
 
@@ -104,6 +105,9 @@ impl ProbeResults {
         if let Some(log) = log_that_is(Reach::CutOff).or(is_control_log_unread.then_some(Dependency::ControlLog)) {
             return Health::CutOff(log);
         }
+        if known.is_disputed {
+            return Health::Disputed;
+        }
         let (Some(completed_epoch), Some(claimed)) = (known.completed_epoch, &known.claimed) else {
             return Health::Starting;
         };
@@ -162,7 +166,14 @@ mod tests {
     }
 
     fn running() -> Known {
-        Known { completed_epoch: Some(1), cutoff: 10, claimed: Some(epoch(1)), halted: None, control_position: 20 }
+        Known {
+            completed_epoch: Some(1),
+            cutoff: 10,
+            claimed: Some(epoch(1)),
+            halted: None,
+            is_disputed: false,
+            control_position: 20,
+        }
     }
 
     fn after_worker_probe(answers: [Option<Result<(), String>>; 2], known: &Known) -> Health {
@@ -202,6 +213,10 @@ mod tests {
         assert_eq!(after_worker_probe([gave_up(), None], &running()), down("does not answer"));
         assert_eq!(after_worker_probe([None, None], &running()), Health::CutOff(Workers));
 
+        assert_eq!(
+            after_worker_probe([Some(Ok(())), Some(Ok(()))], &Known { is_disputed: true, ..running() }),
+            Health::Disputed
+        );
         let recovering = Known { claimed: Some(epoch(2)), ..running() };
         assert!(matches!(after_worker_probe([gave_up(), None], &recovering), Health::Recovering { epoch: 2, .. }));
         assert_eq!(after_worker_probe([None, None], &recovering), Health::CutOff(Workers));

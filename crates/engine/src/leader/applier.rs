@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Change, Position, Record, Update};
-use tidewater_placement::Strategy;
 
 use super::full_run::{FullRun, is_large_backlog};
-use super::read_ahead::{Logged, ReadAhead};
+use super::preview::first_imported;
+use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
 use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
+use crate::shard::RoutedUpdate;
 use crate::tasks::RETRY_PAUSE;
 use crate::{ControlState, Declaration, Epoch, SourceFigures, StreamTime};
 
@@ -33,16 +34,17 @@ pub(super) struct LogApplier {
     /// A position that is known to be in the log, and that the next superstep must reach.
     cutoff_min: Position,
     read_ahead: ReadAhead,
+    wave_bytes_max: u64,
     sequencer: Sequencer,
     phase: Phase,
     /// The records that the present superstep has taken and not sent yet.
     backlog: VecDeque<Logged>,
-    /// How many updates the backlog had when it was last filled.
-    backlog_updates: u64,
     /// Set if the present superstep is a full run.
     full_run: Option<FullRun>,
     /// The last record of the import that has been previewed. The superstep that begins it must reach as far.
     previewed: Position,
+    /// The last meeting that the present superstep has taken.
+    meeting: Option<Position>,
 }
 
 /// Where the next wave is to come from.
@@ -64,27 +66,37 @@ pub(super) struct Applied {
     pub sources: SourceFigures,
     pub stream_time: StreamTime,
     pub is_full_run: bool,
-    /// Whether it is a full run with bulk chunks among its records.
+    /// Whether it is a full run with the rows of an import among its updates.
     pub has_import: bool,
     /// Whether replaying it would take about as long as loading the whole graph.
     pub is_large: bool,
+    /// Whether its last record is a meeting.
+    pub is_meeting: bool,
 }
 
 impl LogApplier {
     /// Starts to read the log after the sequencer's position.
-    pub(super) fn start(host: &Host, epoch: &Arc<Epoch>, control: &ControlState, sequencer: Sequencer) -> Self {
+    pub(super) fn start(
+        host: &Host,
+        epoch: &Arc<Epoch>,
+        control: &ControlState,
+        sequencer: Sequencer,
+        read_ahead_bytes_max: u64,
+    ) -> Self {
+        let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             inherited: control.declared,
             cutoff_min: control.declared.cutoff,
-            read_ahead: ReadAhead::start(host, &sequencer, control, epoch.settings.limits.wave_updates_max),
+            read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
+            wave_bytes_max,
             sequencer,
             phase: Phase::Idle,
             backlog: VecDeque::new(),
-            backlog_updates: 0,
             full_run: None,
             previewed: 0,
+            meeting: None,
         }
     }
 
@@ -119,6 +131,11 @@ impl LogApplier {
         self.read_ahead.wait(Position::MAX).await
     }
 
+    /// Waits until about so many updates have been read, or as many as a wave takes.
+    pub(super) async fn await_updates(&self, count: u64) {
+        self.read_ahead.wait_for_bytes(self.wave_bytes_max.min(count * UPDATE_BYTES)).await;
+    }
+
     /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
     pub(super) async fn await_declared_records(&self) -> Result<(), EpochError> {
         let (cutoff, mut short_checks) = (self.cutoff_min, 0);
@@ -135,25 +152,49 @@ impl LogApplier {
         }
     }
 
+    /// Reads past the records that come before a log's first calls, such as an import's declaration, so that a replay
+    /// from the start finds the import and previews it.
+    pub(super) async fn await_first_calls(&mut self) -> Result<(), EpochError> {
+        let limits = self.epoch.settings.limits;
+        loop {
+            self.await_declared_records().await?;
+            self.read_ahead.take(&mut self.backlog);
+            let Some(last) = self.backlog.back() else { return Ok(()) };
+            let weight: u64 = self.backlog.iter().map(|logged| 1 + logged.record.updates()).sum();
+            let is_full = self.backlog.iter().map(|logged| logged.bytes).sum::<u64>() >= self.wave_bytes_max;
+            if is_full || last.position >= self.cutoff_min || weight >= limits.previewed_rows_min {
+                return Ok(());
+            }
+        }
+    }
+
     /// Begins a superstep with all that has been read. It is a full run if it must be, or if that is quicker for a
-    /// graph of so many edges.
+    /// graph of so many edges. Any other superstep ends at the last meeting among those records.
     pub(super) fn begin(&mut self, needs_full_run: bool, edges: u64) {
         self.fill_backlog();
-        let is_full_run = needs_full_run || is_large_backlog(self.backlog_updates, edges, &self.epoch);
+        let is_large = |count: &dyn Fn(&Record) -> u64| {
+            is_large_backlog(self.backlog.iter().map(|logged| count(&logged.record)).sum(), edges, &self.epoch)
+        };
+        let effective = |record: &Record| self.sequencer.count_effective(record, self.epoch.settings.window);
+        // The first count is nearly free, and spares an ordinary superstep the second.
+        let is_full_run = needs_full_run || (is_large(&Record::updates) && is_large(&effective));
         self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
+        self.meeting = None;
+        let is_meeting = |logged: &Logged| logged.record == Record::Meeting && logged.position >= self.cutoff_min;
+        if !is_full_run && let Some(last) = self.backlog.iter().rposition(is_meeting) {
+            self.read_ahead.put_back(self.backlog.split_off(last + 1));
+        }
     }
 
     /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
     pub(super) fn preview(&self, control: &ControlState, edges: u64) -> Option<Preview> {
         let (Self { host, epoch, sequencer, .. }, limits) = (self, self.epoch.settings.limits);
-        let is_large_import =
-            |logged: &Logged| logged.record.is_import() && logged.record.updates() >= limits.previewed_rows_min;
-        let is_placing = matches!(epoch.settings.placement, Strategy::Adaptive | Strategy::Frozen)
-            && epoch.members.len() > 1
-            && control.orders.migration_bytes_per_s != Some(0);
-        // Hints move no vertex that exists, so they are of use only while few do.
-        (is_placing && edges <= limits.full_run_updates_min && self.backlog.iter().any(is_large_import))
-            .then(|| Preview::new(host, epoch, ReadAhead::start(host, sequencer, control, limits.wave_updates_max)))
+        if !epoch.places_imports(control, edges) {
+            return None;
+        }
+        let known = first_imported(&self.backlog, sequencer, epoch.settings.window, limits.previewed_rows_min)?;
+        let read_ahead = ReadAhead::start(host, sequencer, control, self.wave_bytes_max);
+        Some(Preview::new(host, epoch, read_ahead, sequencer.clone(), known))
     }
 
     /// Makes the superstep a full run that takes in the import up to `position`, without waiting for it again.
@@ -180,7 +221,7 @@ impl LogApplier {
         let fits = |logged: &Logged, chunks: usize| match &logged.record {
             Record::Bulk(_) => chunks < homes.count(),
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
-            Record::Advance(_) | Record::Source(_) | Record::Omitted(_) => true,
+            Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
         while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
             self.sequencer.reach(logged.position, logged.checksum);
@@ -188,26 +229,25 @@ impl LogApplier {
             {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
             }
-            self.full_run.iter_mut().for_each(|full_run| full_run.note_updates(logged.record.updates()));
             if let Some(full_run) = &mut self.full_run {
-                match &logged.record {
-                    record if logged.position <= self.previewed => full_run.note_previewed(record.updates()),
-                    Record::Bulk(chunk) => full_run.note_import(chunk.rows, self.host.runtime.now()),
-                    _ => {}
+                let effective = self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
+                full_run.note_updates(effective);
+                let import = self.sequencer.import_of(&logged.record).map(|import| import.began);
+                if import.is_some() || matches!(logged.record, Record::Bulk(_)) {
+                    // The preview has done all the waiting that its rows have earned.
+                    let awaited = if logged.position > self.previewed { import } else { None };
+                    full_run.note_import(awaited, effective, self.host.runtime.now());
                 }
             }
-            match logged.record {
-                Record::Batch(batch) => {
-                    self.sequencer.admit_batch(&batch, |update| address(update, updates, homes));
-                }
-                Record::Bulk(chunk) => chunks.extend(self.sequencer.admit_chunk(chunk)),
-                Record::Source(change) => self.sequencer.change_source(change),
-                Record::Advance(time) => self.sequencer.advance(time),
-                Record::Omitted(_) => {}
+            if logged.record == Record::Meeting {
+                self.meeting = Some(logged.position);
             }
+            let limits = &self.epoch.settings.limits;
+            chunks.extend(self.sequencer.admit(logged.record, limits, |update| address(update, updates, homes)));
         }
         let times = time_before..self.sequencer.stream_time();
-        Ok(Wave { purpose: Purpose::Apply, is_full_run: self.full_run.is_some(), chunks, times, plan: None })
+        let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.count()));
+        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.
@@ -226,7 +266,8 @@ impl LogApplier {
             return Ok(None);
         }
         let (now, full_run) = (self.host.runtime.now(), self.full_run.as_mut());
-        let until = full_run.and_then(|full_run| full_run.ask_for_more(self.backlog_updates, &self.epoch, now));
+        let until =
+            full_run.and_then(|full_run| full_run.ask_for_more(self.sequencer.sources().imports(), &self.epoch, now));
         self.phase = until.map_or(Phase::Idle, Phase::Gathering);
         Ok(self.is_idle().then(|| self.applied()))
     }
@@ -241,25 +282,25 @@ impl LogApplier {
             is_full_run: full_run.is_some(),
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
+            is_meeting: self.meeting == Some(sequencer.position()),
         }
     }
 
     fn fill_backlog(&mut self) {
         self.read_ahead.take(&mut self.backlog);
-        self.backlog_updates = self.backlog.iter().map(|logged| logged.record.updates()).sum();
         self.phase = Phase::Applying;
     }
 }
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
 pub(crate) fn address(update: Change, updates: &mut SendBuffers, homes: Homes) {
-    updates.write(homes.of(update.ends().1), &update);
+    updates.write_plain(homes.of(update.ends().1), &RoutedUpdate::new(update));
 }
 
 #[cfg(test)]
 mod tests {
     use tidewater_host::MemoryCluster;
-    use tidewater_model::{BulkChunk, Source};
+    use tidewater_model::{BulkChunk, Import, Source, SourceChange};
 
     use super::*;
 
@@ -276,7 +317,8 @@ mod tests {
             for record in records {
                 host.updates.append(record.encode()).await?;
             }
-            let (mut applier, mut waves) = (LogApplier::start(&host, &epoch, &control, Sequencer::default()), vec![]);
+            let (mut applier, mut waves) =
+                (LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX), vec![]);
             applier.await_declared_records().await?;
             applier.begin(false, 0);
             loop {
@@ -293,6 +335,65 @@ mod tests {
     fn a_wave_has_at_most_one_chunk_for_each_worker_and_none_that_was_seen_before() {
         let (waves, applied) = first_superstep(&[0, 1, 1, 2, 3, 4].map(chunk), Declaration::default()).unwrap();
         assert_eq!((waves, applied.cutoff), (vec![2, 2, 1], 6));
+    }
+
+    /// For each superstep over a graph of `edges`, its cutoff and whether it is a full run. The log gets each group of
+    /// records a second after the one before.
+    fn supersteps(edges: u64, groups: &[Vec<Record>]) -> Vec<(Position, bool)> {
+        let (cluster, control) = (MemoryCluster::default(), ControlState::default());
+        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+        let write = async {
+            for records in groups {
+                for record in records {
+                    host.updates.append(record.encode()).await.unwrap();
+                }
+                host.runtime.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let read = async {
+            let (mut applier, mut taken) =
+                (LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX), vec![]);
+            while applier.sequencer().position() < groups.concat().len() as u64 {
+                applier.await_record().await.unwrap();
+                host.runtime.sleep(Duration::from_millis(100)).await;
+                applier.begin(false, edges);
+                while !applier.is_idle() {
+                    applier.gather().await;
+                    applier.wave(&mut SendBuffers::default()).unwrap();
+                    taken.extend(applier.finish().await.unwrap().map(|it| (it.cutoff, it.is_full_run)));
+                }
+            }
+            taken
+        };
+        cluster.block_on(futures::future::join(write, read)).1
+    }
+
+    fn large_chunk(number: u64) -> Record {
+        let Record::Bulk(chunk) = chunk(number << 20) else { unreachable!() };
+        Record::Bulk(BulkChunk { rows: 1 << 20, latest: Some(0), ..chunk })
+    }
+
+    fn begin(rows: u64) -> Record {
+        let sources = vec![Source::new("import").unwrap()];
+        Record::Source(SourceChange::BeginImport(Import { sources, rows, latest: None }))
+    }
+
+    #[test]
+    fn three_billion_declared_rows_that_take_fifty_minutes_make_one_full_run() {
+        let mut groups = Vec::from_iter((0..3_000).map(|number| vec![large_chunk(number)]));
+        groups[0].insert(0, begin(3_000 << 20));
+        groups.extend([vec![Record::Source(SourceChange::EndImport { began: 1 })], vec![Record::Advance(1)]]);
+        assert_eq!(supersteps(0, &groups), [(3_002, true), (3_003, false)]);
+    }
+
+    #[test]
+    fn repeated_chunks_neither_begin_a_full_run_nor_hold_one_open() {
+        let groups = [vec![large_chunk(0)], vec![begin(1 << 30), large_chunk(0), large_chunk(0)], vec![large_chunk(0)]];
+        assert_eq!(supersteps(1 << 20, &groups), [(1, true), (4, false), (5, false)]);
+
+        let mut groups = vec![vec![large_chunk(0)]; 60];
+        groups[0].insert(0, begin(1 << 30));
+        assert_eq!(supersteps(0, &groups)[0], (22, true));
     }
 
     #[test]

@@ -4,8 +4,11 @@
 //! passes values between the two, and is alone in writing to the control log and in hearing from readers.
 
 mod applier;
+mod cadence;
 mod catch_up;
+mod company;
 mod full_run;
+mod import_wait;
 mod pacing;
 mod plan;
 mod preview;
@@ -17,23 +20,26 @@ mod sequencer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tidewater_host::Host;
 use tidewater_model::Position;
+use tidewater_model::hash::mix_all;
 
 pub(crate) use self::applier::address;
 use self::applier::{Applied, LogApplier};
+use self::cadence::Cadence;
 pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
 use self::preview::Preview;
 pub use self::requests::LeaderRequests;
+pub(crate) use self::requests::PinMoment;
 use self::scheduler::Scheduler;
 pub(crate) use self::sequencer::AdmittedChunk;
 pub use self::sequencer::Sequencer;
 use crate::error::EpochError;
-use crate::peers::{Channel, Inbox, Outbox, SendBuffers};
+use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::tasks::{Task, race};
-use crate::{Control, ControlRecord, ControlState, Epoch, Summary};
+use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Stamp, Summary};
 
 /// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
@@ -56,7 +62,7 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 ///     let state = Control::connect(host).await?.read(ControlState::clone);
 ///
 ///     // So little fits in one wave, which therefore fixes the first superstep's cutoff.
-///     let mut leader = Leader::new(host, epoch, state, Sequencer::default(), 0, &Arc::default());
+///     let mut leader = Leader::new(&peers, state, Sequencer::default(), 0, &Arc::default());
 ///     leader.next_wave().await?;
 ///     leader.confirm().await?;
 ///     let declared = Control::connect(host).await?.read(|state| state.declared);
@@ -74,33 +80,37 @@ pub struct Leader {
     /// Set while an import is being read for the first time.
     preview: Option<Preview>,
     scheduler: Scheduler,
-    /// The tasks that are logging the last declaration and the last checkpoint.
+    cadence: Cadence,
+    /// The tasks that are logging the last declaration, checkpoint and meeting.
     declaring: Option<Task>,
     committing: Option<Task>,
+    meeting: Option<Task>,
     waited: Duration,
 }
 
 impl Leader {
     /// Goes on from a checkpoint that had this sequencer, and about so many edges.
     pub fn new(
-        host: &Host,
-        epoch: &Arc<Epoch>,
+        peers: &Peers,
         state: ControlState,
         sequencer: Sequencer,
         edges: u64,
         requests: &Arc<LeaderRequests>,
     ) -> Self {
+        let (host, epoch) = (peers.host(), peers.epoch());
         requests.open_for(Some(epoch.number));
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             requests: Arc::clone(requests),
-            applier: LogApplier::start(host, epoch, &state, sequencer),
+            applier: LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max()),
             preview: None,
             scheduler: Scheduler::new(epoch, &state, edges, host.runtime.now()),
+            cadence: Cadence::new(peers.size()),
             control: Control::resume(host, state),
             declaring: None,
             committing: None,
+            meeting: None,
             waited: Duration::ZERO,
         }
     }
@@ -143,8 +153,14 @@ impl Leader {
         outcome
     }
 
-    /// Follows up a completed superstep, given the inbox with the workers' reports.
-    pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox) {
+    /// Follows up a completed superstep, given the inbox with the workers' reports, and the digest of its results.
+    pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
+        if summary.is_meeting && self.epoch.replicas > 1 {
+            let Stamp { superstep, cutoff, vertices, .. } = summary.stamp;
+            let digest = mix_all([results_digest, summary.edge_checksum, vertices]);
+            let arrival = Arrival { replica: self.epoch.replica, epoch: self.epoch.number, superstep, digest };
+            self.meeting = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
+        }
         if let Some(record) = self.scheduler.conclude(summary, reports.sum()) {
             self.committing = Some(self.propose_in_background(record));
         }
@@ -183,7 +199,11 @@ impl Leader {
 
     async fn preview_wave(&mut self, updates: &mut SendBuffers) -> Option<Wave> {
         let preview = self.preview.as_mut()?;
-        let wave = preview.wave(updates).await;
+        preview.gather().await;
+        // The preview is ahead of the applier, and writers whose claims it has read must not wait for its end.
+        self.requests.withdraw_sources();
+        let wave = preview.wave(updates);
+        self.requests.show_sources(preview.sequencer().position(), preview.sequencer().sources());
         if wave.purpose != Purpose::Preview {
             self.applier.take_import(preview.position(), self.scheduler.edges());
             self.preview = None;
@@ -200,23 +220,36 @@ impl Leader {
     }
 
     /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.
-    async fn await_work(&self) -> Result<(), EpochError> {
+    async fn await_work(&mut self) -> Result<(), EpochError> {
         if self.scheduler.is_first() {
-            return self.applier.await_declared_records().await;
+            return self.applier.await_first_calls().await;
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
             let request = race(self.requests.wait(), self.requests.await_passing(is_due));
-            let news = race(self.applier.await_record(), request.map(Ok));
-            if let Some(outcome) = self.host.runtime.within(IDLE_TICK, news).await {
-                return outcome;
+            let news = race(self.applier.await_record().map_ok(|()| true), request.map(|()| Ok(false)));
+            if let Some(has_record) = self.host.runtime.within(IDLE_TICK, news).await {
+                if has_record? {
+                    self.await_batch().await;
+                }
+                break;
             }
             if self.scheduler.is_due_when_idle(self.now()) {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Under a thin stream, lets more updates gather. A reader who asks for a pin does not wait for that.
+    async fn await_batch(&mut self) {
+        let delay = self.cadence.delay(self.now());
+        if !delay.is_zero() {
+            let reason = race(self.applier.await_updates(self.cadence.full_batch()), self.requests.wait());
+            self.host.runtime.within(delay, reason).await;
+        }
+        self.cadence.note_superstep(self.now());
     }
 
     /// Fixes the cutoff. The declaration is logged while the workers compute.

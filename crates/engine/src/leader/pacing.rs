@@ -8,7 +8,14 @@ use super::IDLE_TICK;
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
 /// Under a stream a migration step may take as long as the superstep before it, up to this. A longer step makes the
 /// next superstep longer, so without a limit each would feed the other.
-const STEP_TIME_MAX: Duration = Duration::from_millis(200);
+const STEP_TIME_MAX: Duration = Duration::from_millis(170);
+/// No step follows a superstep that is this many times as long as usual. The updates that gathered meanwhile would wait
+/// for that superstep, for the step, and for a next superstep that both have made longer.
+const OVERDUE_FACTOR: f32 = 1.15;
+/// But a superstep this short leaves room for a step, whatever is usual.
+const OVERDUE_MIN: Duration = Duration::from_millis(250);
+/// What is usual is a mean over about this many supersteps.
+const USUAL_SUPERSTEPS: u32 = 16;
 /// Effort follows the time that steps take by at most these factors a step, since one step says little about the next.
 const EFFORT_CHANGE: (f32, f32) = (0.8, 1.1);
 /// Steps that only plan are quick at any effort, and the first to move vertices must not hold updates up for long.
@@ -33,7 +40,7 @@ const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 pub enum Placing {
     /// The policy was asked, and there was a migration step if it wanted one.
     Asked { is_at_work: bool, has_moved: bool, took: Duration },
-    /// It was not asked, for want of allowance.
+    /// It was not asked, for want of allowance, or because readers would notice the step.
     PutOff,
     /// It was not asked, because the workers are compacting their slots.
     Compaction,
@@ -49,6 +56,8 @@ pub(super) struct Pacing {
     first_unsaved_move_time: Option<Duration>,
     /// The effort at which steps have lately taken their share of the time.
     steady_effort: f32,
+    /// How long supersteps with updates have lately taken.
+    usual_superstep: Duration,
 }
 
 impl Pacing {
@@ -60,6 +69,7 @@ impl Pacing {
             has_news: false,
             first_unsaved_move_time: None,
             steady_effort: EFFORT_MIN,
+            usual_superstep: Duration::ZERO,
         }
     }
 
@@ -79,6 +89,7 @@ impl Pacing {
         // A full run takes long, and is not idle time.
         if std::mem::take(&mut self.has_news) {
             self.last_news_time = now;
+            self.usual_superstep = (self.usual_superstep * (USUAL_SUPERSTEPS - 1) + superstep) / USUAL_SUPERSTEPS;
         }
         if let Placing::Asked { has_moved, .. } = placing {
             self.last_step_time = now;
@@ -93,6 +104,12 @@ impl Pacing {
         let factor = if took.is_zero() { 1.0 } else { wanted.div_duration_f32(took) };
         let effort = self.steady_effort * factor.clamp(EFFORT_CHANGE.0, EFFORT_CHANGE.1);
         self.steady_effort = effort.clamp(EFFORT_MIN, STEADY_EFFORT_MAX);
+    }
+
+    /// How long a superstep may take and still be followed by a migration step, if there is a limit.
+    pub(super) fn overdue_after(&self) -> Option<Duration> {
+        let limit = self.usual_superstep.mul_f32(OVERDUE_FACTOR).max(OVERDUE_MIN);
+        (self.usual_superstep <= SHORT_SUPERSTEP).then_some(limit)
     }
 
     /// Whether a superstep is due at once, even with no updates.
@@ -148,9 +165,21 @@ mod tests {
     #[test]
     fn under_a_stream_a_step_takes_as_long_as_a_superstep_up_to_a_limit_whatever_effort_costs() {
         let pacing = &mut Pacing::new(Duration::ZERO);
-        for (superstep, cost, step) in [(80, 250, 80), (80, 600, 80), (400, 600, 200), (400, 900, 200), (5, 200, 20)] {
+        for (superstep, cost, step) in [(80, 250, 80), (80, 600, 80), (400, 600, 170), (400, 900, 170), (5, 200, 20)] {
             assert_eq!(stream(pacing, superstep * MILLISECOND, cost * MILLISECOND), step, "{superstep}, {cost}");
         }
+    }
+
+    #[test]
+    fn only_an_unusually_long_superstep_is_overdue_so_steps_go_on_however_slow_the_cluster_is() {
+        let pacing = &mut Pacing::new(Duration::ZERO);
+        let mut limit = |superstep| {
+            stream(pacing, superstep * MILLISECOND, MILLISECOND);
+            pacing.overdue_after().map(|limit| limit.as_millis())
+        };
+        assert_eq!(limit(20), Some(250));
+        assert!(limit(400).is_some_and(|limit| (420..460).contains(&limit)));
+        assert_eq!(limit(900), None);
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! What the leader tells every worker.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Position, Superstep, Time};
+use tidewater_model::{BulkChunk, Position, Superstep, Time};
 
 use super::AdmittedChunk;
 use crate::SourceFigures;
@@ -18,6 +19,8 @@ pub(crate) struct Wave {
     pub is_full_run: bool,
     /// By rank, the chunk that each worker is to read.
     pub chunks: Vec<AdmittedChunk>,
+    /// Likewise those that the next wave will probably have, for fetching ahead.
+    pub next_chunks: Vec<BulkChunk>,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,
     /// Comes with the last wave.
@@ -46,6 +49,8 @@ pub(crate) struct SuperstepPlan {
     pub has_news: bool,
     /// Whether it brings an import large enough for a full run, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
+    /// Whether it ends at a meeting.
+    pub is_meeting: bool,
     pub pins: Vec<PinId>,
     pub barrier: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.
@@ -54,4 +59,8 @@ pub(crate) struct SuperstepPlan {
     pub load_allowance: u64,
     /// How much work that step may be.
     pub effort: f32,
+    /// Whether to leave that step out just now. Unlike with no allowance, placement keeps any plan that it has.
+    pub is_placement_paused: bool,
+    /// It is left out in the same way if some worker has taken longer than this to apply and compute.
+    pub overdue_after: Option<Duration>,
 }

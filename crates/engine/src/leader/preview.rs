@@ -1,151 +1,246 @@
 //! Reading a first import twice, so that the workers can decide where its vertices go before they load any.
 //!
-//! The first reading changes nothing: it has a reader of its own, and passes the sequencer by.
+//! The first reading changes nothing. It has a reader and a copy of the sequencer of its own, by which it leaves out
+//! the rows that the second reading will skip.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_host::Host;
-use tidewater_model::{Position, Record};
+use tidewater_model::{Change, Position, Record, SourceChange, Time};
 
-use super::full_run::FIRST_HOLD_MAX;
+use super::import_wait::ImportWait;
 use super::plan::Purpose;
-use super::read_ahead::{Logged, ReadAhead};
-use super::{AdmittedChunk, Wave, address};
+use super::read_ahead::{Logged, ReadAhead, first_chunks};
+use super::sequencer::Horizon;
+use super::{Sequencer, Wave, address};
 use crate::Epoch;
 use crate::peers::SendBuffers;
-
-/// An import is taken to be over once it has paused for this long, and some more for each row so far.
-const PAUSE_MIN: Duration = Duration::from_millis(500);
-const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
-const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// The first reading of an import.
 pub(super) struct Preview {
     host: Host,
     epoch: Arc<Epoch>,
     read_ahead: ReadAhead,
+    sequencer: Sequencer,
     backlog: VecDeque<Logged>,
-    began: Duration,
-    /// When more of the import was last found.
-    last_import_time: Duration,
+    /// A record of the import that is known to be in the log, however long a new reader takes to get to it.
+    known: Position,
     /// The last record of the import so far.
     position: Position,
-    rows: u64,
-    /// The updates since it began that belong to no import.
-    others: u64,
+    /// The latest time that an import has declared.
+    latest: Time,
+    wait: ImportWait,
+}
+
+/// The first record in `backlog` with new rows of an import that declares at least `rows_min`.
+pub(super) fn first_imported(
+    backlog: &VecDeque<Logged>,
+    sequencer: &Sequencer,
+    window: Option<Time>,
+    rows_min: u64,
+) -> Option<Position> {
+    let mut declared = BTreeSet::new();
+    for Logged { position, record, .. } in backlog {
+        if let Record::Source(SourceChange::BeginImport(import)) = record
+            && import.rows >= rows_min
+        {
+            declared.extend(&import.sources);
+        }
+        let is_imported = record.first_source().is_some_and(|source| declared.contains(source))
+            || sequencer.import_of(record).is_some_and(|import| import.rows >= rows_min);
+        if is_imported && sequencer.count_effective(record, window) > 0 {
+            return Some(*position);
+        }
+    }
+    None
 }
 
 impl Preview {
-    /// `read_ahead` starts before a record of the import.
-    pub(super) fn new(host: &Host, epoch: &Arc<Epoch>, read_ahead: ReadAhead) -> Self {
-        let (host, epoch, now) = (host.clone(), Arc::clone(epoch), host.runtime.now());
-        let backlog = VecDeque::new();
-        Self { host, epoch, read_ahead, backlog, began: now, last_import_time: now, position: 0, rows: 0, others: 0 }
+    /// `read_ahead` starts where `sequencer` is, which is before the import's record at `known`.
+    pub(super) fn new(
+        host: &Host,
+        epoch: &Arc<Epoch>,
+        read_ahead: ReadAhead,
+        sequencer: Sequencer,
+        known: Position,
+    ) -> Self {
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            read_ahead,
+            sequencer,
+            backlog: VecDeque::new(),
+            known,
+            position: 0,
+            latest: 0,
+            wait: ImportWait::new(0, host.runtime.now()),
+        }
     }
 
     pub(super) fn position(&self) -> Position {
         self.position
     }
 
-    /// The next wave of the import, with up to one bulk chunk for each worker, or else the wave that ends the preview.
-    pub(super) async fn wave(&mut self, updates: &mut SendBuffers) -> Wave {
-        let (homes, limits, mut chunks) = (self.epoch.homes(), self.epoch.settings.limits, Vec::new());
-        let wave = |purpose, chunks| Wave { purpose, is_full_run: true, chunks, times: 0..0, plan: None };
-        if self.backlog.is_empty() && !self.read_more().await {
-            return wave(Purpose::EndPreview { is_worth_placing: self.rows >= limits.placed_rows_min }, chunks);
-        }
-        let rows_before = self.rows;
-        while let Some(Logged { position, record, .. }) = self.backlog.pop_front_if(|_| chunks.len() < homes.count()) {
-            if !record.is_import() {
-                self.others += if self.rows > 0 { record.updates() } else { 0 };
-                continue;
-            }
-            (self.position, self.rows) = (position, self.rows + record.updates());
-            match record {
-                Record::Bulk(chunk) => chunks.push(AdmittedChunk::whole(chunk, position)),
-                Record::Batch(batch) => batch.updates.iter().for_each(|update| address(update.change, updates, homes)),
-                Record::Advance(_) | Record::Source(_) | Record::Omitted(_) => {}
-            }
-        }
-        if self.rows > rows_before {
-            self.last_import_time = self.host.runtime.now();
-        }
-        wave(Purpose::Preview, chunks)
+    /// Its state as of the last record that has been previewed.
+    pub(super) fn sequencer(&self) -> &Sequencer {
+        &self.sequencer
     }
 
-    /// Waits for more records, unless the import seems to be over. A failure of the log is left for the second reading.
-    async fn read_more(&mut self) -> bool {
-        let runtime = &self.host.runtime;
-        // A replay goes on from the import into the stream that followed it.
-        if self.others > self.rows || runtime.now() > self.began + FIRST_HOLD_MAX {
-            return false;
+    /// Waits for more records, unless the import is over. A failure of the log is left for the second reading.
+    pub(super) async fn gather(&mut self) {
+        let (runtime, deadline) = (&self.host.runtime, self.wait.first_deadline());
+        if !self.backlog.is_empty() || runtime.now() >= deadline {
+            return;
         }
-        let pause = match self.rows {
-            // The first rows are known to be in the log, however long a new reader takes to get them.
-            0 => FIRST_HOLD_MAX,
-            rows => PAUSE_MAX.min(PAUSE_MIN + PAUSE_PER_ROW.mul_f64(rows as f64)),
-        };
-        let left = (self.last_import_time + pause).saturating_sub(runtime.now());
+        let has_begun = self.sequencer.position() >= self.known;
+        let until = if has_begun { self.wait.until(self.sequencer.sources().imports()) } else { Some(deadline) };
+        let Some(left) = until.map(|until| until.saturating_sub(runtime.now())) else { return };
         runtime.within(left, self.read_ahead.wait(Position::MAX)).await;
         self.read_ahead.take(&mut self.backlog);
-        // The pause may have passed while the workers were busy with the last wave.
-        self.backlog.iter().any(|logged| !left.is_zero() || logged.record.is_import())
+        // The timeout may have passed while the workers were busy. Then only more of an import keeps the preview going.
+        if left.is_zero() && first_imported(&self.backlog, &self.sequencer, self.epoch.settings.window, 0).is_none() {
+            self.backlog.clear();
+        }
+    }
+
+    /// The next wave of what was gathered, with up to one bulk chunk for each worker, or else the wave that ends the
+    /// preview.
+    pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Wave {
+        let (homes, settings) = (self.epoch.homes(), &self.epoch.settings);
+        let wave = |purpose, chunks, next_chunks| Wave {
+            purpose,
+            is_full_run: true,
+            chunks,
+            next_chunks,
+            times: 0..0,
+            plan: None,
+        };
+        let mut chunks = Vec::new();
+        if self.backlog.is_empty() {
+            let is_worth_placing = self.wait.rows() >= settings.limits.placed_rows_min;
+            return wave(Purpose::EndPreview { is_worth_placing }, chunks, Vec::new());
+        }
+        while let Some(logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.count()) {
+            self.sequencer.reach(logged.position, logged.checksum);
+            if let Some(import) = self.sequencer.import_of(&logged.record) {
+                let rows = self.sequencer.count_effective(&logged.record, settings.window);
+                self.wait.note(Some(import.began), rows, self.host.runtime.now());
+                self.position = logged.position;
+                self.latest = self.latest.max(import.latest.unwrap_or(0));
+            }
+            let horizon = Horizon { window: settings.window, time: self.sequencer.stream_time().max(self.latest) };
+            let chunk = self.sequencer.admit(logged.record, &settings.limits, |update| {
+                if matches!(update, Change::Insert(call) if horizon.counts(call)) {
+                    address(update, updates, homes);
+                }
+            });
+            chunks.extend(chunk.map(|chunk| chunk.within(horizon)));
+        }
+        wave(Purpose::Preview, chunks, first_chunks(&self.backlog, homes.count()))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_host::MemoryCluster;
-    use tidewater_model::{Batch, BulkChunk, Change, Source};
+    use tidewater_model::{Batch, BulkChunk, Edge, Import, Source};
 
     use super::*;
     use crate::ControlState;
-    use crate::leader::Sequencer;
+    use crate::leader::import_wait::IMPORT_TIMEOUT;
 
-    /// How far a preview reads a log that gets each record after so many milliseconds, and whether it asks for a plan.
-    fn preview(records: &[(u64, Record)]) -> (Position, bool) {
-        let cluster = MemoryCluster::default();
-        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+    const ROWS: u64 = 1_000_000;
+    const WINDOW: Time = 700;
+
+    struct Outcome {
+        position: Position,
+        is_worth_placing: bool,
+        seconds: u64,
+        waves: Vec<(Wave, SendBuffers)>,
+    }
+
+    /// Previews a log that gets each record after so many seconds. The import's first rows are at position 2.
+    fn preview(records: &[(u64, Record)]) -> Outcome {
+        let (cluster, mut epoch) = (MemoryCluster::default(), Epoch::on_machines(["a", "b"]));
+        epoch.settings.window = Some(WINDOW);
+        let (host, epoch) = (cluster.host(), Arc::new(epoch));
         let write = async {
             for (delay, record) in records {
-                host.runtime.sleep(Duration::from_millis(*delay)).await;
+                host.runtime.sleep(Duration::from_secs(*delay)).await;
                 host.updates.append(record.encode()).await.unwrap();
             }
         };
         let read = async {
-            let read_ahead = ReadAhead::start(&host, &Sequencer::default(), &ControlState::default(), 1_000);
-            let mut preview = Preview::new(&host, &epoch, read_ahead);
+            let read_ahead = ReadAhead::start(&host, &Sequencer::default(), &ControlState::default(), 50_000);
+            let mut preview = Preview::new(&host, &epoch, read_ahead, Sequencer::default(), 2);
+            let (began, mut waves) = (host.runtime.now(), Vec::new());
             loop {
-                let wave = preview.wave(&mut SendBuffers::default()).await;
+                let mut updates = SendBuffers::default();
+                preview.gather().await;
+                let wave = preview.wave(&mut updates);
                 assert!(wave.chunks.len() <= 2);
                 if let Purpose::EndPreview { is_worth_placing } = wave.purpose {
-                    return (preview.position(), is_worth_placing);
+                    let seconds = (host.runtime.now() - began).as_secs();
+                    return Outcome { position: preview.position(), is_worth_placing, seconds, waves };
                 }
+                waves.push((wave, updates));
             }
         };
         cluster.block_on(futures::future::join(write, read)).1
     }
 
-    fn chunk(rows: u64) -> Record {
-        Record::Bulk(BulkChunk { rows, ..BulkChunk::pack(Source::new("any").unwrap(), 0, &[]).0 })
+    fn source() -> Source {
+        Source::new("file").unwrap()
     }
 
-    fn batch(source: &str) -> Record {
-        Record::Batch(Batch::numbered(Source::new(source).unwrap(), 0, [Change::Flag(1)]))
+    fn begin(latest: Option<Time>) -> (u64, Record) {
+        (0, Record::Source(SourceChange::BeginImport(Import { sources: vec![source()], rows: ROWS, latest })))
+    }
+
+    fn end() -> (u64, Record) {
+        (0, Record::Source(SourceChange::EndImport { began: 1 }))
+    }
+
+    fn chunk(number: u64) -> Record {
+        Record::Bulk(BulkChunk { rows: ROWS, latest: Some(0), ..BulkChunk::pack(source(), number * ROWS, &[]).0 })
     }
 
     #[test]
-    fn an_import_is_read_until_it_pauses_and_only_a_large_one_is_placed() {
-        assert_eq!(preview(&[0, 0, 0, 3_000, 6_000].map(|delay| (delay, chunk(1_000_000)))), (4, true));
-        assert_eq!(preview(&[2_000, 400, 600].map(|delay| (delay, batch("import:1")))), (2, false));
+    fn an_import_is_read_through_its_pauses_until_it_ends_and_only_a_large_one_is_placed() {
+        let large = preview(&[begin(None), (0, chunk(0)), (15, chunk(1)), (15, chunk(2)), end(), (1, chunk(3))]);
+        assert_eq!((large.position, large.is_worth_placing, large.seconds), (4, true, 30));
+        let small = preview(&[begin(None), (25, chunk(0)), end()]);
+        assert_eq!((small.position, small.is_worth_placing), (2, false));
     }
 
     #[test]
-    fn a_stream_does_not_keep_it_going() {
-        let mut records = vec![(100, batch("switch")); 50];
-        (records[0], records[49]) = ((0, chunk(1_000)), (0, batch("import:1")));
-        assert_eq!(preview(&records), (1, false));
+    fn neither_a_stream_nor_repeats_keep_a_dead_import_going() {
+        let flag = |seq| Record::Batch(Batch::numbered(Source::new("switch").unwrap(), seq, [Change::Flag(1)]));
+        for more in [Vec::from_iter((0..50).map(|seq| (1, flag(seq)))), vec![(1, chunk(0)); 50]] {
+            let outcome = preview(&[vec![begin(None), (0, chunk(0))], more].concat());
+            assert_eq!((outcome.is_worth_placing, outcome.seconds), (false, IMPORT_TIMEOUT.as_secs()));
+        }
+    }
+
+    #[test]
+    fn rows_that_will_not_be_in_the_graph_steer_nothing() {
+        let call = |src, time| Edge { src, dst: 100, weight: 1, time };
+        let calls = [call(1, 0), call(2, 10 * WINDOW), call(3, 10 * WINDOW)];
+        let batch = |seq, calls: &[Edge]| {
+            (0, Record::Batch(Batch::numbered(source(), seq, calls.iter().copied().map(Change::Insert))))
+        };
+        let opening = [begin(Some(10 * WINDOW)), batch(0, &calls[..1]), batch(0, &calls[1..2])];
+        let outcome = preview(&[&opening[..], &[end()]].concat());
+        assert!(outcome.waves.into_iter().all(|(_, mut updates)| (0..2).all(|rank| updates.to(rank).is_empty())));
+
+        let rows = [calls[1], calls[0], calls[2]];
+        let chunk = (0, Record::Bulk(BulkChunk::pack(source(), 0, &rows).0));
+        let outcome = preview(&[&opening[..], &[chunk, end()]].concat());
+        let chunks = outcome.waves.iter().flat_map(|(wave, _)| &wave.chunks);
+        let previewed = Vec::from_iter(chunks.flat_map(|chunk| chunk.sequence(rows.to_vec())));
+        assert_eq!(previewed, [calls[2]]);
     }
 }

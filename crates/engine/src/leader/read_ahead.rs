@@ -1,28 +1,29 @@
 //! Reading the update log ahead of the supersteps, so that none of them waits for a fetch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_host::{Entry, Host, LogReader};
 use tidewater_model::hash::checksum;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_model::{BulkChunk, Omission, Position, Record, Update};
 
 use super::Sequencer;
-use crate::ControlState;
 use crate::error::EpochError;
 use crate::tasks::Task;
 use crate::watched::Watched;
+use crate::{ControlState, Skips};
 
-/// What a record counts for against the limit, besides its updates.
-const RECORD_WEIGHT: u64 = 8;
+pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
 
 pub(super) struct Logged {
     pub position: Position,
     pub checksum: u64,
     pub record: Record,
+    /// What it takes of the memory.
+    pub bytes: u64,
 }
 
-/// A bounded queue of records, and the task that fills it.
+/// A queue of records that is bounded in bytes, and the task that fills it.
 pub(super) struct ReadAhead {
     queue: Arc<Watched<Queue>>,
     _reader: Task,
@@ -31,20 +32,23 @@ pub(super) struct ReadAhead {
 #[derive(Default)]
 struct Queue {
     records: VecDeque<Logged>,
-    weight: u64,
+    bytes: u64,
     /// The last record that was found to be in order.
     reached: Option<Position>,
     failure: Option<EpochError>,
 }
 
 impl ReadAhead {
-    pub(super) fn start(host: &Host, sequencer: &Sequencer, control: &ControlState, weight_max: u64) -> Self {
-        let decoder = Decoder { skipped: control.skipped.clone(), declared: control.declared.cutoff };
+    pub(super) fn start(host: &Host, sequencer: &Sequencer, control: &ControlState, bytes_max: u64) -> Self {
+        let decoder = Decoder { skips: Skips::of(control), declared: control.declared.cutoff };
         let queue = Arc::<Watched<Queue>>::default();
-        let (shared, resume) = (Arc::clone(&queue), (sequencer.position(), sequencer.last_checksum()));
-        let reader = host.updates.read_after(sequencer.position().saturating_sub(1));
+        let shared = Arc::clone(&queue);
+        // A record from before a restore was never in this cluster's own log, and so says nothing about it.
+        let last_checksum = (sequencer.position() > control.restored_cutoff()).then(|| sequencer.last_checksum());
+        let resume = (sequencer.position(), last_checksum);
+        let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
         let reader = Task::spawn(&*host.runtime, async move {
-            let Err(failure) = fill(&shared, reader, &decoder, resume, weight_max).await;
+            let Err(failure) = fill(&shared, reader, &decoder, resume, bytes_max).await;
             shared.update(|queue| queue.failure = Some(failure));
         });
         Self { queue, _reader: reader }
@@ -57,6 +61,11 @@ impl ReadAhead {
         self.queue.until(|queue| ready(queue).then_some(Ok(())).or_else(|| queue.failure.clone().map(Err))).await
     }
 
+    /// Waits until the records that can be taken have so many bytes.
+    pub(super) async fn wait_for_bytes(&self, bytes: u64) {
+        self.queue.until(|queue| (queue.bytes >= bytes).then_some(())).await;
+    }
+
     /// Fails if no record can follow those that have been taken.
     pub(super) fn check(&self) -> Result<(), EpochError> {
         self.queue.with(|queue| queue.failure.clone().filter(|_| queue.records.is_empty())).map_or(Ok(()), Err)
@@ -66,26 +75,54 @@ impl ReadAhead {
     pub(super) fn take(&self, backlog: &mut VecDeque<Logged>) {
         self.queue.update(|queue| {
             backlog.append(&mut queue.records);
-            queue.weight = 0;
+            queue.bytes = 0;
+        });
+    }
+
+    /// Returns the last records that were taken, for the next superstep.
+    pub(super) fn put_back(&self, mut records: VecDeque<Logged>) {
+        self.queue.update(|queue| {
+            queue.bytes += records.iter().map(|logged| logged.bytes).sum::<u64>();
+            records.append(&mut queue.records);
+            queue.records = records;
         });
     }
 }
 
+/// The first so many chunks in a backlog.
+pub(super) fn first_chunks(backlog: &VecDeque<Logged>, count: usize) -> Vec<BulkChunk> {
+    let chunks = backlog.iter().filter_map(|logged| match &logged.record {
+        Record::Bulk(chunk) => Some(chunk.without_sketch()),
+        _ => None,
+    });
+    chunks.take(count).collect()
+}
+
+/// About what a decoded record takes. Names and runs of ids take a few times what they do in the log.
+fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
+    let contents = match record {
+        Record::Batch(batch) => {
+            let names = batch.sources.iter().map(|source| size_of_val(source) + source.as_str().len());
+            size_of_val(&*batch.updates) + names.sum::<usize>()
+        }
+        _ => 8 * logged_bytes,
+    };
+    (size_of::<Logged>() + contents) as u64
+}
+
 /// What the control log said of the update log when this epoch began.
 struct Decoder {
-    skipped: BTreeMap<Position, Omission>,
+    skips: Skips,
     declared: Position,
 }
 
 impl Decoder {
-    fn decode(&self, Entry { position, payload }: &Entry) -> Result<Record, EpochError> {
-        if let Some(omission) = self.skipped.get(position) {
-            return Ok(Record::Omitted(omission.clone()));
-        }
-        Record::decode(payload).map_err(|error| match *position <= self.declared {
+    fn decode(&self, entry: &Entry) -> Result<Record, EpochError> {
+        let position = entry.position;
+        self.skips.decode(entry).map_err(|error| match position <= self.declared {
             // An earlier epoch could read it.
             true => EpochError::LogChanged(format!("at position {position}, {error}")),
-            false => EpochError::Unreadable(*position, Omission::of_record(&error)),
+            false => EpochError::Unreadable(position, Omission::of_record(&error)),
         })
     }
 }
@@ -95,27 +132,59 @@ async fn fill(
     queue: &Watched<Queue>,
     mut reader: Box<dyn LogReader>,
     decoder: &Decoder,
-    (mut position, last_checksum): (Position, u64),
-    weight_max: u64,
+    (mut position, last_checksum): (Position, Option<u64>),
+    bytes_max: u64,
 ) -> Result<std::convert::Infallible, EpochError> {
-    if position > 0 && checksum(0, &reader.next().await?.payload) != last_checksum {
+    if let Some(expected) = last_checksum
+        && checksum(0, &reader.next().await?.payload) != expected
+    {
         return Err(EpochError::LogChanged(format!("position {position} is not the record that was checkpointed")));
     }
     queue.update(|queue| queue.reached = Some(position));
     loop {
-        queue.until(|queue| (queue.weight < weight_max).then_some(())).await;
+        queue.until(|queue| (queue.bytes < bytes_max).then_some(())).await;
         let entry = reader.next().await?;
         position += 1;
         if entry.position != position {
             return Err(EpochError::LogChanged(format!("position {position} is missing")));
         }
         let record = decoder.decode(&entry)?;
-        let weight = RECORD_WEIGHT + if let Record::Batch(batch) = &record { batch.updates.len() as u64 } else { 0 };
-        let logged = Logged { position, checksum: checksum(0, &entry.payload), record };
+        let bytes = decoded_bytes(&record, entry.payload.len());
+        let logged = Logged { position, checksum: checksum(0, &entry.payload), record, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
-            queue.weight += weight;
+            queue.bytes += bytes;
             queue.reached = Some(position);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::{Batch, Source};
+
+    use super::*;
+
+    #[test]
+    fn records_without_updates_fill_the_queue_by_their_bytes() {
+        let cluster = MemoryCluster::default();
+        let host = cluster.host();
+        let sources = (0..1_000).map(|number| Source::new(format!("{number:064}")).unwrap()).collect();
+        let record = Record::Batch(Batch { sources, updates: Vec::new() }).encode();
+        cluster.block_on(async {
+            for _ in 0..20 {
+                host.updates.append(record.clone()).await.unwrap();
+            }
+            let read_ahead = ReadAhead::start(&host, &Sequencer::default(), &ControlState::default(), 128_000);
+            let mut backlog = VecDeque::new();
+            for expected in [2, 4] {
+                host.runtime.sleep(Duration::from_secs(1)).await;
+                read_ahead.take(&mut backlog);
+                assert_eq!(backlog.len(), expected);
+            }
         });
     }
 }

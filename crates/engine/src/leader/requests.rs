@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep};
 
 use crate::Summary;
@@ -10,8 +11,18 @@ use crate::publish::{PINS_MAX, PinId};
 use crate::sources::Sources;
 use crate::watched::Watched;
 
+/// Which superstep to pin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PinMoment {
+    Next,
+    /// The next, which is to compute everything from scratch.
+    FullRun,
+    /// The next that ends at a meeting.
+    Meeting,
+}
+
 pub(super) struct PinRequest {
-    pub is_full_run: bool,
+    pub moment: PinMoment,
     pub reply: oneshot::Sender<(PinId, Arc<Summary>)>,
 }
 
@@ -50,11 +61,11 @@ impl LeaderRequests {
     }
 
     /// Waits for the next superstep to complete with a pin. `pins_held` counts against the limit.
-    pub(crate) async fn pin(&self, epoch: u64, is_full_run: bool, pins_held: usize) -> Option<(PinId, Arc<Summary>)> {
+    pub(crate) async fn pin(&self, epoch: u64, moment: PinMoment, pins_held: usize) -> Option<(PinId, Arc<Summary>)> {
         let (reply, outcome) = oneshot::channel();
         self.pins.update(|(open_for, requests)| {
             if *open_for == Some(epoch) && pins_held + requests.len() < PINS_MAX {
-                requests.push(PinRequest { is_full_run, reply });
+                requests.push(PinRequest { moment, reply });
             }
         });
         outcome.await.ok()

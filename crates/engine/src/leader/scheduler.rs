@@ -7,9 +7,10 @@ use tidewater_model::Superstep;
 
 use super::applier::Applied;
 use super::catch_up::CatchUp;
+use super::company::Company;
 use super::pacing::{Pacing, Placing};
 use super::plan::SuperstepPlan;
-use super::requests::PinRequest;
+use super::requests::{PinMoment, PinRequest};
 use crate::checkpoint::{Planner, SaveProgress};
 use crate::control::Numbering;
 use crate::publish::PinId;
@@ -28,9 +29,12 @@ pub(super) struct Scheduler {
     inherited_edges: u64,
     /// The requests that the present superstep will answer.
     pin_requests: Vec<PinRequest>,
+    /// Those that wait for a meeting.
+    meeting_pin_requests: Vec<PinRequest>,
     pins_granted: u64,
     checkpoints: Planner,
     pacing: Pacing,
+    company: Company,
     catch_up: CatchUp,
 }
 
@@ -44,9 +48,11 @@ impl Scheduler {
             previous: None,
             inherited_edges,
             pin_requests: Vec::new(),
+            meeting_pin_requests: Vec::new(),
             pins_granted: 0,
             checkpoints: Planner::new(epoch),
             pacing: Pacing::new(now),
+            company: Company::default(),
             catch_up: CatchUp::default(),
         }
     }
@@ -64,9 +70,13 @@ impl Scheduler {
         self.previous.as_ref().map_or(self.inherited_edges, |previous| previous.edges())
     }
 
-    /// Whether migration wants a superstep at once, even with no updates.
+    /// Whether a superstep is wanted at once, even with no updates: by migration, or to take a promoted shadow past its
+    /// boundary, below which readers are not shown it.
     pub(super) fn is_due(&self, control: &ControlState, now: Duration) -> bool {
-        self.pacing.wants_superstep(control.orders.migration_bytes_per_s, now)
+        let boundary = control.replica(self.replica).promotion.map(|promotion| promotion.boundary);
+        let is_hidden = !self.company.is_missed(now) && !self.company.is_late(now);
+        boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
+            || (is_hidden && self.pacing.wants_superstep(control.orders.migration_bytes_per_s, now))
     }
 
     /// Whether something that only a superstep can begin, or find finished, calls for one after an idle pause.
@@ -96,12 +106,15 @@ impl Scheduler {
     /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
     pub(super) fn begin(&mut self, pin_requests: Vec<PinRequest>) -> bool {
         self.pin_requests = pin_requests;
-        self.is_first() || self.pin_requests.iter().any(|request| request.is_full_run)
+        self.meeting_pin_requests.retain(|request| !request.reply.is_canceled());
+        self.meeting_pin_requests.extend(self.pin_requests.extract_if(.., |it| it.moment == PinMoment::Meeting));
+        self.is_first() || self.pin_requests.iter().any(|request| request.moment == PinMoment::FullRun)
     }
 
     /// Fixes the superstep's number and cutoff, and everything that it is to do.
     pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
-        let Applied { cutoff, log_checksum, sources, stream_time, is_full_run, has_import, is_large } = applied;
+        let Applied { cutoff, log_checksum, sources, stream_time, is_full_run, has_import, is_large, is_meeting } =
+            applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
@@ -110,8 +123,15 @@ impl Scheduler {
         if has_news {
             self.pacing.note_news(now);
         }
+        self.company.note_standing(control.is_last_in_step(self.replica), now);
+        if let Some(others) = control.cutoff_of_others(self.replica) {
+            self.company.note_cutoffs(cutoff, others, self.last_duration(), now);
+        }
         if is_full_run {
             self.catch_up = CatchUp::BEGUN;
+        }
+        if is_meeting {
+            self.pin_requests.append(&mut self.meeting_pin_requests);
         }
         if is_large {
             self.checkpoints.note_import();
@@ -129,6 +149,7 @@ impl Scheduler {
             stream_time,
             has_news,
             has_import,
+            is_meeting,
             pins: self.next_pins().take(self.pin_requests.len()).collect(),
             barrier: if may_checkpoint { self.checkpoints.barrier(cutoff, now) } else { None },
             committed_base: committed.map_or(0, |newest| newest.base),
@@ -138,6 +159,8 @@ impl Scheduler {
                 self.pacing.load_allowance(control.orders.migration_bytes_per_s, now)
             },
             effort: self.pacing.effort(self.last_duration(), now),
+            is_placement_paused: self.company.is_missed(now) || self.company.is_late(now),
+            overdue_after: self.pacing.overdue_after(),
         }
     }
 
@@ -175,6 +198,7 @@ mod tests {
     use tidewater_model::Position;
 
     use super::*;
+    use crate::control::ReplicaState;
 
     /// An epoch whose predecessor declared superstep 7 at position 10.
     fn scheduler() -> Scheduler {
@@ -214,12 +238,21 @@ mod tests {
     }
 
     #[test]
+    fn the_last_replica_in_step_pauses_placement_and_does_not_make_it_drop_its_plan() {
+        let scheduler = &mut scheduler();
+        let in_step = ReplicaState { epoch: Some(Arc::new(Epoch::on_machines(["m"]))), met: 1, ..Default::default() };
+        let control = ControlState { replicas: vec![in_step, ReplicaState::default()], ..ControlState::default() };
+        let plan = scheduler.plan(Applied::default(), &control, Duration::ZERO);
+        assert!(plan.is_placement_paused && plan.load_allowance > 0);
+    }
+
+    #[test]
     fn each_request_is_granted_the_pin_that_the_workers_were_told_to_keep() {
         let scheduler = &mut scheduler();
         superstep(scheduler, 10, Vec::new(), 0);
-        for (number, is_full_run) in [(1, false), (2, true)] {
+        for (number, moment, is_full_run) in [(1, PinMoment::Next, false), (2, PinMoment::FullRun, true)] {
             let (reply, mut granted) = oneshot::channel();
-            let plan = superstep(scheduler, 10, vec![PinRequest { is_full_run, reply }], 0);
+            let plan = superstep(scheduler, 10, vec![PinRequest { moment, reply }], 0);
             assert_eq!((plan.pins, plan.has_news), (vec![PinId { epoch: 1, number }], is_full_run));
             assert_eq!(granted.try_recv().unwrap().unwrap().0, PinId { epoch: 1, number });
         }

@@ -5,9 +5,29 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, SourceChange, Time};
+use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
 
-use crate::sources::Sources;
+use crate::Limits;
+use crate::sources::{OpenImport, Sources};
+
+/// Which calls are inside the window at some stream time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Horizon {
+    pub window: Option<Time>,
+    pub time: Time,
+}
+
+impl Horizon {
+    pub(super) fn counts(self, call: Edge) -> bool {
+        self.window.is_none_or(|length| Window::new(length).counts(call.src, call.time, self.time))
+    }
+
+    /// Whether a call at `time` counts for any caller.
+    fn may_count(self, time: Time) -> bool {
+        let lasts = |length| u64::from(length) + u64::from(Window::new(length).step());
+        self.window.is_none_or(|length| u64::from(time) + lasts(length) > self.time.into())
+    }
+}
 
 /// A bulk chunk, with what the worker that reads it must know of the log before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,19 +36,25 @@ pub(crate) struct AdmittedChunk {
     pub position: Position,
     /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
     repeats: Vec<RangeInclusive<u64>>,
+    /// Leaves out nothing, except in a preview.
+    horizon: Horizon,
 }
 
 impl AdmittedChunk {
-    /// With every row, seen before or not.
-    pub(super) fn whole(chunk: BulkChunk, position: Position) -> Self {
-        Self { chunk, position, repeats: Vec::new() }
+    /// Without the calls that are outside the window.
+    pub(super) fn within(self, horizon: Horizon) -> Self {
+        Self { horizon, ..self }
     }
 
-    /// The updates that are to be applied, given the chunk's rows.
-    pub(crate) fn sequence(&self, edges: Vec<Edge>) -> impl Iterator<Item = Change> {
-        let rows = edges.into_iter().zip(self.chunk.seq..=u64::MAX);
-        rows.filter(|&(edge, seq)| edge.src != edge.dst && !is_among(&self.repeats, seq))
-            .map(|(edge, _)| Change::Insert(edge))
+    /// Those of the chunk's rows that are to be applied.
+    pub(crate) fn sequence(&self, mut rows: Vec<Edge>) -> Vec<Edge> {
+        let mut seqs = self.chunk.seq..=u64::MAX;
+        rows.retain(|&row| {
+            seqs.next().is_some_and(|seq| !is_among(&self.repeats, seq))
+                && row.src != row.dst
+                && self.horizon.counts(row)
+        });
+        rows
     }
 }
 
@@ -61,7 +87,8 @@ impl Sequencer {
         self.last_checksum
     }
 
-    pub(super) fn log_checksum(&self) -> u64 {
+    /// A running checksum of every record so far.
+    pub fn log_checksum(&self) -> u64 {
         self.log_checksum
     }
 
@@ -69,7 +96,13 @@ impl Sequencer {
         &self.sources
     }
 
-    pub(crate) fn stream_time(&self) -> Time {
+    /// Every id that has been seen, as runs.
+    pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
+        self.sources.seen()
+    }
+
+    /// The time from which the window is counted.
+    pub fn stream_time(&self) -> Time {
         self.stream_time
     }
 
@@ -83,16 +116,70 @@ impl Sequencer {
         }
     }
 
-    pub(crate) fn reach(&mut self, position: Position, checksum: u64) {
+    /// Moves on to the next record, whose bytes have this checksum.
+    pub fn reach(&mut self, position: Position, checksum: u64) {
         (self.position, self.last_checksum) = (position, checksum);
         self.log_checksum = mix_all([self.log_checksum, position, checksum]);
     }
 
-    pub(crate) fn admit_batch(&mut self, batch: &Batch, mut apply: impl FnMut(Change)) {
+    /// The open import that the next record is part of.
+    pub(super) fn import_of(&self, record: &Record) -> Option<OpenImport> {
+        self.sources.imports().of(record.first_source()?)
+    }
+
+    /// How many of a record's updates would be neither repeats nor outside the window, if it came next.
+    /// A chunk's rows are not known here, so all count as being as late as its latest.
+    pub(super) fn count_effective(&self, record: &Record, window: Option<Time>) -> u64 {
+        let horizon = Horizon { window, time: self.stream_time };
+        match record {
+            Record::Batch(batch) => {
+                let has_effect = |change| match change {
+                    Change::Insert(call) => call.src != call.dst && horizon.counts(call),
+                    _ => true,
+                };
+                let counts = batch.runs().map(|(source, seqs, run)| {
+                    let repeats = self.sources.repeats_among(source, &seqs);
+                    run.iter().filter(|update| !is_among(&repeats, update.seq) && has_effect(update.change)).count()
+                });
+                counts.sum::<usize>() as u64
+            }
+            Record::Bulk(chunk) if chunk.rows > 0 && chunk.latest.is_some_and(|time| horizon.may_count(time)) => {
+                let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=chunk.seq + (chunk.rows - 1)));
+                chunk.rows - repeats.iter().map(|run| run.end() - run.start() + 1).sum::<u64>()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, and a chunk
+    /// with any new row is returned.
+    pub(super) fn admit(
+        &mut self,
+        record: Record,
+        limits: &Limits,
+        apply: impl FnMut(Change),
+    ) -> Option<AdmittedChunk> {
+        match record {
+            Record::Batch(batch) => self.admit_batch(&batch, limits, apply),
+            Record::Bulk(chunk) => return self.admit_chunk(chunk),
+            Record::Source(change) => self.change_source(change),
+            Record::Advance(time) => self.advance(time),
+            Record::Omitted(_) | Record::Meeting | Record::Restored => {}
+        }
+        None
+    }
+
+    pub(crate) fn admit_batch(&mut self, batch: &Batch, limits: &Limits, mut apply: impl FnMut(Change)) {
         let sources = Arc::make_mut(&mut self.sources);
+        let mut indexes = 0..;
+        let mut skipped_marks = Vec::new();
         for (source, seqs, run) in batch.runs() {
             let repeats = sources.admit(source, seqs);
-            for update in run.iter().filter(|update| !is_among(&repeats, update.seq)) {
+            for (update, index) in run.iter().zip(&mut indexes) {
+                if is_among(&repeats, update.seq) {
+                    skipped_marks.extend(update.change.is_mark().then_some(index));
+                    continue;
+                }
                 match update.change {
                     Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
                     Change::Insert(edge) => self.stream_time = self.stream_time.max(edge.time),
@@ -101,6 +188,7 @@ impl Sequencer {
                 apply(update.change);
             }
         }
+        sources.note_skipped_marks(self.position, skipped_marks, limits.skipped_marks_max);
     }
 
     /// `None` if every row was seen before.
@@ -110,7 +198,8 @@ impl Sequencer {
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
             self.stream_time = self.stream_time.max(chunk.latest.unwrap_or(0));
-            AdmittedChunk { chunk, position: self.position, repeats }
+            let chunk = chunk.without_sketch();
+            AdmittedChunk { chunk, position: self.position, repeats, horizon: Horizon::default() }
         })
     }
 
@@ -121,8 +210,6 @@ impl Sequencer {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::Source;
-
     use super::*;
 
     fn chunk(seq: u64, rows: u64) -> BulkChunk {

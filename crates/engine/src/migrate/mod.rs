@@ -4,15 +4,19 @@
 //! sent to a vertex's old owner. Everyone learns every new place before anything is transferred, which is what lets
 //! both ends of an edge move at once.
 
+mod rebuild;
+
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_placement::{MigrationStep, Offer, Policy, Request, Signal};
 
-use crate::EpochError;
+pub(crate) use self::rebuild::LastPlan;
+use self::rebuild::Rebuilder;
 use crate::compute::Programs;
 use crate::peers::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use crate::shard::Shard;
+use crate::{EpochError, Summary};
 
 /// Carries out what a placement policy decides.
 ///
@@ -57,6 +61,7 @@ use crate::shard::Shard;
 /// ```
 pub struct Migrator {
     policy: Box<dyn Policy<Partition>>,
+    rebuilder: Rebuilder,
     state: State,
     /// How many vertices have left this worker in this epoch.
     departures: u64,
@@ -83,6 +88,14 @@ pub struct Migration {
     pub arrived: Vec<Slot>,
     /// The vertices whose neighbours moved, unless the policy does not care. Some may have left since.
     pub neighbours_of_moved: Vec<Slot>,
+}
+
+impl Migration {
+    /// Follows a compaction. Only a full run compacts before a migration is published, and that looks at every vertex.
+    pub fn forget_slots(&mut self) {
+        self.arrived.clear();
+        self.neighbours_of_moved.clear();
+    }
 }
 
 /// How many vertices have migrated in this epoch.
@@ -112,12 +125,32 @@ impl Aggregate for Grants {
 impl Migrator {
     /// Every worker must have the same kind of policy.
     pub fn new(policy: Box<dyn Policy<Partition>>) -> Self {
-        Self { policy, state: State::Undecided, departures: 0 }
+        Self { policy, rebuilder: Rebuilder::default(), state: State::Undecided, departures: 0 }
+    }
+
+    /// The same, knowing what a plan in an earlier epoch came to.
+    pub(crate) fn remembering(self, last_plan: &LastPlan) -> Self {
+        Self { rebuilder: Rebuilder::new(last_plan), ..self }
+    }
+
+    /// Takes in how much memory every worker has left, which decides whether there may be a plan.
+    pub fn note_memory(&mut self, summary: &Summary) {
+        self.rebuilder.note_memory(summary);
     }
 
     /// Whether the policy wanted a step when it was last asked.
     pub fn is_migrating(&self) -> bool {
         self.state == State::Migrating
+    }
+
+    /// Whether a plan for the whole graph is being made or carried out. A compaction meanwhile would be wasted.
+    pub fn is_rebuilding(&self) -> bool {
+        self.rebuilder.is_at_work()
+    }
+
+    /// Notes that there is no migration step for now. A plan would go stale, and hold memory.
+    pub fn put_off(&mut self) {
+        self.rebuilder.abandon();
     }
 
     /// Whether the policy has seen the graph, and wants no step.
@@ -140,6 +173,9 @@ impl Migrator {
 
     /// Tells the policy where to look: at the vertices that updates have `changed`, and around the last step's moves.
     pub fn notice(&mut self, shard: &Shard, mut changed: Vec<Slot>, last: Migration) {
+        if self.is_rebuilding() {
+            return;
+        }
         let partition = shard.partition();
         changed.extend(last.neighbours_of_moved.into_iter().chain(last.arrived).filter(|&slot| partition.owns(slot)));
         self.policy.notice(partition, &changed);
@@ -163,20 +199,29 @@ impl Migrator {
         programs: &mut Programs,
         step: MigrationStep<'_>,
     ) -> Result<Migration, EpochError> {
-        let was_settled = self.is_settled();
-        self.state = if self.policy.wants_step(step.loads) { State::Migrating } else { State::Settled };
-        if self.is_settled() {
-            return Ok(Migration { is_at_work: !was_settled, ..Migration::default() });
-        }
-        let Some(moves) = self.negotiate(peers, shard.partition(), step).await? else {
+        let moves = if self.rebuilder.wants_step(peers, step) {
+            self.state = State::Migrating;
+            self.policy.forget_slots();
+            self.rebuilder.step(peers, shard, step).await?
+        } else {
+            let was_settled = self.is_settled();
+            self.state = if self.policy.wants_step(step.loads) { State::Migrating } else { State::Settled };
+            if self.is_settled() {
+                return Ok(Migration { is_at_work: !was_settled, ..Migration::default() });
+            }
+            self.negotiate(peers, shard.partition(), step).await?
+        };
+        let Some(moves) = moves else {
             return Ok(Migration { is_at_work: true, ..Migration::default() });
         };
         let departing: Vec<Slot> = moves.iter().map(|&(slot, _)| slot).collect();
 
         let mut neighbours_of_moved = Vec::new();
-        for slot in announce(peers, shard, &departing, &moves).await?.into_iter().filter(|_| self.policy.is_noticing())
-        {
-            shard.partition().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
+        let moved = announce(peers, shard, &departing, &moves).await?;
+        if self.policy.is_noticing() && !self.is_rebuilding() {
+            for slot in moved {
+                shard.partition().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
+            }
         }
         let arrived = transfer(peers, shard, programs, &departing).await?;
         self.departures += departing.len() as u64;

@@ -1,5 +1,7 @@
 //! What one worker sends another in one hop of an exchange.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
@@ -9,7 +11,7 @@ use super::aggregate::Aggregates;
 use super::messages::{Channel, Message};
 use crate::protocol::Hop;
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 5 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 9 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {
@@ -37,18 +39,26 @@ enum Header {
     Progress(Hop, Rank),
 }
 
+/// Most messages are only a few items, so a run of them of one kind says once what kind that is.
 pub(super) fn encode_frame<'a>(
     hop: Hop,
     from: Rank,
     sums: &Aggregates,
-    messages: impl Iterator<Item = &'a Message> + Clone,
+    messages: impl Iterator<Item = &'a Message>,
 ) -> Bytes {
-    let size = messages.clone().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
+    let kind = |message: &Message| (message.channel, message.packed_item_bytes);
+    let mut messages = Vec::from_iter(messages);
+    messages.sort_by_key(|message| message.channel);
+    let size = messages.iter().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
     MESSAGE.seal(size, |bytes| {
         append(bytes, &Header::Frame(hop, from, sums.clone()));
-        for message in messages {
-            append(bytes, &(message.channel, message.from, message.to, message.body.len()));
-            bytes.extend_from_slice(&message.body);
+        for run in messages.chunk_by(|first, second| kind(first) == kind(second)) {
+            append(bytes, &(kind(run[0]), run.len()));
+            for message in run {
+                // Zero stands for everyone, which takes a byte less than an option.
+                append(bytes, &(message.from, message.to.map_or(0, |to| to + 1), message.body.len()));
+                bytes.extend_from_slice(&message.body);
+            }
         }
     })
 }
@@ -58,16 +68,23 @@ pub(super) fn encode_progress(hop: Hop, from: Rank) -> Bytes {
 }
 
 pub(super) fn decode(message: &Bytes) -> Result<Packet, FormatError> {
-    let mut rest = MESSAGE.open(message)?;
+    let message = &match MESSAGE.open(message)? {
+        Cow::Borrowed(payload) => message.slice_ref(payload),
+        Cow::Owned(converted) => converted.into(),
+    };
+    let mut rest = &message[..];
     let (hop, sender, sums) = match take(&mut rest)? {
         Header::Frame(hop, sender, sums) => (hop, sender, sums),
         Header::Progress(hop, sender) => return Ok(Packet::Progress(hop, sender)),
     };
     let mut messages = Vec::new();
     while !rest.is_empty() {
-        let (channel, from, to, length): (Channel, Rank, Option<Rank>, usize) = take(&mut rest)?;
-        let body = rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?;
-        messages.push(Message { channel, from, to, body: message.slice_ref(body) });
+        let (channel, packed_item_bytes, count): (Channel, u8, usize) = take(&mut rest)?;
+        for _ in 0..count {
+            let (from, to, length): (Rank, Rank, usize) = take(&mut rest)?;
+            let body = message.slice_ref(rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?);
+            messages.push(Message { channel, from, to: to.checked_sub(1), packed_item_bytes, body });
+        }
     }
     Ok(Packet::Frame(hop, sender, Frame { messages, sums }))
 }

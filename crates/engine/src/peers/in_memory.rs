@@ -21,9 +21,12 @@ pub fn in_memory<T>(
     let member = |name: String| Member { machine: name.clone(), address: (&*name).into(), name, incarnation: 0 };
     let members = (0..size).map(|rank| member(format!("worker-{rank}"))).collect();
     let epoch = Arc::new(Epoch {
+        cluster: Default::default(),
         number: 1,
         replica: 0,
         replicas: 1,
+        is_shadow: false,
+        is_voluntary: false,
         nonce: 0,
         home_key: 0,
         members,

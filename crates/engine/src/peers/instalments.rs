@@ -8,7 +8,7 @@ use tidewater_model::hash::mix;
 
 use super::aggregate::{Aggregate, Aggregates};
 use super::frame::Frame;
-use super::messages::{Message, Outbox};
+use super::messages::{Outbox, Posted};
 
 /// What is left for later instalments.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -22,16 +22,18 @@ impl Aggregate for Remaining {
 }
 
 pub(super) struct Instalments {
-    messages: VecDeque<Message>,
+    from: Rank,
+    messages: VecDeque<Posted>,
     bytes: usize,
     sums: Aggregates,
 }
 
 impl Instalments {
-    pub(super) fn new(outbox: Outbox, from: Rank) -> Self {
-        let messages: VecDeque<_> =
-            outbox.messages.into_iter().map(|(channel, to, body)| Message { channel, from, to, body }).collect();
-        Self { bytes: messages.iter().map(|message| message.body.len()).sum(), messages, sums: outbox.sums }
+    pub(super) fn new(mut outbox: Outbox, from: Rank) -> Self {
+        // Adding nothing has the outbox check that no other aggregate has taken this tag.
+        outbox.add(Remaining::default());
+        let messages = VecDeque::from(outbox.messages);
+        Self { from, bytes: messages.iter().map(|message| message.body.len()).sum(), messages, sums: outbox.sums }
     }
 
     /// Takes whole messages until there are `bytes_max`. The sums say whether any are left.
@@ -39,17 +41,22 @@ impl Instalments {
         if self.bytes > bytes_max {
             // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Messages to
             // one addressee keep their order.
-            let order = |message: &Message| message.to.map(|to| mix((message.from << 16 | to) as u64));
+            let order = |message: &Posted| message.to.map(|to| mix((self.from << 16 | to) as u64));
             self.messages.make_contiguous().sort_by_key(order);
         }
         let (mut frame, left) = (Frame::default(), self.bytes.saturating_sub(bytes_max));
         while let Some(message) = self.messages.pop_front_if(|_| self.bytes > left) {
             self.bytes -= message.body.len();
-            frame.messages.push(message);
+            frame.messages.push(message.into_message(self.from));
         }
         frame.sums = std::mem::take(&mut self.sums);
         frame.sums.add(0, Remaining { bytes: self.bytes as u64 });
         frame
+    }
+
+    /// Takes every message if they come to no more than `bytes_max`, and otherwise only the sums.
+    pub(super) fn take_if_all(&mut self, bytes_max: usize) -> Frame {
+        self.take(if self.bytes <= bytes_max { bytes_max } else { 0 })
     }
 
     /// Whether an instalment that has arrived was every worker's last.
@@ -60,7 +67,7 @@ impl Instalments {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Channel, SendBuffers};
+    use super::super::{Channel, Message, SendBuffers};
     use super::*;
 
     #[test]
@@ -77,9 +84,14 @@ mod tests {
 
         assert!(frames.iter().map(|frame| frame.sums.sum::<Remaining>(0).bytes).eq([200, 100, 0]));
         assert!(frames.iter().map(|frame| frame.sums.sum::<[u64; 3]>(0)[0]).eq([7, 0, 0]));
+        let first_byte = |message: &Message| {
+            let mut message = message.clone();
+            message.unpack().unwrap();
+            message.body[0]
+        };
         for to in 0..10 {
             let messages = frames.iter().flat_map(|frame| &frame.messages).filter(|message| message.to == Some(to));
-            assert_eq!(messages.map(|message| message.body[0]).collect::<Vec<_>>(), [0, 1, 2]);
+            assert_eq!(messages.map(first_byte).collect::<Vec<_>>(), [0, 1, 2]);
         }
     }
 }

@@ -12,6 +12,10 @@ use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 
 use super::aggregate::{Aggregate, Aggregates};
+use super::packing;
+
+/// Room for the items of most messages. Growing from nothing would take several copies for each.
+const FIRST_BUFFER_BYTES: usize = 256;
 
 /// What a message is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub enum Channel {
     Backfill(u8),
     /// One round's changed values, for mirrors.
     Values(u8),
+    /// The ids of the vertices whose values have changed to what they were a round before.
+    Repeats(u8),
     /// Changes to hubs' tallies.
     Votes(u8),
     /// Outcomes, for their groups' homes.
@@ -56,14 +62,24 @@ pub enum Channel {
     MigratedValues(u8),
     /// Their outcomes and tallies.
     MigratedState(u8),
-    /// Vertices that have come to have too many neighbours to be in triangles, or ceased to.
+    /// Vertices that have or had too many neighbours to be in triangles, for the workers that may not know.
     Crossings,
     /// The neighbours of one end of each edge pair that came or went, for the other end.
     Neighbours,
     /// Changes to counts of common neighbours.
     Common,
-    /// Whatever the partitioner sends, as it places an import.
+    /// Whatever the partitioner sends, as it makes a plan.
     Partitioning,
+    /// How many neighbours the ends of changed edge pairs have, for a program that counts triangles.
+    Sizes(u8),
+    /// The neighbours of the end that has fewer, for the other end.
+    Lists(u8),
+    /// Changes to that program's counts.
+    Credits(u8),
+    /// Which neighbours of migrating vertices have too many neighbours to be in triangles.
+    MigratedEligibility,
+    /// The rows of bulk chunks, and questions and answers about the places of their ends.
+    Imported,
 }
 
 /// What bytes between workers were spent on.
@@ -95,9 +111,10 @@ impl Traffic {
 impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
-            Self::Updates | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
-            Self::Backfill(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
+            Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
+            Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
             Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
+            Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
             Self::Offers
             | Self::Grants
@@ -105,6 +122,7 @@ impl Channel {
             | Self::MigratedEdges
             | Self::MigratedValues(_)
             | Self::MigratedState(_)
+            | Self::MigratedEligibility
             | Self::Partitioning => Traffic::Migration,
             Self::Plan | Self::Reports => Traffic::Control,
         }
@@ -117,21 +135,64 @@ pub(super) struct Message {
     pub from: Rank,
     /// `None` for everyone.
     pub to: Option<Rank>,
+    /// The size of the items that have been [packed](packing) into the body, or 0 if it is as it was written.
+    pub packed_item_bytes: u8,
     pub body: Bytes,
+}
+
+impl Message {
+    pub(super) fn unpack(&mut self) -> Result<(), FormatError> {
+        if self.packed_item_bytes > 0 {
+            self.body = packing::unpack(&self.body, std::mem::take(&mut self.packed_item_bytes))?.into();
+        }
+        Ok(())
+    }
+}
+
+/// A message that has yet to leave its sender.
+#[derive(Clone, Debug)]
+pub(super) struct Posted {
+    channel: Channel,
+    pub to: Option<Rank>,
+    item_bytes: u8,
+    pub body: Bytes,
+}
+
+impl Posted {
+    /// Packs it, unless it stays on this worker.
+    pub(super) fn into_message(self, from: Rank) -> Message {
+        let Self { channel, to, item_bytes, body } = self;
+        let packed = if to == Some(from) { None } else { packing::pack(&body, item_bytes) };
+        let (packed_item_bytes, body) = packed.map_or((0, body), |packed| (item_bytes, packed.into()));
+        Message { channel, from, to, packed_item_bytes, body }
+    }
 }
 
 /// A run of items being written for each worker.
 #[derive(Debug, Default)]
-pub struct SendBuffers(Vec<Vec<u8>>);
+pub struct SendBuffers {
+    by_rank: Vec<Vec<u8>>,
+    /// The size of every item, if they have one. A wrong guess only makes the messages longer.
+    item_bytes: usize,
+}
 
 impl SendBuffers {
     /// The bytes for one worker.
     #[inline]
     pub fn to(&mut self, rank: Rank) -> &mut Vec<u8> {
-        if rank >= self.0.len() {
-            self.0.resize(rank + 1, Vec::new());
+        if rank >= self.by_rank.len() {
+            self.by_rank.resize(rank + 1, Vec::new());
         }
-        &mut self.0[rank]
+        let buffer = &mut self.by_rank[rank];
+        if buffer.capacity() == 0 {
+            buffer.reserve(FIRST_BUFFER_BYTES);
+        }
+        buffer
+    }
+
+    /// Says that what was written is items of this size, so that they travel packed, or with 0 that their sizes vary.
+    pub fn with_item_bytes(self, item_bytes: usize) -> Self {
+        Self { item_bytes, ..self }
     }
 
     /// Adds an item in a compact form, for [`Inbox::items`].
@@ -140,28 +201,18 @@ impl SendBuffers {
         append(self.to(rank), item);
     }
 
-    /// Adds an item just as it is in memory, for [`Inbox::plain_items`].
+    /// Adds an item just as it is in memory, for [`Inbox::plain_items`]. The bytes that items share are not sent.
     #[inline]
     pub fn write_plain(&mut self, rank: Rank, item: &impl Pod) {
+        self.item_bytes = size_of_val(item);
         self.to(rank).extend_from_slice(bytemuck::bytes_of(item));
-    }
-
-    /// Gives each worker's buffer to its backup too.
-    pub fn with_copies(self, backups: &[Option<Rank>]) -> Self {
-        let mut copied = Self(self.0.clone());
-        for (buffer, backup) in self.0.iter().zip(backups) {
-            if let Some(backup) = backup {
-                copied.to(*backup).extend_from_slice(buffer);
-            }
-        }
-        copied
     }
 }
 
 /// What one worker puts into an exchange.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    pub(super) messages: Vec<(Channel, Option<Rank>, Bytes)>,
+    pub(super) messages: Vec<Posted>,
     pub(super) sums: Aggregates,
     /// Two aggregates with one tag would be added to each other.
     tags: BTreeMap<[u8; 4], TypeId>,
@@ -177,15 +228,23 @@ impl Outbox {
 
     /// Sends each worker its buffer, unless that is empty.
     pub fn post(&mut self, channel: Channel, buffers: SendBuffers) {
-        let written = buffers.0.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
-        self.messages.extend(written.map(|(rank, buffer)| (channel, Some(rank), buffer.into())));
+        let written = buffers.by_rank.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
+        let item_bytes = buffers.item_bytes.try_into().unwrap_or(0);
+        self.messages.extend(written.map(|(to, body)| Posted { channel, to: Some(to), item_bytes, body: body.into() }));
+    }
+
+    /// Sends all that has been posted so far to each addressee's backup too, if it has one. They share the bytes.
+    pub fn copy_to(&mut self, backups: &[Option<Rank>]) {
+        let copy = |posted: &Posted| Some(Posted { to: Some(backups[posted.to?]?), ..posted.clone() });
+        let copies = Vec::from_iter(self.messages.iter().filter_map(copy));
+        self.messages.extend(copies);
     }
 
     /// Sends one item to every worker, this one included.
     pub fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
         let mut body = Vec::new();
         append(&mut body, item);
-        self.messages.push((channel, None, body.into()));
+        self.messages.push(Posted { channel, to: None, item_bytes: 0, body: body.into() });
     }
 
     /// Adds this worker's share to an aggregate.
@@ -198,6 +257,11 @@ impl Outbox {
         let owner = *self.tags.entry(A::TAG).or_insert(TypeId::of::<A>());
         assert!(owner == TypeId::of::<A>(), "each aggregate has a tag of its own");
         self.sums.add(instance, amounts);
+    }
+
+    /// Proposes a number, for [`Inbox::least`]. Each program has an instance of its own.
+    pub fn propose_least(&mut self, instance: u8, number: u32) {
+        self.sums.propose_least(instance, number);
     }
 }
 
@@ -222,6 +286,16 @@ impl Inbox {
     /// What all workers together gave to [`Outbox::add_for`].
     pub fn sum_for<A: Aggregate>(&self, instance: u8) -> A {
         self.sums.sum(instance)
+    }
+
+    /// The least number that any worker gave to [`Outbox::propose_least`].
+    pub fn least(&self, instance: u8) -> Option<u32> {
+        self.sums.least(instance)
+    }
+
+    /// The size of a channel's messages.
+    pub fn bytes(&self, channel: Channel) -> u64 {
+        self.messages(channel).map(|(_, body)| body.len() as u64).sum()
     }
 
     /// Each message's bytes, with its sender.
@@ -256,6 +330,12 @@ impl Inbox {
     pub fn plain_items<T: Pod>(&self, channel: Channel) -> impl Iterator<Item = Result<&[T], FormatError>> {
         self.messages(channel)
             .map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("message")))
+    }
+
+    /// The same a few at a time, so that what they refer to can be prefetched.
+    pub fn plain_batches<T: Pod>(&self, channel: Channel) -> Result<impl Iterator<Item = &[T]>, FormatError> {
+        let messages = self.plain_items(channel).collect::<Result<Vec<&[T]>, _>>()?;
+        Ok(messages.into_iter().flat_map(|items| items.chunks(PREFETCH_BATCH)))
     }
 }
 

@@ -11,6 +11,7 @@ mod in_memory;
 mod instalments;
 mod mailbox;
 mod messages;
+mod packing;
 mod route;
 
 use std::sync::Arc;
@@ -32,7 +33,8 @@ use self::route::Leg;
 pub use self::route::Route;
 use crate::calls::ask;
 use crate::error::EpochError;
-use crate::protocol::{Hop, ToWorker};
+use crate::memory::MemoryGuard;
+use crate::protocol::{Hop, to_worker};
 use crate::tasks::race;
 use crate::{Epoch, Homes};
 
@@ -44,6 +46,8 @@ const UNANSWERED_PROBES_MAX: usize = 8;
 const PROBES_IN_TRANSIT_MAX: usize = 240;
 /// How often one frame is asked for again.
 const RESENDS_MAX: usize = 3;
+/// Passing on an outbox of this size takes the leader about as long as a frame or two.
+const SHORTCUT_BYTES_MAX: usize = 64 << 10;
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.
 ///
@@ -80,10 +84,13 @@ pub struct Peers {
     epoch: Arc<Epoch>,
     rank: Rank,
     legs: Arc<[Leg]>,
+    legs_by_leader: Arc<[Leg]>,
+    shortcut: Option<Arc<[Leg]>>,
     mailbox: Arc<Mailbox>,
     hop: Hop,
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
+    memory: MemoryGuard,
 }
 
 impl Peers {
@@ -93,11 +100,24 @@ impl Peers {
             epoch: Arc::clone(epoch),
             rank,
             legs: epoch.settings.route.legs(&epoch.members, rank).into(),
+            legs_by_leader: epoch.settings.route.legs_by_leader(&epoch.members, rank).into(),
+            shortcut: epoch.settings.route.shortcut(epoch.members.len(), rank).map(Into::into),
             mailbox: Arc::clone(mailbox),
             hop: Hop { epoch: epoch.number, number: 0 },
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
+            memory: MemoryGuard::new(&host.runtime, None),
         }
+    }
+
+    /// Has every exchange fail once this worker is too far beyond so many bytes.
+    pub(crate) fn with_memory_limit(self, limit_bytes: Option<u64>) -> Self {
+        Self { memory: MemoryGuard::new(&self.host.runtime, limit_bytes), ..self }
+    }
+
+    /// For work that may take much memory between two exchanges.
+    pub fn memory(&self) -> &MemoryGuard {
+        &self.memory
     }
 
     /// This worker's rank.
@@ -147,13 +167,42 @@ impl Peers {
     ///
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
     pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let (mut unsent, legs) = (Instalments::new(outbox, self.rank), Arc::clone(&self.legs));
+        let (legs, shortcut) = (Arc::clone(&self.legs), self.shortcut.clone());
+        self.exchange_over(&legs, shortcut.as_deref(), outbox).await
+    }
+
+    /// The same in far fewer frames, if workers other than the leader have only sums to give. All must choose alike.
+    pub async fn exchange_by_leader(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        self.exchange_over(&Arc::clone(&self.legs_by_leader), None, outbox).await
+    }
+
+    /// The same for a run of exchanges in which bytes cost more than frames, so that passing them on would not pay.
+    pub async fn exchange_in_bulk(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        let legs = self.epoch.settings.route.for_bulk(self.size()).legs(&self.epoch.members, self.rank);
+        self.exchange_over(&legs, None, outbox).await
+    }
+
+    /// Small outboxes take the `shortcut`, if there is one. If any outbox is left after that, it goes over the `legs`.
+    async fn exchange_over(
+        &mut self,
+        legs: &[Leg],
+        mut shortcut: Option<&[Leg]>,
+        outbox: Outbox,
+    ) -> Result<Inbox, EpochError> {
+        let mut unsent = Instalments::new(outbox, self.rank);
         let mut received = Frame::default();
+        let instalment_bytes_max =
+            self.epoch.settings.limits.instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
         loop {
-            let mut frame = unsent.take(self.epoch.settings.limits.instalment_bytes_max);
-            for leg in &*legs {
+            self.memory.check()?;
+            let (legs, mut frame) = match shortcut.take() {
+                Some(shortcut) => (shortcut, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max))),
+                None => (legs, unsent.take(instalment_bytes_max)),
+            };
+            for leg in legs {
                 frame = self.travel(leg, frame).await?;
             }
+            frame.messages.iter_mut().try_for_each(Message::unpack)?;
             let is_last = Instalments::is_last(&frame);
             received.merge(frame);
             if is_last {
@@ -251,12 +300,12 @@ impl Peers {
     async fn ask_again(&self, peer: Rank) {
         self.mailbox.expect_again(peer);
         let asker = self.epoch.members[self.rank].address.clone();
-        let request = ToWorker::Resend { asker, asker_rank: self.rank, hop: self.hop };
-        ask::<()>(&self.host, &self.epoch.members[peer].address, &request, PROBE_LIMIT).await;
+        let request = to_worker::Resend { asker, asker_rank: self.rank, hop: self.hop };
+        ask(&self.host, &self.epoch.members[peer].address, &request, PROBE_LIMIT).await;
     }
 
     async fn probe(&self, peer: Rank) -> Option<Hop> {
-        let probe = ToWorker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
+        let probe = to_worker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
         ask(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await
     }
 }
@@ -281,6 +330,23 @@ mod tests {
             });
             assert_eq!(outcome.unwrap(), [[11, 55, 0]; 11]);
         }
+    }
+
+    #[test]
+    fn small_outboxes_pass_through_the_leader_and_a_large_one_does_not() {
+        let outcome = in_memory(8, Settings::default(), async |mut peers| {
+            let length = |rank| if rank == 2 { 2 * SHORTCUT_BYTES_MAX } else { 10 };
+            let mut buffers = SendBuffers::default();
+            buffers.to(1).resize(length(peers.rank()), 7);
+            let mut outbox = Outbox::of(Channel::Updates, buffers);
+            outbox.add([1_u64, 0, 0]);
+            let inbox = peers.exchange(outbox).await?;
+            assert_eq!(inbox.sum::<[u64; 3]>(), [8, 0, 0]);
+            let lengths = inbox.messages(Channel::Updates).map(|(_, body)| body.len());
+            assert!(peers.rank() != 1 || lengths.eq((0..8).map(length)));
+            Ok(peers.bytes_sent(Traffic::Updates))
+        });
+        assert_eq!(outcome.unwrap()[..4], [70, 10, 2 * SHORTCUT_BYTES_MAX as u64, 10]);
     }
 
     #[test]

@@ -4,16 +4,23 @@
 //! a large cluster passes messages on, in two or three *legs*. On every route there is exactly one path from each
 //! worker to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
 use super::host_groups::HostGroups;
-use crate::Member;
+use crate::{Epoch, Member};
 
 /// Up to this many workers, passing messages on costs more than the frames that it saves. See `journal/routes.md`.
 const DIRECT_WORKERS_MAX: usize = 16;
 /// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
 const GRID_WORKERS_MAX: usize = 32;
+/// Up to this many, large messages go directly. Beyond it, connections between all pairs would cost too much memory.
+const BULK_DIRECT_WORKERS_MAX: usize = 128;
+/// With so many workers, an exchange in which only the leader has much to say goes through the leader. With fewer that
+/// would save hardly a frame, and with more the leader would take too long over its frames.
+const STAR_WORKERS: RangeInclusive<usize> = 8..=64;
 
 /// How workers reach each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +31,7 @@ pub enum Route {
     Auto,
     /// One leg.
     Direct,
-    /// Two legs: along a row of workers, and then along a column.
+    /// Two legs: along a row of workers, which is a machine if they share machines, and then along a column.
     Grid,
     /// Three legs: to a relay on the same machine, to one on the addressee's, and from there to the addressee. Only
     /// the second crosses the network, with one frame for each pair of machines.
@@ -44,15 +51,38 @@ pub(super) struct Leg {
 impl Route {
     pub(super) const LEGS_MAX: u64 = 3;
 
+    /// The route for large messages among so many workers.
+    pub(super) fn for_bulk(self, workers: usize) -> Self {
+        if self == Self::Auto && workers <= BULK_DIRECT_WORKERS_MAX { Self::Direct } else { self }
+    }
+
     pub(super) fn legs(self, members: &[Member], rank: Rank) -> Vec<Leg> {
         let count = members.len();
         match self {
             Self::Auto if count <= DIRECT_WORKERS_MAX => Self::Direct.legs(members, rank),
-            Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => grid(count, rank),
+            Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => {
+                Self::Grid.legs(members, rank)
+            }
             Self::Direct => vec![Leg::new(count, Some, 0..count)],
-            Self::Grid => grid(count, rank),
+            Self::Grid => grid(&HostGroups::new(members), rank),
             Self::Auto | Self::Relays => relays(&HostGroups::new(members), rank),
         }
+    }
+
+    /// The legs that small outboxes take instead. Where the leader would send a frame to everyone anyway, it may as well
+    /// pass on the others' messages too, and then they send and receive only one frame each.
+    pub(super) fn shortcut(self, count: usize, rank: Rank) -> Option<Vec<Leg>> {
+        (self == Self::Auto && count <= DIRECT_WORKERS_MAX && STAR_WORKERS.contains(&count)).then(|| star(count, rank))
+    }
+
+    /// The legs for an exchange in which workers other than the leader have only sums to give.
+    pub(super) fn legs_by_leader(self, members: &[Member], rank: Rank) -> Vec<Leg> {
+        let is_star = match self {
+            Self::Auto => STAR_WORKERS.contains(&members.len()),
+            Self::Direct => false,
+            Self::Grid | Self::Relays => members.len() <= *STAR_WORKERS.end(),
+        };
+        if is_star { star(members.len(), rank) } else { self.legs(members, rank) }
     }
 }
 
@@ -71,16 +101,26 @@ impl Leg {
     }
 }
 
-/// Where the last row is short, the row above stands in.
-fn grid(count: usize, rank: Rank) -> Vec<Leg> {
-    let width = (count - 1).isqrt() + 1;
-    let corner = |from: Rank, to: Rank| match from / width * width + to % width {
-        corner if corner < count => corner,
-        beyond => beyond - width,
+/// A row is a host group, so that only the second leg crosses the network. In a row that is too short to have the
+/// addressee's column, the columns wrap around.
+fn grid(rows: &HostGroups, rank: Rank) -> Vec<Leg> {
+    let (count, own) = (rows.worker_count(), rows.of(rank));
+    let corner = |row: usize, to: Rank| {
+        let (workers, column) = (rows.workers(row), to - rows.workers(rows.of(to)).start);
+        workers.start + column % workers.len()
     };
     vec![
-        Leg::new(count, |to| Some(corner(rank, to)), (0..count).filter(|&from| corner(from, rank) == rank)),
-        Leg::new(count, |to| (to % width == rank % width).then_some(to), (rank % width..count).step_by(width)),
+        Leg::new(count, |to| Some(corner(own, to)), rows.workers(own)),
+        Leg::new(count, |to| (corner(own, to) == rank).then_some(to), (0..rows.count()).map(|row| corner(row, rank))),
+    ]
+}
+
+/// To the leader and back. The others' frames arrive while it waits for the logs, so they cost no time.
+fn star(count: usize, rank: Rank) -> Vec<Leg> {
+    let is_leader = rank == Epoch::LEADER;
+    vec![
+        Leg::new(count, |_| Some(Epoch::LEADER), 0..if is_leader { count } else { 0 }),
+        Leg::new(count, |to| is_leader.then_some(to), std::iter::once(Epoch::LEADER)),
     ]
 }
 
@@ -108,10 +148,12 @@ mod tests {
         fn every_worker_reaches_every_other_by_exactly_one_path(
             machines in prop_oneof![vec(1..3_usize, 1..40), vec(1..12_usize, 1..12), vec(1..70_usize, 1..3)],
             route in prop::sample::select(&[Route::Direct, Route::Grid, Route::Relays]),
+            is_by_leader: bool,
         ) {
             let members = members(&machines);
             let everyone: Vec<Rank> = (0..members.len()).collect();
-            let legs: Vec<Vec<Leg>> = everyone.iter().map(|&rank| route.legs(&members, rank)).collect();
+            let legs_of = if is_by_leader { Route::legs_by_leader } else { Route::legs };
+            let legs: Vec<Vec<Leg>> = everyone.iter().map(|&rank| legs_of(route, &members, rank)).collect();
             let numbers = 0..legs[0].len();
             for &from in &everyone {
                 let onward = |stops: Vec<Rank>, leg: usize| {

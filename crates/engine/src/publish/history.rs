@@ -20,6 +20,12 @@ use crate::Limits;
 
 /// What it takes to keep a superstep, besides its changes.
 const ENTRY_BYTES: usize = 200;
+/// With several replicas a history reaches back over this many meetings, so that a feed can change replica.
+pub(crate) const HISTORY_MEETINGS: usize = 3;
+/// For that it may grow to this many times its usual size.
+const GROWTH_MAX: usize = 8;
+/// About a minute of the shortest supersteps.
+const ENDS_MAX: usize = 8192;
 
 /// A level in one column of a program's results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,17 +38,20 @@ pub struct Threshold {
     pub value: u64,
 }
 
-/// A vertex's passing from one side of a threshold to the other. One that is not in the graph has a row of zeros.
+/// A vertex's passing from one side of a threshold to the other. One that is not in the graph has the
+/// [vacant row](Schema::vacant_row).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crossing {
     /// The superstep in which it crossed.
     pub stamp: Stamp,
     /// The vertex.
     pub id: VertexId,
-    /// Its row in the superstep before.
-    pub before: Row,
+    /// The watched column's value in the superstep before.
+    pub before: u64,
     /// Its row in this one.
     pub after: Row,
+    /// False if the program reached its limit on rounds in this one.
+    pub has_converged: bool,
 }
 
 /// Every crossing in a run of supersteps.
@@ -52,6 +61,8 @@ pub struct Crossings {
     pub after: Superstep,
     /// It ends with this one.
     pub through: Superstep,
+    /// With several replicas, the first superstep of each cutoff that the run passes through, as far back as is known.
+    pub ends: Vec<Stamp>,
     /// By superstep.
     pub crossings: Vec<Crossing>,
 }
@@ -64,6 +75,10 @@ pub(crate) struct History {
     complete_after: Option<Superstep>,
     past: RedBlackTreeMapSync<Superstep, (Stamp, Changes)>,
     past_bytes: usize,
+    /// The first superstep of each recent cutoff. Every home has the same, so only the first keeps them.
+    ends: RedBlackTreeMapSync<Superstep, Stamp>,
+    /// The supersteps of the last meetings, oldest first.
+    meetings: [Superstep; HISTORY_MEETINGS],
     present: Changes,
     present_bytes: usize,
 }
@@ -73,8 +88,17 @@ type Changes = Vec<Vec<u8>>;
 
 impl History {
     pub(crate) fn new(layout: &Arc<Layout>, rank: Rank) -> Self {
-        let (past, present) = (RedBlackTreeMapSync::new_sync(), vec![Vec::new(); layout.schemas.len()]);
-        Self { layout: Arc::clone(layout), rank, complete_after: None, past, past_bytes: 0, present, present_bytes: 0 }
+        Self {
+            layout: Arc::clone(layout),
+            rank,
+            complete_after: None,
+            past: RedBlackTreeMapSync::new_sync(),
+            past_bytes: 0,
+            ends: RedBlackTreeMapSync::new_sync(),
+            meetings: [0; HISTORY_MEETINGS],
+            present: vec![Vec::new(); layout.schemas.len()],
+            present_bytes: 0,
+        }
     }
 
     /// Second copies are left out: once a home is lost, so is its epoch.
@@ -91,19 +115,37 @@ impl History {
     }
 
     /// Ends a superstep. One that ran out of room is over the limit by itself, and so is forgotten at once.
-    pub(crate) fn close(&mut self, stamp: Stamp) {
+    pub(crate) fn close(&mut self, stamp: Stamp, is_meeting: bool) {
+        if is_meeting {
+            self.meetings.rotate_left(1);
+            self.meetings[HISTORY_MEETINGS - 1] = stamp.superstep;
+        }
         self.complete_after.get_or_insert(stamp.superstep);
+        self.note_end(stamp);
         if self.present_bytes > 0 {
             let changes = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into()).collect();
             self.past.insert_mut(stamp.superstep, (stamp, changes));
             self.past_bytes += ENTRY_BYTES + std::mem::take(&mut self.present_bytes);
         }
-        while self.past_bytes > self.bytes_max()
+        while self.past_bytes > self.limits().history_bytes_max
             && let Some((&oldest, (_, changes))) = self.past.first()
+            && (oldest <= self.meetings[0] || self.past_bytes > self.bytes_max())
         {
             self.past_bytes -= ENTRY_BYTES + changes.iter().map(Vec::len).sum::<usize>();
             self.past.remove_mut(&oldest);
             self.complete_after = Some(oldest);
+        }
+    }
+
+    fn note_end(&mut self, stamp: Stamp) {
+        let is_new = self.ends.last().is_none_or(|(_, last)| last.cutoff < stamp.cutoff);
+        if is_new && self.rank == 0 && self.layout.epoch.replicas > 1 {
+            self.ends.insert_mut(stamp.superstep, stamp);
+        }
+        if self.ends.size() > ENDS_MAX
+            && let Some((&oldest, _)) = self.ends.first()
+        {
+            self.ends.remove_mut(&oldest);
         }
     }
 
@@ -113,13 +155,14 @@ impl History {
         let schema = self.layout.schemas.get(program)?;
         schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
         let (row_bytes, after) = (schema.row_bytes(), after.max(self.complete_after?));
-        let mut found = Crossings { after, through: through.max(after), crossings: Vec::new() };
+        let mut found = Crossings { after, through: through.max(after), ..Crossings::gap(after) };
         for (&superstep, (stamp, changes)) in self.past.range((Excluded(after), Included(found.through))) {
             let items = changes[program].chunks(size_of::<VertexId>() + 2 * row_bytes);
             for (id, rows) in items.filter_map(<[u8]>::split_first_chunk) {
-                let (before, after) = (schema.unpack(rows), schema.unpack(&rows[row_bytes..]));
-                if (before[column] >= value) != (after[column] >= value) {
-                    found.crossings.push(Crossing { stamp: *stamp, id: VertexId::from_le_bytes(*id), before, after });
+                let (before, after) = (schema.unpack(rows)[column], schema.unpack(&rows[row_bytes..]));
+                if (before >= value) != (after[column] >= value) {
+                    let (id, has_converged) = (VertexId::from_le_bytes(*id), stamp.has_converged(program));
+                    found.crossings.push(Crossing { stamp: *stamp, id, before, after, has_converged });
                 }
             }
             if found.crossings.len() * self.layout.epoch.members.len() >= self.limits().page_items_max {
@@ -127,6 +170,8 @@ impl History {
                 break;
             }
         }
+        let first = self.ends.range(..=after).next_back().map_or(after, |(&superstep, _)| superstep);
+        found.ends = self.ends.range(first..=found.through).map(|(_, &end)| end).collect();
         Some(found)
     }
 
@@ -135,7 +180,7 @@ impl History {
     }
 
     fn bytes_max(&self) -> usize {
-        self.limits().history_bytes_max
+        self.limits().history_bytes_max * if self.layout.epoch.replicas > 1 { GROWTH_MAX } else { 1 }
     }
 }
 
@@ -154,11 +199,43 @@ impl Crossings {
     /// The run that every home's answer covers.
     pub(crate) fn merge(homes: Vec<Self>) -> Option<Self> {
         let after = homes.iter().map(|home| home.after).max()?;
-        let through = homes.iter().map(|home| home.through).min()?.max(after);
-        let all = homes.into_iter().flat_map(|home| home.crossings);
-        let mut crossings = Vec::from_iter(all.filter(|it| (after + 1..=through).contains(&it.stamp.superstep)));
-        crossings.sort_unstable_by_key(|crossing| (crossing.stamp.superstep, crossing.id));
-        Some(Self { after, through, crossings })
+        let through = homes.iter().map(|home| home.through).min()?;
+        if through < after {
+            // The first home's last cutoff may be an earlier one than that of `after`, and must not pass for it.
+            return Some(Self::gap(after));
+        }
+        let mut run = Self { through, ..Self::gap(after) };
+        run.crossings.reserve_exact(homes.iter().map(|home| home.crossings.len()).sum());
+        for home in homes {
+            run.ends.extend(home.ends);
+            run.crossings.extend(home.crossings.into_iter().filter(|it| it.stamp.superstep > after));
+        }
+        run.ends.drain(..run.ends.partition_point(|end| end.superstep <= after).saturating_sub(1));
+        run.crossings.sort_unstable_by_key(|crossing| (crossing.stamp.superstep, crossing.id));
+        Some(run.until(through))
+    }
+
+    /// An empty run, before which nothing is known.
+    pub(crate) fn gap(through: Superstep) -> Self {
+        Self { after: through, through, ends: Vec::new(), crossings: Vec::new() }
+    }
+
+    /// The part up to this superstep.
+    pub(crate) fn until(mut self, through: Superstep) -> Self {
+        self.ends.retain(|end| end.superstep <= through);
+        self.crossings.retain(|crossing| crossing.stamp.superstep <= through);
+        Self { through, ..self }
+    }
+
+    /// Adds the next page. If something between them has been forgotten meanwhile, only that page is left.
+    pub(crate) fn append(&mut self, page: Self) {
+        if page.after > self.through {
+            *self = page;
+        } else {
+            self.ends.extend(page.ends.into_iter().filter(|end| end.superstep > self.through));
+            self.crossings.extend(page.crossings);
+            self.through = page.through;
+        }
     }
 }
 
@@ -172,8 +249,13 @@ mod tests {
     /// In superstep 1 the table is made.
     /// In each later one, so many vertices rise, and many more change only their label.
     fn history(risers: &[u64], limits: Limits) -> History {
+        history_among(1, risers, limits)
+    }
+
+    /// With several replicas, every superstep is a meeting.
+    fn history_among(replicas: usize, risers: &[u64], limits: Limits) -> History {
         let settings = Settings { limits, ..Settings::default() };
-        let epoch = Arc::new(Epoch { settings, ..Epoch::on_machines(["m"]) });
+        let epoch = Arc::new(Epoch { settings, replicas, ..Epoch::on_machines(["m"]) });
         let columns = vec![Column::new("level", Meaning::Number, 1), Column::new("label", Meaning::Id, 1)];
         let schemas = vec![Schema { name: "levels".into(), rounds: 1, columns, group_columns: Vec::new() }];
         let mut history = History::new(&Arc::new(Layout { epoch, schemas }), 0);
@@ -181,7 +263,7 @@ mod tests {
             (0..count).for_each(|id| history.note(id, 0, &[4, 0], &[5, 0]));
             (0..1000).for_each(|id| history.note(id, 0, &[5, 0], &[5, 1]));
             history.note(u64::MAX, 0, &[5, 0], &[6, 0]);
-            history.close(Stamp { superstep, ..Stamp::default() });
+            history.close(Stamp { superstep, cutoff: superstep, ..Stamp::default() }, replicas > 1);
         }
         history
     }
@@ -202,6 +284,23 @@ mod tests {
         assert_eq!(outline(&ask(&history(&[20, 20, 20, 20], limits), 1)), (3, 5, 40));
         assert_eq!(outline(&ask(&history(&[1, 1, 500, 1], limits), 1)), (4, 5, 1));
         assert_eq!(outline(&ask(&history(&[1, 1, 1, 1, 500], limits), 1)), (6, 6, 0));
+    }
+
+    #[test]
+    fn among_replicas_it_grows_to_reach_back_over_the_last_meetings_but_only_so_far() {
+        let limits = Limits { history_bytes_max: 1000, ..Limits::default() };
+        let found = ask(&history_among(2, &[100, 100, 100, 100], limits), 1);
+        assert_eq!(outline(&found), (3, 5, 200));
+        assert_eq!(Vec::from_iter(found.ends.iter().map(|end| end.cutoff)), [3, 4, 5]);
+        assert_eq!(outline(&ask(&history_among(2, &[400, 400, 400, 400], limits), 1)), (4, 5, 400));
+    }
+
+    #[test]
+    fn a_run_that_starts_beyond_the_first_homes_page_claims_none_of_its_cutoffs() {
+        let first = ask(&history_among(2, &[1, 2, 3, 4], Limits { page_items_max: 1, ..Limits::default() }), 1);
+        assert_eq!((first.through, first.ends.len()), (2, 2));
+        // Another home has started its history anew, so crossings since those cutoffs are not known.
+        assert_eq!(Crossings::merge(vec![first, Crossings::gap(4)]), Some(Crossings::gap(4)));
     }
 
     #[test]

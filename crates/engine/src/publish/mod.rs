@@ -1,5 +1,6 @@
 //! Published results: what homes keep, and what readers are told.
 
+mod digest;
 mod history;
 mod pins;
 mod publisher;
@@ -14,13 +15,15 @@ use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
 use tidewater_placement::LoadReport;
 use tidewater_programs::{Row, Schema};
 
+pub(crate) use self::history::HISTORY_MEETINGS;
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
-pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins};
+pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins, pinned_query};
 pub use self::publisher::Publisher;
 pub(crate) use self::table::Table;
 pub(crate) use self::versions::{News, Proof};
 pub use self::versions::{Published, ResultVersions};
+use crate::memory::committed_bytes;
 use crate::{Epoch, SourceFigures, Traffic};
 
 /// Which superstep an answer comes from.
@@ -32,6 +35,34 @@ pub struct Stamp {
     pub cutoff: Position,
     /// How many vertices the graph had.
     pub vertices: u64,
+    /// The programs that reached their limits on rounds, so that their results are not final.
+    pub unconverged: ProgramSet,
+}
+
+impl Stamp {
+    /// Whether the results of the program with this number are final. Those of a fixed number of rounds always are.
+    pub fn has_converged(&self, program: usize) -> bool {
+        !self.unconverged.contains(program)
+    }
+}
+
+/// Some of a cluster's programs, by number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramSet(u64);
+
+impl ProgramSet {
+    /// The most programs that a cluster can have.
+    pub const CAPACITY: usize = u64::BITS as usize;
+
+    fn contains(self, program: usize) -> bool {
+        program < Self::CAPACITY && self.0 >> program & 1 == 1
+    }
+}
+
+impl FromIterator<usize> for ProgramSet {
+    fn from_iter<Programs: IntoIterator<Item = usize>>(programs: Programs) -> Self {
+        Self(programs.into_iter().fold(0, |bits, program| bits | 1 << program))
+    }
 }
 
 pub(crate) type Stamped<T> = (Stamp, T);
@@ -70,8 +101,10 @@ pub struct WorkerReport {
     pub share: LoadReport,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
-    /// How far that is from its limit, if it has one.
-    pub room_mebibytes: Option<u64>,
+    /// Its limit, if it has one.
+    pub limit_mebibytes: Option<u64>,
+    /// How many of its numbers are flagged or cleared.
+    pub marks: u64,
     /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
     pub busy_milliseconds: u64,
 }
@@ -90,6 +123,8 @@ pub struct StreamTime {
 pub struct Summary {
     /// The superstep.
     pub stamp: Stamp,
+    /// Whether it ends at a meeting, as a superstep of every replica in step does.
+    pub is_meeting: bool,
     /// The sources of its updates.
     pub sources: SourceFigures,
     /// As of its cutoff.
@@ -131,10 +166,24 @@ impl Summary {
         }
     }
 
-    /// How much memory a load that falls evenly on all workers may take before one is at its limit, if any has one.
-    pub fn room_bytes(&self) -> Option<u64> {
-        let least = self.workers.iter().filter_map(|worker| worker.room_mebibytes).min()?;
-        Some(least.saturating_mul((self.workers.len() as u64) << 20))
+    /// How many numbers are flagged or cleared.
+    pub fn marks(&self) -> u64 {
+        self.workers.iter().map(|worker| worker.marks).sum()
+    }
+
+    /// The lowest memory limit, if any worker has one.
+    pub fn limit_bytes(&self) -> Option<u64> {
+        Some(self.workers.iter().filter_map(|worker| worker.limit_mebibytes).min()? << 20)
+    }
+
+    /// How much more each worker may take before one is at this share of its limit, if any has one.
+    pub fn room_bytes(&self, percent: u64) -> Option<u64> {
+        let room = |worker: &WorkerReport| {
+            let limit = worker.limit_mebibytes? << 20;
+            let committed = committed_bytes(worker.resident_mebibytes << 20, &worker.share, limit);
+            Some((limit / 100 * percent).saturating_sub(committed))
+        };
+        self.workers.iter().filter_map(room).min()
     }
 
     fn total(&self, figure: impl Fn(&LoadReport) -> u64) -> u64 {

@@ -13,20 +13,20 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Neighbour, Slot};
+use tidewater_graph::{Graph, Neighbour, Slot, clip_common};
 use tidewater_host::Runtime;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Edge, Position, Rank, Time, VertexId, Weights};
+use tidewater_programs::Row;
 
 use super::{Published, VertexResult};
-use crate::calls::respond;
+use crate::calls::requests;
+use crate::memory::SHORT_PERCENT;
 
 pub(crate) const PIN_LEASE: Duration = Duration::from_secs(30);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough for the budgets of several gateways. What pins cost is bounded by eviction, not by this.
 pub(crate) const PINS_MAX: usize = 256;
-/// Memory is short from this share of its limit, in percent, which is a little before inserts are refused.
-const MEMORY_SHORT_PERCENT: u64 = 75;
 /// However short memory is, it may grow this much under a pin, so that a full cluster can still be read.
 const GROWTH_BYTES_MIN: u64 = 16 << 20;
 /// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
@@ -45,33 +45,29 @@ pub(crate) struct Cursor(Slot, usize);
 /// Some items, and where the next ones start.
 pub(crate) type Page<T> = (Vec<T>, Option<Cursor>);
 
-/// A question to one worker about a pinned superstep. Each variant names its answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum PinnedQuery {
-    /// A `Page<VertexResult>` of the vertices whose home it is.
-    Results(Cursor),
-    /// A `Page<Edge>` of the edges that start there.
-    Edges(Cursor),
-    /// A `Page<(VertexId, Rank)>` of the vertices that it holds.
-    Owners(Cursor),
-    /// An `Option<VertexResult>` for each id.
-    Lookup(Vec<VertexId>),
-    /// The `VertexResult`s.
-    Select(Selection),
-    /// The `Row`s of a program's whole ranking.
-    Ranking { program: usize },
-    /// An `Option<Row>` from that ranking.
-    RankedGroup { program: usize, key: u64 },
-    /// An `Option<Contacts>` for each of the first ids: as many as make about a page of work, and at least one.
-    Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize },
-    /// An `Option<Time>` for each caller: that of its edge to the callee.
-    LastCalls { callers: Vec<VertexId>, callee: VertexId },
-    /// A `u64`.
-    Digest,
-    /// `()`.
-    Renew,
-    /// `()`.
-    Release,
+requests! {
+    /// A question to one worker about a pinned superstep. Each response is `None` if the pin is gone.
+    enum PinnedQuery in pinned_query {
+        /// The vertices whose home it is.
+        Results { cursor: Cursor } -> Option<Page<VertexResult>>;
+        /// The edges that start there.
+        Edges { cursor: Cursor } -> Option<Page<Edge>>;
+        /// The vertices that it holds.
+        Owners { cursor: Cursor } -> Option<Page<(VertexId, Rank)>>;
+        /// Those of them that are flagged, or those that are cleared.
+        Marked { is_cleared: bool, cursor: Cursor } -> Option<Page<VertexId>>;
+        Lookup { ids: Vec<VertexId> } -> Option<Vec<Option<VertexResult>>>;
+        Select { selection: Selection } -> Option<Vec<VertexResult>>;
+        /// A program's whole ranking.
+        Ranking { program: usize } -> Option<Vec<Row>>;
+        /// One group from that ranking.
+        RankedGroup { program: usize, key: u64 } -> Option<Option<Row>>;
+        /// Answered for the first of the ids: as many as make about a page of work, and at least one.
+        Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize } -> Option<Vec<Option<crate::Contacts>>>;
+        /// For each caller, the time of its edge to the callee.
+        LastCalls { callers: Vec<VertexId>, callee: VertexId } -> Option<Vec<Option<Time>>>;
+        Digest -> Option<u64>;
+    }
 }
 
 /// Some vertices, chosen by one program's results.
@@ -109,6 +105,8 @@ pub struct Contact {
     pub id: VertexId,
     /// The weights of the edges to and from them.
     pub calls: Weights,
+    /// How many neighbours the two have in common, as programs see it. It is 0 unless some program reads that.
+    pub common: u8,
     /// The time of the edge to them, if there is one. That of the edge from them is [theirs](crate::Pin::last_calls).
     pub last_called: Option<Time>,
 }
@@ -131,7 +129,7 @@ impl Footprint {
     /// Whether a pin that was made at this footprint must be evicted at a later one. While the graph stays as it was,
     /// the pin shares all its pages, and nothing would be gained.
     fn must_be_evicted(self, now: Self, limit_bytes: u64, is_full: bool) -> bool {
-        let ceiling = (limit_bytes / 100 * MEMORY_SHORT_PERCENT).max(self.resident_bytes + GROWTH_BYTES_MIN);
+        let ceiling = (limit_bytes / 100 * SHORT_PERCENT).max(self.resident_bytes + GROWTH_BYTES_MIN);
         now.cutoff > self.cutoff && (now.resident_bytes > ceiling || (is_full && now.at > self.at + FULL_AGE_MAX))
     }
 }
@@ -188,6 +186,10 @@ impl Pins {
         self.release_where(|other, _| other == id);
     }
 
+    pub(crate) fn release_all(&self) {
+        self.release_where(|_, _| true);
+    }
+
     /// Releases the pins that have not been renewed, for ever.
     pub(crate) async fn expire_leases(self: Arc<Self>) {
         loop {
@@ -210,43 +212,42 @@ impl Pins {
 
 impl Pinned {
     /// This may scan the whole partition, so it must not run on the network's thread.
-    pub(crate) fn answer(&self, query: &PinnedQuery) -> Bytes {
-        fn found(answer: impl Serialize) -> Bytes {
-            respond(&Some(answer))
-        }
+    pub(crate) fn answer(&self, query: PinnedQuery) -> Bytes {
         let (table, graph) = (&self.published.table, &self.graph);
-        match *query {
-            PinnedQuery::Results(Cursor(first, _)) => {
-                found(self.page(self.homed_from(first).map(|slot| (Cursor(slot, 0), table.result(slot)))))
+        match query {
+            PinnedQuery::Results { cursor: Cursor(first, _), reply } => {
+                reply.with(Some(self.page(self.homed_from(first).map(|slot| (Cursor(slot, 0), table.result(slot))))))
             }
-            PinnedQuery::Edges(cursor) => found(self.page(self.edges_from(cursor))),
-            PinnedQuery::Owners(Cursor(first, _)) => {
+            PinnedQuery::Edges { cursor, reply } => reply.with(Some(self.page(self.edges_from(cursor)))),
+            PinnedQuery::Owners { cursor: Cursor(first, _), reply } => {
                 let owned = graph.index().slots_from(first).filter(|&slot| graph.exists(slot));
-                found(
-                    self.page::<(VertexId, Rank)>(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank())))),
-                )
+                reply.with(Some(self.page(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank()))))))
             }
-            PinnedQuery::Lookup(ref ids) => found(ids.iter().map(|&id| table.get(id)).collect::<Vec<_>>()),
-            PinnedQuery::Select(ref selection) => found(self.select(selection).unwrap_or_default()),
-            PinnedQuery::Ranking { program } => found(table.ranking(program, usize::MAX)),
-            PinnedQuery::RankedGroup { program, key } => found(table.ranked_group(program, key)),
-            PinnedQuery::Contacts { ref ids, from, limit } => {
+            PinnedQuery::Marked { is_cleared, cursor: Cursor(first, _), reply } => {
+                let has_mark = |slot| if is_cleared { graph.is_cleared(slot) } else { graph.is_flagged(slot) };
+                let marked = graph.index().slots_from(first).filter(|&slot| graph.exists(slot) && has_mark(slot));
+                reply.with(Some(self.page(marked.map(|slot| (Cursor(slot, 0), graph.id(slot))))))
+            }
+            PinnedQuery::Lookup { ids, reply } => reply.with(Some(ids.iter().map(|&id| table.get(id)).collect())),
+            PinnedQuery::Select { selection, reply } => reply.with(Some(self.select(&selection).unwrap_or_default())),
+            PinnedQuery::Ranking { program, reply } => reply.with(Some(table.ranking(program, usize::MAX))),
+            PinnedQuery::RankedGroup { program, key, reply } => reply.with(Some(table.ranked_group(program, key))),
+            PinnedQuery::Contacts { ids, from, limit, reply } => {
                 let (mut work, work_max) = (0, self.page_items_max());
                 let page = ids.iter().map(|&id| self.contacts(id, from, limit)).take_while_inclusive(|contacts| {
                     work += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
                     work < work_max
                 });
-                found(page.collect::<Vec<_>>())
+                reply.with(Some(page.collect()))
             }
-            PinnedQuery::LastCalls { ref callers, callee } => {
-                found(callers.iter().map(|&caller| self.last_call(caller, callee)).collect::<Vec<_>>())
+            PinnedQuery::LastCalls { callers, callee, reply } => {
+                reply.with(Some(callers.iter().map(|&caller| self.last_call(caller, callee)).collect()))
             }
-            PinnedQuery::Digest => {
+            PinnedQuery::Digest { reply } => {
                 let results = self.homed_from(0).map(|slot| table.result(slot));
                 let digest = |result: VertexResult| mix_all([result.id].into_iter().chain(result.rows.concat()));
-                found(results.map(digest).fold(0, u64::wrapping_add))
+                reply.with(Some(results.map(digest).fold(0, u64::wrapping_add)))
             }
-            PinnedQuery::Renew | PinnedQuery::Release => found(()),
         }
     }
 
@@ -298,6 +299,7 @@ impl Pinned {
             Contact {
                 id,
                 calls: edges.weights(),
+                common: clip_common(self.graph.common(slot, other)),
                 last_called: self.graph.edge(slot, Neighbour { other, edges }).map(|it| it.time),
             }
         };

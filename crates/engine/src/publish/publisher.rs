@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::Slot;
-use tidewater_model::Rank;
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Schema;
 
 use super::{Layout, Published, ResultVersions, Summary, Table};
 use crate::EpochError;
-use crate::compute::Publication;
+use crate::compute::{Publication, slice_vertices};
 use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::shard::Shard;
 
 /// One worker's side of publishing. Results are sent, then staged at their homes, then completed everywhere.
 ///
@@ -30,8 +29,9 @@ use crate::shard::Shard;
 ///
 ///     let versions = Arc::new(ResultVersions::default());
 ///     let mut publisher = Publisher::new(&peers, Vec::new(), &versions);
-///     let inbox = peers.exchange(publisher.send(&shard, &[], Vec::new())).await?;
-///     let summary = Summary { stamp: Stamp { superstep: 1, cutoff: 1, vertices: 1 }, ..Summary::default() };
+///     let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+///     let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 1, ..Stamp::default() };
+///     let summary = Summary { stamp, ..Summary::default() };
 ///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
 ///     publisher.complete(&mut peers, staged).await?;
 ///     Ok(versions.after(0).await.get(7).is_some())
@@ -47,8 +47,9 @@ pub struct Publisher {
     table: Table,
     versions: Arc<ResultVersions>,
     completed: Option<Arc<Published>>,
-    /// A copy that readers have finished with. Bringing it up to date costs less than a new one.
-    recycled: Option<Table>,
+    /// The results before those. Once readers have finished with them, their table is brought up to date and used again,
+    /// since a new copy would take time in proportion to the table.
+    superseded: Option<Arc<Published>>,
 }
 
 /// How many results the homes and their backups hold.
@@ -58,6 +59,15 @@ struct Rows(u64);
 
 impl Aggregate for Rows {
     const TAG: [u8; 4] = *b"rows";
+}
+
+/// The digest of all results.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct ResultsDigest(u64);
+
+impl Aggregate for ResultsDigest {
+    const TAG: [u8; 4] = *b"dgst";
 }
 
 impl Publisher {
@@ -70,7 +80,7 @@ impl Publisher {
             table: Table::new(&layout, peers.rank()),
             versions: Arc::clone(versions),
             completed: None,
-            recycled: None,
+            superseded: None,
         }
     }
 
@@ -80,23 +90,63 @@ impl Publisher {
     }
 
     /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
-    /// that have migrated here since the last superstep. The shard's changes must not have been committed yet.
-    pub fn send(&self, shard: &Shard, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
-        let mut outbox = Outbox::of(Channel::Owners, self.ownership_changes(shard, arrived).with_copies(&self.backups));
+    /// that have migrated here since the last superstep. The partition's changes must not have been committed yet.
+    pub fn send(&self, partition: &Partition, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
+        let mut outbox = Outbox::of(Channel::Owners, self.ownership_changes(partition, arrived));
         let ranking_home = self.table.layout().epoch.ranking_home();
         for (Publication { rows, ranks }, number) in results.into_iter().zip(0..) {
             let mut ranking = SendBuffers::default();
             ranks.iter().for_each(|change| ranking.write(ranking_home, change));
-            outbox.post(Channel::Rows(number), rows.with_copies(&self.backups));
-            outbox.post(Channel::Ranks(number), ranking.with_copies(&self.backups));
+            let row_bytes = self.table.layout().schemas[usize::from(number)].row_bytes();
+            outbox.post(Channel::Rows(number), rows.with_item_bytes(size_of::<VertexId>() + row_bytes));
+            outbox.post(Channel::Ranks(number), ranking);
         }
+        outbox.copy_to(&self.backups);
         outbox
+    }
+
+    /// Takes the place of [`Publisher::send`] in a full run. It has exchanges of its own, which take the rows to their
+    /// homes a slice at a time, so that they are never all in memory both as messages and in the table.
+    pub async fn deliver_all(
+        &mut self,
+        peers: &mut Peers,
+        partition: &Partition,
+        mut results: Vec<Publication>,
+    ) -> Result<(), EpochError> {
+        let mut rows = Vec::from_iter(results.iter_mut().map(|publication| std::mem::take(&mut publication.rows)));
+        let mut outbox = self.send(partition, &[], results);
+        outbox.add(Rows(partition.counts().vertices));
+        let inbox = peers.exchange_in_bulk(outbox).await?;
+        let Rows(vertices) = inbox.sum();
+        self.table.reserve(vertices);
+        self.table.absorb_some(&inbox)?;
+        drop(inbox);
+
+        let vertices_each = (vertices as usize).div_ceil(peers.size()).max(1);
+        for slices_left in (1..=vertices_each.div_ceil(slice_vertices(vertices_each, peers))).rev() {
+            let mut outbox = Outbox::default();
+            for ((rows, schema), number) in rows.iter_mut().zip(&self.table.layout().schemas).zip(0..) {
+                let row_bytes = size_of::<VertexId>() + schema.row_bytes();
+                let mut slice = SendBuffers::default();
+                for home in 0..peers.size() {
+                    let rows = rows.to(home);
+                    let count = rows.len() / row_bytes;
+                    *slice.to(home) = rows.split_off((count - count / slices_left) * row_bytes);
+                    rows.shrink_to_fit();
+                }
+                outbox.post(Channel::Rows(number), slice.with_item_bytes(row_bytes));
+            }
+            outbox.copy_to(&self.backups);
+            self.table.absorb_some(&peers.exchange_in_bulk(outbox).await?)?;
+        }
+        Ok(())
     }
 
     /// Takes in what every worker sent, and sets a copy of the table aside. No reader sees it yet.
     pub fn stage(&mut self, summary: &Arc<Summary>, inbox: &Inbox) -> Result<Arc<Published>, EpochError> {
-        self.table.absorb(inbox, summary.stamp)?;
-        let mut table = self.recycled.take().unwrap_or_else(|| self.table.clone());
+        self.table.absorb(inbox, summary)?;
+        let recycled = self.superseded.take().and_then(Arc::into_inner);
+        let mut table = recycled.map_or_else(|| self.table.clone(), |published| published.table);
         table.catch_up(&self.table);
         let staged = Arc::new(Published { summary: Arc::clone(summary), table });
         self.versions.stage(Arc::clone(&staged));
@@ -105,24 +155,32 @@ impl Publisher {
 
     /// Waits until every worker has staged its results, checks that they cover the vertices and nothing else, and
     /// shows them to readers. The leader calls this only once the control log has the superstep's declaration.
-    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
+    ///
+    /// At a meeting it returns the digest of all workers' results, and otherwise 0.
+    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<u64, EpochError> {
         let mut barrier = Outbox::default();
         barrier.add(Rows(self.table.index().used_count() as u64));
-        let Rows(rows) = peers.exchange(barrier).await?.sum();
-        if rows != staged.summary.stamp.vertices * peers.size().min(2) as u64 {
+        if staged.summary.is_meeting {
+            barrier.add(ResultsDigest(self.table.digest()));
+        }
+        let sums = peers.exchange_by_leader(barrier).await?;
+        let Rows(rows) = sums.sum();
+        if rows != staged.summary.stamp.vertices * peers.epoch().result_copies() as u64 {
             return Err(EpochError::Inconsistent("the results do not cover the vertices"));
         }
         self.versions.complete(staged.proof());
 
-        self.recycled = self.completed.replace(staged).and_then(Arc::into_inner).map(|superseded| superseded.table);
-        // At once, so that an idle worker does not hold on to the superseded pages.
-        self.recycled.iter_mut().for_each(|table| table.catch_up(&self.table));
-        Ok(())
+        self.superseded = self.completed.replace(staged);
+        // At once unless a read is under way, so that an idle worker does not hold on to the superseded pages.
+        if let Some(superseded) = self.superseded.as_mut().and_then(Arc::get_mut) {
+            superseded.table.catch_up(&self.table);
+        }
+        Ok(sums.sum::<ResultsDigest>().0)
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
-    fn ownership_changes(&self, shard: &Shard, arrived: &[Slot]) -> SendBuffers {
-        let (partition, homes) = (shard.partition(), self.table.layout().epoch.homes());
+    fn ownership_changes(&self, partition: &Partition, arrived: &[Slot]) -> SendBuffers {
+        let homes = self.table.layout().epoch.homes();
         let (changes, mut buffers) = (partition.changes(), SendBuffers::default());
         let gained = changes.created.as_slice().iter().chain(arrived).filter(|&&slot| partition.exists(slot));
         let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
@@ -140,6 +198,7 @@ mod tests {
 
     use super::*;
     use crate::peers::in_memory;
+    use crate::shard::Shard;
     use crate::{Settings, Stamp};
 
     /// Applies a change, and stages a superstep that claims to have so many vertices.
@@ -149,7 +208,7 @@ mod tests {
         stamp: Stamp,
     ) -> Result<Arc<Published>, EpochError> {
         shard.apply_changes(peers, [change]).await?;
-        let inbox = peers.exchange(publisher.send(shard, &[], Vec::new())).await?;
+        let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
         shard.commit();
         publisher.stage(&Arc::new(Summary { stamp, ..Summary::default() }), &inbox)
     }
@@ -161,7 +220,7 @@ mod tests {
             let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
             let mut seen = Vec::new();
             for (superstep, change, vertices) in [(1, Change::Flag(7), 1), (2, Change::Unflag(7), 0)] {
-                let stamp = Stamp { superstep, cutoff: superstep, vertices };
+                let stamp = Stamp { superstep, cutoff: superstep, vertices, ..Stamp::default() };
                 let staged = stage((&mut peers, &mut shard, &mut publisher), change, stamp).await?;
                 assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
                 publisher.complete(&mut peers, staged).await?;
@@ -177,7 +236,7 @@ mod tests {
         let cutoffs = in_memory(2, Settings::default(), async |mut peers| {
             let versions = Arc::default();
             let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
-            let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2 };
+            let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2, ..Stamp::default() };
             let staged = stage((&mut peers, &mut shard, &mut publisher), Change::Flag(7), stamp).await?;
             assert!(publisher.complete(&mut peers, staged).await.is_err());
             Ok(versions.cutoff())

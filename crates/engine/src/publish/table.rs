@@ -1,4 +1,4 @@
-//! The results that one worker keeps: for the vertices whose home it is, and as the second copy of another home's.
+//! The results that one worker keeps: for the vertices whose home it is, and perhaps a second copy of another home's.
 //!
 //! A table is copied on write. Publishing is a clone, so a read takes no lock and sees one superstep by construction.
 
@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
-use tidewater_graph::{IdIndex, PREFETCH_BATCH, Slot, prefetch, share_pages};
+use tidewater_graph::{IdIndex, PREFETCH_BATCH, Pages, Slot, prefetch_all};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 
+use super::digest::RunningDigest;
 use super::history::History;
-use super::{Layout, Stamp, VertexResult};
+use super::{Layout, Summary, VertexResult};
 use crate::compute::RankChange;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox};
@@ -26,13 +27,14 @@ pub(crate) struct Table {
     layout: Arc<Layout>,
     index: IdIndex,
     /// A record is the owner, and then each program's packed row.
-    pages: Vec<Arc<[u8]>>,
+    pages: Pages<u8>,
     record_bytes: usize,
     /// For each program, where its row lies in a record.
     fields: Vec<Range<usize>>,
     /// For each program, its groups by rank and key. Empty except at the ranking's home and its backup.
     rankings: Vec<RedBlackTreeMapSync<(Reverse<u64>, u64), Row>>,
     history: History,
+    digest: RunningDigest,
 }
 
 impl Table {
@@ -47,18 +49,19 @@ impl Table {
         Self {
             layout: Arc::clone(layout),
             index: IdIndex::default(),
-            pages: Vec::new(),
+            pages: Pages::default(),
             record_bytes,
             fields,
             rankings,
             history: History::new(layout, rank),
+            digest: RunningDigest::new(&layout.epoch, rank),
         }
     }
 
     /// Becomes a clone of a later table of the same epoch, at a cost that depends on how much has changed.
     pub(crate) fn catch_up(&mut self, source: &Self) {
         self.index.catch_up(&source.index);
-        share_pages(&mut self.pages, &source.pages);
+        self.pages.catch_up(&source.pages);
         self.rankings.clone_from(&source.rankings);
         self.history.clone_from(&source.history);
     }
@@ -69,6 +72,11 @@ impl Table {
 
     pub(crate) fn history(&self) -> &History {
         &self.history
+    }
+
+    /// This worker's share of the digest of all results.
+    pub(super) fn digest(&self) -> u64 {
+        self.digest.sum()
     }
 
     pub(crate) fn index(&self) -> &IdIndex {
@@ -106,8 +114,22 @@ impl Table {
         self.rankings.get(program).into_iter().flat_map(|ranking| ranking.values()).take(limit).copied().collect()
     }
 
-    /// Takes in a superstep's changes. A vertex is in the table for as long as some worker says that it holds it.
-    pub(crate) fn absorb(&mut self, inbox: &Inbox, stamp: Stamp) -> Result<(), EpochError> {
+    /// Takes in the last of a superstep's changes.
+    pub(crate) fn absorb(&mut self, inbox: &Inbox, summary: &Summary) -> Result<(), EpochError> {
+        self.absorb_some(inbox)?;
+        self.shrink();
+        self.history.close(summary.stamp, summary.is_meeting);
+        Ok(())
+    }
+
+    /// Makes room for this worker's share of the results of so many vertices.
+    pub(super) fn reserve(&mut self, vertices: u64) {
+        let epoch = &self.layout.epoch;
+        self.index.reserve(vertices as usize * epoch.result_copies() / epoch.members.len());
+    }
+
+    /// Takes in some changes. A vertex is in the table for as long as some worker says that it holds it.
+    pub(super) fn absorb_some(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         for batch in inbox.batches::<(VertexId, bool)>(Channel::Owners) {
             let (owner, batch) = batch?;
             self.prefetch(batch.iter().map(|&(id, _)| id));
@@ -126,14 +148,14 @@ impl Table {
             }
             for item in inbox.items(Channel::Ranks(program as u8)) {
                 let (_, RankChange { key, old_rank, new_rank, summary }) = item?;
+                let before = self.rankings[program].get(&(Reverse(old_rank), key));
+                self.digest.note_group(program, key, before, (new_rank > 0).then_some(&summary));
                 self.rankings[program].remove_mut(&(Reverse(old_rank), key));
                 if new_rank > 0 {
                     self.rankings[program].insert_mut((Reverse(new_rank), key), summary);
                 }
             }
         }
-        self.shrink();
-        self.history.close(stamp);
         Ok(())
     }
 
@@ -165,11 +187,8 @@ impl Table {
     }
 
     fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone) {
-        self.index.prefetch(ids, |slot| {
-            // A page's count of references lies just before its first record.
-            prefetch(&self.pages[slot as usize / PAGE_RECORDS][0]);
-            prefetch(&self.record(slot)[0]);
-        });
+        // Readers nearly always share the page, so all of it will be copied.
+        self.index.prefetch(ids, |slot| prefetch_all(&self.pages[slot as usize / PAGE_RECORDS]));
     }
 
     fn record(&self, slot: Slot) -> &[u8] {
@@ -182,6 +201,7 @@ impl Table {
         let (page, field) = (slot as usize / PAGE_RECORDS, self.fields[program].clone());
         let before = &self.pages[page][slot as usize % PAGE_RECORDS * self.record_bytes..][field.clone()];
         self.history.note(id, program, before, row);
+        self.digest.note_row(program, id, before, row);
         self.record_mut(slot)[field].copy_from_slice(row);
     }
 
@@ -197,7 +217,7 @@ impl Table {
         if slot as usize / PAGE_RECORDS == self.pages.len() {
             self.pages.push(vec![0; PAGE_RECORDS * self.record_bytes].into());
         }
-        let page = Arc::make_mut(&mut self.pages[slot as usize / PAGE_RECORDS]);
+        let page = self.pages.edit(slot as usize / PAGE_RECORDS);
         &mut page[slot as usize % PAGE_RECORDS * self.record_bytes..][..self.record_bytes]
     }
 }

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep, VertexId};
 
-use super::{Layout, Summary, Table, VertexResult};
+use super::{Layout, Summary, Table, VertexResult, WorkerReport};
+use crate::memory::{EMPTY_BYTES_MAX, FULL_PERCENT};
 use crate::watched::Watched;
 
 /// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
@@ -90,6 +91,11 @@ impl ResultVersions {
         self.complete(proof).filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)
     }
 
+    /// Whether the newest completed superstep is of this epoch.
+    pub(crate) fn has_completed_in(&self, epoch: u64) -> bool {
+        self.0.with(|state| state.completed.as_ref().is_some_and(|newest| newest.proof().epoch == epoch))
+    }
+
     /// The cutoff of the newest completed superstep.
     pub(crate) fn cutoff(&self) -> Option<Position> {
         self.0.with(|state| state.completed.as_ref().map(|newest| newest.summary.stamp.cutoff))
@@ -98,6 +104,20 @@ impl ResultVersions {
     /// Whether the store was refusing any worker's checkpoint, as of the newest completed superstep.
     pub(crate) fn are_checkpoints_failing(&self) -> bool {
         self.0.with(|state| state.completed.as_ref().is_some_and(|newest| newest.summary.are_checkpoints_failing))
+    }
+
+    /// The sum, over the workers of the newest completed superstep, of the percentage of its room that each used.
+    /// What a worker takes when it is empty is left out, since that is not passed on to others when it leaves.
+    pub(crate) fn graph_percent(&self, started_bytes: u64) -> u64 {
+        let used_percent = |worker: &WorkerReport| {
+            let empty_bytes = if worker.share.vertices == 0 { EMPTY_BYTES_MAX } else { started_bytes };
+            let (used, limit) = (worker.resident_mebibytes << 20, worker.limit_mebibytes? << 20);
+            // With this room, a worker is full at the same percentage of it as of its limit.
+            let room = limit.saturating_sub(empty_bytes * 100 / FULL_PERCENT);
+            used.saturating_sub(empty_bytes).saturating_mul(100).checked_div(room)
+        };
+        let summary = self.0.with(|state| state.completed.as_ref().map(|newest| Arc::clone(&newest.summary)));
+        summary.map_or(0, |summary| summary.workers.iter().filter_map(used_percent).fold(0, u64::saturating_add))
     }
 
     /// Waits for a completed superstep after this one.

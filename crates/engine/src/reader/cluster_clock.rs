@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::Serialize;
-use tidewater_host::{Address, Host};
+use tidewater_host::Host;
 use tidewater_model::{Time, clock_lead_max};
 
 use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
 use crate::calls::ask;
-use crate::protocol::{ToCoordinator, ToWorker};
+use crate::protocol::{to_coordinator, to_worker};
 use crate::tasks::RETRY_PAUSE;
 use crate::watched::Watched;
 use crate::{Control, Member};
@@ -50,7 +49,7 @@ impl ClusterClock {
 
     /// Waits for the cluster to start and, if it has a window, for clocks to agree. `None` if the control log fails.
     pub(super) async fn present(&self) -> Option<Present> {
-        let window = self.control.until(|state| Some(state.newest_epoch()?.settings.window)).await.ok()?;
+        let window = self.control.until(|state| Some(state.cluster_settings()?.window)).await.ok()?;
         let Some(window) = window else {
             // Without a window a wrong time harms nothing else, so no write need wait.
             let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
@@ -95,17 +94,22 @@ impl ClusterClock {
         // Spread over the ranks, those of one poll are unlikely to share a machine.
         let stride = workers.len().div_ceil(WORKERS_PER_POLL).max(1);
         let asked = workers.iter().skip(poll % stride).step_by(stride);
-        let asked = asked.map(|member| self.read_clock(worker(member), member.address.clone(), ToWorker::UnixTime));
-        let coordinator = coordinator.map(|(node, address)| self.read_clock(node, address, ToCoordinator::UnixTime));
+        let asked = asked.map(|member| {
+            let asking = ask(&self.host, &member.address, &to_worker::Probe {}, READING_LIMIT);
+            self.read_clock(worker(member), async { Some(asking.await?.unix_time) })
+        });
+        let coordinator = coordinator.iter().map(|(node, address)| {
+            self.read_clock(node.clone(), ask(&self.host, address, &to_coordinator::UnixTime {}, READING_LIMIT))
+        });
         let before = self.own_reading();
         let (readings, last) = futures::join!(join_all(asked), join_all(coordinator));
         let readings = readings.into_iter().chain(last).flatten();
         self.clocks.update(|clocks| clocks.note(before, readings, |node| members.contains(node)));
     }
 
-    async fn read_clock(&self, node: Node, at: Address, request: impl Serialize + Sync) -> Option<(Node, Reading)> {
+    async fn read_clock(&self, node: Node, asking: impl Future<Output = Option<Duration>>) -> Option<(Node, Reading)> {
         let asked = self.host.runtime.now();
-        let unix_time = ask(&self.host, &at, &request, READING_LIMIT).await?;
+        let unix_time = asking.await?;
         // This process may have been paused with the answer waiting.
         let now = self.host.runtime.now();
         (now - asked <= READING_LIMIT).then(|| (node, Reading::new(unix_time, now)))

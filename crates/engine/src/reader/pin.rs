@@ -4,19 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_host::Host;
-use tidewater_model::{Edge, Rank, Time, VertexId};
+use tidewater_model::{Edge, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 
 use super::ReadError;
-use super::view::View;
-use crate::calls::ask;
-use crate::protocol::ToWorker;
-use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery};
+use super::selector::ReplicaSelector;
+use crate::calls::{Request, ask, ask_all};
+use crate::leader::PinMoment;
+use crate::protocol::{AboutPin, to_worker};
+use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery, pinned_query};
 use crate::tasks::{Task, race};
 use crate::{Contacts, Control, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 
@@ -32,6 +33,11 @@ const WORKERS_PER_ASKED: usize = 16;
 
 /// Items in pages, in no particular order. After an error the rest are missing.
 pub type Pages<T> = BoxStream<'static, Result<Vec<T>, ReadError>>;
+
+/// A [`PinnedQuery`] whose answer is a `T`.
+trait Query<T>: Request<Envelope = PinnedQuery, Response = Option<T>> {}
+
+impl<T, Q: Request<Envelope = PinnedQuery, Response = Option<T>>> Query<T> for Q {}
 
 /// One completed superstep, which the workers keep until the last clone of this is dropped.
 ///
@@ -62,8 +68,13 @@ pub struct Pin {
 #[derive(Clone)]
 struct Handle {
     host: Host,
+    control: Control,
+    selector: Arc<ReplicaSelector>,
     layout: Arc<Layout>,
     id: PinId,
+    superstep: Superstep,
+    /// Set for a shadow that is being compared, whose results no other reader may see.
+    is_unfiltered: bool,
 }
 
 struct Lease {
@@ -76,18 +87,28 @@ impl Pin {
     pub(super) async fn request(
         host: &Host,
         control: &Control,
-        view: &View,
+        selector: &Arc<ReplicaSelector>,
         layout: Arc<Layout>,
-        is_full_run: bool,
+        moment: PinMoment,
     ) -> Option<Self> {
         let (epoch, leader) = (layout.epoch.number, &layout.epoch.members[Epoch::LEADER].address);
-        let request = ToWorker::Pin { epoch, is_full_run };
-        let limit = if is_full_run { FULL_RUN_LIMIT } else { PINNING_LIMIT };
+        let request = to_worker::Pin { epoch, moment };
+        let limit = if moment == PinMoment::FullRun { FULL_RUN_LIMIT } else { PINNING_LIMIT };
         let superseded = control.until_claimed(|state| state.has_superseded(&layout.epoch).then_some(None));
-        let granted: Option<Option<(PinId, Arc<Summary>)>> = race(superseded, ask(host, leader, &request, limit)).await;
+        let granted = race(superseded, ask(host, leader, &request, limit)).await;
         let (id, summary) = granted.flatten()?;
-        view.note_answer(epoch, summary.stamp);
-        Some(Self::new(Handle { host: host.clone(), layout, id }, summary))
+        let (control, selector) = (control.clone(), Arc::clone(selector));
+        let superstep = summary.stamp.superstep;
+        Some(Self::new(
+            Handle { host: host.clone(), control, selector, layout, id, superstep, is_unfiltered: false },
+            summary,
+        ))
+    }
+
+    /// Lets a shadow's results be read through this pin.
+    pub(super) fn of_shadow(mut self) -> Self {
+        self.handle.is_unfiltered = true;
+        self
     }
 
     fn new(handle: Handle, summary: Arc<Summary>) -> Self {
@@ -95,7 +116,7 @@ impl Pin {
         let renewal = Task::spawn(&*handle.host.runtime, async move {
             loop {
                 renewing.host.runtime.sleep(PIN_LEASE / 4).await;
-                renewing.tell_all(PinnedQuery::Renew).await;
+                renewing.tell_all(to_worker::RenewPin { pin: renewing.id }).await;
             }
         });
         Self { handle: handle.clone(), summary, _lease: Arc::new(Lease { handle, _renewal: renewal }) }
@@ -111,50 +132,85 @@ impl Pin {
         &self.summary
     }
 
+    /// The control log, which may since have switched off some of its programs.
+    pub fn control(&self) -> &Control {
+        &self.handle.control
+    }
+
     /// Its programs and workers.
     pub fn layout(&self) -> &Arc<Layout> {
         &self.handle.layout
     }
 
+    /// Whether every worker still holds it. The first page of an export comes from only one of them.
+    pub async fn ensure_held(&self) -> Result<(), ReadError> {
+        let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Lookup { ids: Vec::new() }));
+        try_join_all(asking).await.map(drop)
+    }
+
+    /// The outcome of some work on this pin. `None` if the work should start again on a later pin, which another
+    /// replica can give: because it failed in a way that `is_broken`, or because this replica has fallen behind.
+    pub async fn unless_replaced<T, E>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+        is_broken: impl Fn(&E) -> bool,
+    ) -> Option<Result<T, E>> {
+        let view = self.handle.selector.view();
+        let replaced = view.replacement_for(self.layout().epoch.replica).map(|()| None);
+        match race(work.map(Some), replaced).await? {
+            Err(error) if is_broken(&error) && view.replicas().len() > 1 => None,
+            outcome => Some(outcome),
+        }
+    }
+
     /// Every vertex's results, from its home.
     pub fn results(&self) -> Pages<VertexResult> {
-        self.pages(PinnedQuery::Results)
+        self.pages(|cursor| pinned_query::Results { cursor })
     }
 
     /// Every edge, from its caller's owner.
     pub fn edges(&self) -> Pages<Edge> {
-        self.pages(PinnedQuery::Edges)
+        self.pages(|cursor| pinned_query::Edges { cursor })
     }
 
     /// Every vertex that each worker holds, straight from its partition. One held twice would be listed twice.
     pub fn owners(&self) -> Pages<(VertexId, Rank)> {
-        self.pages(PinnedQuery::Owners)
+        self.pages(|cursor| pinned_query::Owners { cursor })
+    }
+
+    /// Every flagged vertex, or every cleared one, from its owner.
+    pub fn marked(&self, is_cleared: bool) -> Pages<VertexId> {
+        if is_cleared {
+            self.pages(|cursor| pinned_query::Marked { is_cleared: true, cursor })
+        } else {
+            self.pages(|cursor| pinned_query::Marked { is_cleared: false, cursor })
+        }
     }
 
     /// The summaries of all of a program's ranked groups, highest first.
     pub async fn ranking(&self, program: usize) -> Result<Vec<Row>, ReadError> {
-        self.handle.ask(self.layout().epoch.ranking_home(), PinnedQuery::Ranking { program }).await
+        self.handle.ask(self.layout().epoch.ranking_home(), pinned_query::Ranking { program }).await
     }
 
     /// The summary of the group with this key, if it is ranked.
     pub async fn ranked_group(&self, program: usize, key: u64) -> Result<Option<Row>, ReadError> {
-        self.handle.ask(self.layout().epoch.ranking_home(), PinnedQuery::RankedGroup { program, key }).await
+        self.handle.ask(self.layout().epoch.ranking_home(), pinned_query::RankedGroup { program, key }).await
     }
 
     /// The results of these vertices, in the same order.
     pub async fn lookup(&self, ids: &[VertexId]) -> Result<Vec<Option<VertexResult>>, ReadError> {
         let mut by_home = BTreeMap::<Rank, Vec<VertexId>>::new();
         ids.iter().for_each(|&id| by_home.entry(self.layout().epoch.homes().of(id)).or_default().push(id));
-        let asking = by_home.into_iter().map(|(home, ids)| self.handle.ask(home, PinnedQuery::Lookup(ids)));
-        let answers: Vec<Vec<Option<VertexResult>>> = try_join_all(asking).await?;
+        let asking = by_home.into_iter().map(|(home, ids)| self.handle.ask(home, pinned_query::Lookup { ids }));
+        let answers = try_join_all(asking).await?;
         let found: BTreeMap<_, _> = answers.into_iter().flatten().flatten().map(|result| (result.id, result)).collect();
         Ok(ids.iter().map(|id| found.get(id).cloned()).collect())
     }
 
     /// The vertices that a selection picks, in its order. Every home scans its results for this.
     pub async fn select(&self, selection: Selection) -> Result<Vec<VertexResult>, ReadError> {
-        let asking =
-            self.handle.ranks().map(|rank| self.handle.ask::<Vec<_>>(rank, PinnedQuery::Select(selection.clone())));
+        let query = pinned_query::Select { selection: selection.clone() };
+        let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, query.clone()));
         let mut chosen = try_join_all(asking).await?.concat();
         chosen.sort_unstable_by_key(|result| selection.order(result));
         chosen.truncate(selection.limit);
@@ -168,19 +224,19 @@ impl Pin {
         from: VertexId,
         limit: usize,
     ) -> Result<Vec<Contacts>, ReadError> {
-        self.ask_owners(vertices, |ids| PinnedQuery::Contacts { ids, from, limit }).await
+        self.ask_owners(vertices, |ids| pinned_query::Contacts { ids, from, limit }).await
     }
 
     /// For each of these vertices in turn, the time of its edge to `callee`, which it must have.
     pub async fn last_calls(&self, callers: &[&VertexResult], callee: VertexId) -> Result<Vec<Time>, ReadError> {
-        self.ask_owners(callers, |callers| PinnedQuery::LastCalls { callers, callee }).await
+        self.ask_owners(callers, |callers| pinned_query::LastCalls { callers, callee }).await
     }
 
     /// Asks each vertex's owner about it, and gives the answers in the order of the vertices.
-    async fn ask_owners<T: Clone + DeserializeOwned>(
+    async fn ask_owners<T: Clone + DeserializeOwned + Send, Q: Query<Vec<Option<T>>>>(
         &self,
         vertices: &[&VertexResult],
-        query: impl Fn(Vec<VertexId>) -> PinnedQuery,
+        query: impl Fn(Vec<VertexId>) -> Q,
     ) -> Result<Vec<T>, ReadError> {
         let mut by_owner = BTreeMap::<Rank, BTreeSet<VertexId>>::new();
         vertices.iter().for_each(|vertex| _ = by_owner.entry(vertex.owner).or_default().insert(vertex.id));
@@ -188,7 +244,7 @@ impl Pin {
         let asking = by_owner.into_iter().map(async |(owner, ids)| {
             let (mut ids, mut found) = (Vec::from_iter(ids), Vec::new());
             while !ids.is_empty() {
-                let page: Vec<Option<T>> = self.handle.ask(owner, query(ids.clone())).await?;
+                let page = self.handle.ask(owner, query(ids.clone())).await?;
                 if !(1..=ids.len()).contains(&page.len()) {
                     return Err(ReadError::Unavailable);
                 }
@@ -202,16 +258,19 @@ impl Pin {
 
     /// A checksum of all results that does not depend on placement.
     pub async fn digest(&self) -> Result<u64, ReadError> {
-        let digests = try_join_all(self.handle.ranks().map(|rank| self.handle.ask(rank, PinnedQuery::Digest))).await?;
-        Ok(digests.into_iter().fold(0, u64::wrapping_add))
+        let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Digest {}));
+        Ok(try_join_all(asking).await?.into_iter().fold(0, u64::wrapping_add))
     }
 
-    fn pages<T: DeserializeOwned + Send + 'static>(&self, query: fn(Cursor) -> PinnedQuery) -> Pages<T> {
+    fn pages<T: DeserializeOwned + Send + 'static, Q: Query<Page<T>> + 'static>(
+        &self,
+        query: fn(Cursor) -> Q,
+    ) -> Pages<T> {
         let pin = self.clone();
         let of_worker = move |rank| {
             stream::try_unfold((pin.clone(), Some(Cursor::default())), move |(pin, cursor)| async move {
                 let Some(cursor) = cursor else { return Ok(None) };
-                let (items, next): Page<T> = pin.handle.ask(rank, query(cursor)).await?;
+                let (items, next) = pin.handle.ask(rank, query(cursor)).await?;
                 Ok(Some((items, (pin, next))))
             })
             .into_stream()
@@ -227,21 +286,32 @@ impl Handle {
         0..self.layout.epoch.members.len()
     }
 
-    async fn ask<T: DeserializeOwned>(&self, rank: Rank, query: PinnedQuery) -> Result<T, ReadError> {
-        let (address, request) = (&self.layout.epoch.members[rank].address, ToWorker::Pinned { pin: self.id, query });
-        let answer = ask::<Option<T>>(&self.host, address, &request, QUERY_LIMIT).await;
-        answer.ok_or(ReadError::Unavailable)?.ok_or(ReadError::PinLost)
+    async fn ask<T: DeserializeOwned + Send>(&self, rank: Rank, query: impl Query<T>) -> Result<T, ReadError> {
+        let address = &self.layout.epoch.members[rank].address;
+        let answer = ask(&self.host, address, &AboutPin { pin: self.id, query }, QUERY_LIMIT).await;
+        let epoch = &self.layout.epoch;
+        match answer {
+            Some(Some(answer)) if self.is_unfiltered || self.selector.view().allows(epoch, self.superstep) => {
+                Ok(answer)
+            }
+            // A worker that stays silent after its epoch has ended is not waited for: it may never come back.
+            None if !self.control.read(|state| state.has_superseded(epoch)) => Err(ReadError::Unavailable),
+            _ => Err(ReadError::PinLost),
+        }
     }
 
     /// A worker that misses this lets the pin lapse, which is the worst that can happen.
-    async fn tell_all(&self, query: PinnedQuery) {
-        join_all(self.ranks().map(|rank| self.ask::<()>(rank, query.clone()))).await;
+    async fn tell_all(&self, request: impl Request) {
+        ask_all(&self.host, &self.layout.epoch.addresses(self.ranks()), &request, QUERY_LIMIT).await;
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
         let handle = self.handle.clone();
-        self.handle.host.runtime.spawn(async move { handle.tell_all(PinnedQuery::Release).await }.boxed());
+        self.handle
+            .host
+            .runtime
+            .spawn(async move { handle.tell_all(to_worker::ReleasePin { pin: handle.id }).await }.boxed());
     }
 }

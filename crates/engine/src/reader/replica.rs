@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use serde::de::DeserializeOwned;
 use tidewater_host::Host;
 use tidewater_model::Rank;
 
 use super::view::{ReplicaView, View};
 use super::{READ_LIMIT, READ_RETRY_PAUSE};
-use crate::calls::ask;
-use crate::protocol::ToWorker;
+use crate::calls::{Request, ask};
+use crate::protocol::to_worker;
 use crate::publish::Stamped;
 use crate::tasks::race;
 use crate::{Control, Epoch};
@@ -39,7 +38,7 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
             continue;
         };
         let after = known.as_ref().map_or(0, ReplicaView::summarised);
-        let request = ToWorker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
+        let request = to_worker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
         let asking = ask(host, &epoch.members[attempt % epoch.members.len()].address, &request, LONG_POLL_LIMIT);
         let interrupted = async {
             superseded.await;
@@ -65,21 +64,21 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
 pub(super) async fn keep_above_floor(host: &Host, view: &View, replica: usize) {
     loop {
         let (epoch, superstep) = view.shortfall(replica).await;
-        ask::<()>(host, &epoch.members[Epoch::LEADER].address, &ToWorker::Pass { superstep }, READ_LIMIT).await;
+        ask(host, &epoch.members[Epoch::LEADER].address, &to_worker::Pass { superstep }, READ_LIMIT).await;
         host.runtime.sleep(PASS_PAUSE).await;
     }
 }
 
 /// Asks a home, and its backup too if the home is slow or has no answer.
-pub(super) async fn ask_home<T: DeserializeOwned + Send>(
+pub(super) async fn ask_home<T: Send>(
     host: &Host,
     epoch: &Epoch,
     home: Rank,
-    request: &ToWorker,
+    request: &impl Request<Response = Option<Stamped<T>>>,
 ) -> Option<Stamped<T>> {
     let ask = |rank: Rank| {
         let address = &epoch.members[rank].address;
-        Box::pin(async move { ask::<Option<_>>(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })
+        Box::pin(async move { ask(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })
     };
     let mut primary = ask(home);
     let still_asking = match host.runtime.within(HEDGE_DELAY, &mut primary).await {
@@ -92,11 +91,11 @@ pub(super) async fn ask_home<T: DeserializeOwned + Send>(
 }
 
 /// Asks the leader of a replica's newest epoch, again and again for as long as `wait`.
-pub(super) async fn ask_leader<T: DeserializeOwned>(
+pub(super) async fn ask_leader<T>(
     host: &Host,
     control: &Control,
     replica: usize,
-    request: &ToWorker,
+    request: &impl Request<Response = Option<T>>,
     wait: Duration,
 ) -> Option<T> {
     let deadline = host.runtime.now() + wait;

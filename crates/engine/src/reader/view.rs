@@ -1,28 +1,44 @@
 //! What a reader knows to be complete, and the floor below which it answers nothing.
 
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tidewater_model::{Position, Superstep};
 
+use super::serving::Serving;
 use super::{Answer, Wanted};
 use crate::publish::{News, Proof};
 use crate::watched::Watched;
 use crate::{Epoch, Layout, REPLICAS_MAX, Stamp, Summary};
 
-/// The floor only ever rises: to whatever has been answered from, or heard of.
+/// The floor only ever rises: to whatever has been answered from, or heard of and may be shown.
 pub(super) struct View(Watched<Known>);
 
 struct Known {
     floor: Superstep,
+    serving: Serving,
     /// By their numbers.
     replicas: [Option<ReplicaView>; REPLICAS_MAX],
+    /// Whether each was late for the last cutoff of another's that it was timed against.
+    is_lagging: [bool; REPLICAS_MAX],
     /// The highest superstep that a request has had to wait for, among those that are known to have been declared.
     needed: Superstep,
 }
 
 impl Known {
-    fn views(&self) -> impl Iterator<Item = &ReplicaView> {
-        self.replicas.iter().flatten()
+    /// The replicas whose results may be shown.
+    fn shown(&self) -> impl Iterator<Item = &ReplicaView> {
+        self.replicas.iter().flatten().filter(|it| self.serving.allows(&it.layout.epoch, it.summarised()))
+    }
+
+    fn shown_of(&self, replica: usize) -> Option<&ReplicaView> {
+        self.shown().find(|it| it.number() == replica)
+    }
+
+    fn raise_floor_to_shown(&mut self) {
+        self.floor = self.shown().map(|it| it.stamp.superstep).fold(self.floor, Superstep::max);
     }
 }
 
@@ -67,15 +83,50 @@ impl ReplicaView {
 }
 
 impl View {
-    pub(super) fn new(floor: Superstep) -> Self {
-        Self(Watched::new(Known { floor, replicas: Default::default(), needed: floor }))
+    pub(super) fn new(floor: Superstep, serving: Serving) -> Self {
+        let is_lagging = [false; REPLICAS_MAX];
+        Self(Watched::new(Known { floor, serving, replicas: Default::default(), is_lagging, needed: floor }))
     }
 
-    /// The replica whose summary is the newest. It may be below the floor.
+    pub(super) fn serving(&self) -> Serving {
+        self.0.with(|known| known.serving.clone())
+    }
+
+    pub(super) fn set_serving(&self, serving: Serving) {
+        self.0.update(|known| {
+            known.serving = serving;
+            known.raise_floor_to_shown();
+        });
+    }
+
+    pub(super) fn replicas(&self) -> Range<usize> {
+        self.0.with(|known| known.serving.replicas())
+    }
+
+    /// Whether this superstep of this epoch may be shown.
+    pub(super) fn allows(&self, epoch: &Epoch, superstep: Superstep) -> bool {
+        self.0.with(|known| known.serving.allows(epoch, superstep))
+    }
+
+    /// Of the replicas that may be shown, the one whose summary is the newest. It may be below the floor.
     pub(super) fn latest(&self) -> Option<ReplicaView> {
-        self.0.with(|known| known.views().max_by_key(|it| it.summarised()).cloned())
+        self.0.with(|known| known.shown().max_by_key(|it| it.summarised()).cloned())
     }
 
+    /// The first of them that does not lag, or else the first.
+    pub(super) fn steady(&self) -> Option<ReplicaView> {
+        self.0.with(|known| {
+            let is_dropped = |it: &ReplicaView| !known.serving.replicas().contains(&it.number());
+            known.shown().min_by_key(|it| (is_dropped(it), known.is_lagging[it.number()])).cloned()
+        })
+    }
+
+    /// A replica, if its results may be shown.
+    pub(super) fn shown(&self, replica: usize) -> Option<ReplicaView> {
+        self.0.with(|known| known.shown_of(replica).cloned())
+    }
+
+    /// A replica, whether or not they may.
     pub(super) fn of(&self, replica: usize) -> Option<ReplicaView> {
         self.0.with(|known| known.replicas[replica].clone())
     }
@@ -88,22 +139,22 @@ impl View {
     /// Waits for a superstep that is recent enough for both the client and the floor, in the replica that is ahead.
     pub(super) async fn recent(&self, wanted: Wanted) -> ReplicaView {
         let recent = |known: &mut Known| {
-            let ahead = known.views().max_by_key(|it| it.stamp.superstep);
+            let ahead = known.shown().max_by_key(|it| it.stamp.superstep);
             ahead.filter(|it| it.stamp.superstep >= known.floor && wanted.is_met_by(it.stamp)).cloned()
         };
         self.0.until(recent).await
     }
 
-    /// Waits until this replica has what is wanted, whatever the floor.
+    /// Waits until this replica may be shown and has what is wanted, whatever the floor.
     pub(super) async fn reached(&self, replica: usize, wanted: Wanted) -> ReplicaView {
-        self.0.until(|known| known.replicas[replica].clone().filter(|it| wanted.is_met_by(it.stamp))).await
+        self.0.until(|known| known.shown_of(replica).filter(|it| wanted.is_met_by(it.stamp)).cloned()).await
     }
 
     /// Waits for a summary that is recent enough for the client, and for the floor as it is now.
     pub(super) async fn recent_summary(&self, wanted: Wanted) -> Answer<Arc<Summary>> {
         let wanted = self.with_floor(wanted);
         let recent = |known: &mut Known| {
-            known.views().max_by_key(|it| it.summarised()).filter(|it| wanted.is_met_by(it.summary.stamp)).cloned()
+            known.shown().max_by_key(|it| it.summarised()).filter(|it| wanted.is_met_by(it.summary.stamp)).cloned()
         };
         self.0.until(recent).await.into_summary()
     }
@@ -114,13 +165,47 @@ impl View {
         self.0.until(|known| known.replicas[epoch.replica].as_ref().filter(is_later).map(drop)).await;
     }
 
-    /// Waits until any replica but this one has passed a cutoff, and returns the highest superstep of theirs.
-    pub(super) async fn another_past(&self, replica: usize, cutoff: Position) -> Superstep {
-        let past = |known: &mut Known| {
-            let others = known.views().filter(|it| it.number() != replica && it.stamp.cutoff > cutoff);
-            others.map(|it| it.stamp.superstep).max()
+    /// The numbers of the replicas that may be shown, starting with the one that is ahead.
+    pub(super) fn ranked(&self) -> Vec<usize> {
+        self.0.with(|known| {
+            known.shown().sorted_by_key(|it| Reverse(it.stamp.superstep)).map(ReplicaView::number).collect()
+        })
+    }
+
+    /// Waits until another replica has a later cutoff than this one has, and returns that cutoff.
+    pub(super) async fn outpaced(&self, replica: usize) -> Position {
+        let outpaced = |known: &mut Known| {
+            let own = known.replicas[replica].as_ref().map_or(0, |it| it.stamp.cutoff);
+            let highest = known.shown().map(|it| it.stamp.cutoff).max()?;
+            let is_outpaced = highest > own && known.serving.replicas().contains(&replica);
+            known.is_lagging[replica] &= is_outpaced;
+            is_outpaced.then_some(highest)
         };
-        self.0.until(past).await
+        self.0.until(outpaced).await
+    }
+
+    /// Waits until this replica has reached a cutoff, whether or not it may be shown.
+    pub(super) async fn has_cutoff(&self, replica: usize, cutoff: Position) {
+        self.0.until(|known| known.replicas[replica].as_ref().filter(|it| it.stamp.cutoff >= cutoff).map(drop)).await;
+    }
+
+    pub(super) fn set_lagging(&self, replica: usize, is_lagging: bool) {
+        self.0.update_if(|known| std::mem::replace(&mut known.is_lagging[replica], is_lagging) != is_lagging);
+    }
+
+    /// Waits until work should leave this replica, because it lags or may not be shown, and another can take the work.
+    pub(super) async fn replacement_for(&self, replica: usize) {
+        let replacement = |known: &mut Known| {
+            let best = known.shown().filter(|it| it.number() != replica).max_by_key(|it| it.stamp.superstep)?;
+            let is_fit = |own: &ReplicaView| !known.is_lagging[replica] || own.stamp.cutoff >= best.stamp.cutoff;
+            let is_kept = match &known.replicas[replica] {
+                Some(_) => known.shown_of(replica).is_some_and(is_fit),
+                // A reader that has just started hears from the replicas in any order.
+                None => !known.is_lagging[replica] && known.serving.replicas().contains(&replica),
+            };
+            (!is_kept).then_some(())
+        };
+        self.0.until(replacement).await;
     }
 
     /// Notes that a request is waiting for a superstep that some replica has declared.
@@ -145,13 +230,19 @@ impl View {
         self.0.update(|known| known.floor = known.floor.max(superstep));
     }
 
-    /// Notes that a worker of this epoch has answered from a superstep, which is therefore complete.
-    pub(super) fn note_answer(&self, epoch: u64, stamp: Stamp) {
+    /// Notes that a worker of this epoch has answered from a superstep, which is therefore complete. Returns whether
+    /// the answer may be shown.
+    pub(super) fn note_answer(&self, epoch: &Epoch, stamp: Stamp) -> bool {
+        let mut is_allowed = false;
         self.0.update_if(|known| {
-            known.floor = known.floor.max(stamp.superstep);
-            let same_epoch = known.replicas.iter_mut().flatten().find(|it| it.layout.epoch.number == epoch);
+            is_allowed = known.serving.allows(epoch, stamp.superstep);
+            if is_allowed {
+                known.floor = known.floor.max(stamp.superstep);
+            }
+            let same_epoch = known.replicas[epoch.replica].as_mut().filter(|it| it.layout.epoch.number == epoch.number);
             same_epoch.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
         });
+        is_allowed
     }
 
     /// Takes in word of a superstep that a replica has completed. It comes without a layout if that is the same as
@@ -160,13 +251,25 @@ impl View {
         let (summary, layout) = (news.summary, news.layout.or(asked_with.map(|it| it.layout)));
         let is_own = |layout: &Arc<Layout>| layout.epoch.replica == replica && !layout.epoch.members.is_empty();
         let Some(layout) = layout.filter(is_own) else { return false };
-        self.0.update(|Known { floor, replicas, .. }| {
-            let seen =
-                replicas[replica].as_ref().map(|it| it.stamp).filter(|seen| seen.superstep > summary.stamp.superstep);
-            *floor = summary.stamp.superstep.max(*floor);
-            replicas[replica] = Some(ReplicaView { layout, stamp: seen.unwrap_or(summary.stamp), summary });
+        self.0.update(|known| {
+            let seen = known.replicas[replica].as_ref().map(|it| it.stamp);
+            let stamp = seen.filter(|seen| seen.superstep > summary.stamp.superstep).unwrap_or(summary.stamp);
+            known.replicas[replica] = Some(ReplicaView { layout, stamp, summary });
+            known.raise_floor_to_shown();
         });
         true
+    }
+}
+
+#[cfg(test)]
+impl View {
+    /// Takes in word of a superstep, whose last digit is its replica and whose thousands are its cutoff.
+    pub(super) fn hear(&self, superstep: Superstep) {
+        let replica = (superstep % 10) as usize;
+        let epoch = Arc::new(Epoch { replica, replicas: 2, number: 1 + replica as u64, ..Epoch::on_machines(["m"]) });
+        let stamp = Stamp { superstep, cutoff: superstep / 1000, ..Stamp::default() };
+        let summary = Arc::new(Summary { stamp, ..Summary::default() });
+        self.note_news(replica, News { summary, layout: Some(Arc::new(Layout { epoch, schemas: Vec::new() })) }, None);
     }
 }
 
@@ -194,7 +297,7 @@ mod tests {
 
     #[test]
     fn nothing_below_the_first_floor_is_read() {
-        let view = View::new(5);
+        let view = View::new(5, Serving::example(1, &[]));
         hear(&view, 4);
         assert_eq!(readable(&view), [None, None]);
         hear(&view, 5);
@@ -203,18 +306,18 @@ mod tests {
 
     #[test]
     fn late_news_does_not_take_back_an_answer() {
-        let view = View::new(0);
+        let view = View::new(0, Serving::example(1, &[]));
         hear(&view, 1);
-        view.note_answer(1, stamp(3));
+        view.note_answer(&Epoch { number: 1, ..Epoch::on_machines(["m"]) }, stamp(3));
         hear(&view, 2);
         assert_eq!(readable(&view), [Some(3), None]);
     }
 
     #[test]
     fn an_answer_from_another_epoch_raises_only_the_floor() {
-        let view = View::new(0);
+        let view = View::new(0, Serving::example(1, &[]));
         hear(&view, 1);
-        view.note_answer(2, stamp(3));
+        view.note_answer(&Epoch { number: 2, ..Epoch::on_machines(["m"]) }, stamp(3));
         assert_eq!(readable(&view), [None, None]);
     }
 }

@@ -3,10 +3,10 @@
 use tidewater_graph::{IdIndex, Place, VertexRef, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
+use tidewater_placement::partitioner::Hints;
 
 use crate::epoch::Homes;
 use crate::error::EpochError;
-use crate::partitioner::Hints;
 use crate::peers::{Channel, Inbox};
 use crate::{Epoch, WorkerReport};
 
@@ -50,6 +50,11 @@ impl Directory {
 
     pub(super) fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone) {
         self.index.prefetch(ids, |slot| prefetch(&self.places[slot as usize]));
+    }
+
+    /// Makes room for about so many vertices.
+    pub(super) fn reserve(&mut self, count: usize) {
+        self.index.reserve(count);
     }
 
     pub(super) fn follow(&mut self, hints: Option<Hints>) {

@@ -1,28 +1,38 @@
 //! One worker's share of the graph, and everything that changes it: updates, migrations and compaction.
 
+mod chunks;
 mod compaction;
 mod directory;
+mod imports;
 mod invariants;
+mod routed;
+mod staging;
 mod updates;
 
 use std::ops::Range;
 
-use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Slot, VertexRef};
-use tidewater_model::{Change, Time, Window};
+use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Renumbering, Slot, VertexRef};
+use tidewater_model::{Change, Edge, Rank, Time, VertexId, Window};
+use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, Signal};
 
+pub(crate) use self::chunks::ChunkReader;
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::directory::Directory;
 pub use self::invariants::Checksums;
-pub(crate) use self::updates::read_chunk;
-use crate::leader::{AdmittedChunk, address};
-use crate::partitioner::Hints;
+use self::routed::RoutedExpiry;
+pub(crate) use self::routed::RoutedUpdate;
+use self::staging::Staging;
+use crate::leader::address;
+use crate::memory::MemoryGuard;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::{EpochError, WorkerReport};
 
 /// So many vertices have about a batch of neighbours.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
+/// So many changes or arriving vertices take a few MiB at most, and a hundred times as long as a look at the memory.
+const STEPS_BETWEEN_CHECKS: usize = 4096;
 
 /// The vertices that a worker owns, and the directory of those whose home it is.
 ///
@@ -51,6 +61,9 @@ pub struct Shard {
     partition: Partition,
     directory: Directory,
     compactor: Compactor,
+    /// Set while an import that has been placed is being applied.
+    staging: Option<Staging>,
+    memory: MemoryGuard,
 }
 
 impl Shard {
@@ -64,13 +77,17 @@ impl Shard {
         Self {
             partition: Partition::new(graph, peers.epoch().settings.window.map(Window::new)),
             directory: Directory::new(peers.epoch(), peers.rank()),
-            compactor: Compactor::new(&peers.host().runtime),
+            compactor: Compactor::new(peers),
+            staging: None,
+            memory: peers.memory().clone(),
         }
     }
 
     /// Tells every vertex's home where it is.
     pub async fn build_directory(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
         let (partition, homes, mut buffers) = (&self.partition, peers.homes(), SendBuffers::default());
+        self.memory.ensure_room_for_step(partition.counts().owned_slots as usize, 0)?;
+        self.directory.reserve(partition.counts().owned_slots as usize);
         partition.owned().for_each(|slot| buffers.write(homes.of(partition.id(slot)), &partition.vertex_ref(slot)));
         self.directory.absorb(Channel::Places, &peers.exchange(Outbox::of(Channel::Places, buffers)).await?)
     }
@@ -95,11 +112,11 @@ impl Shard {
         let mut buffers = SendBuffers::default();
         changes.into_iter().for_each(|change| address(change, &mut buffers, peers.homes()));
         let inbox = peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
-        self.apply(peers, inbox, &[], 0..0).await
+        self.apply(peers, inbox, None, 0..0).await
     }
 
-    /// Applies one wave: the updates in `inbox`, which have reached their callees' homes, and the imported `chunks`, of
-    /// which each worker reads one.
+    /// Applies one wave: the updates in `inbox`, which have reached their callees' homes, and then the imported `rows`
+    /// that each worker has read. Either all workers have `None` for those, or none has.
     ///
     /// Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
     /// there first, and the wave's updates are applied afterwards.
@@ -107,33 +124,53 @@ impl Shard {
         &mut self,
         peers: &mut Peers,
         inbox: Inbox,
-        chunks: &[AdmittedChunk],
+        rows: Option<Vec<Edge>>,
         times: Range<Time>,
     ) -> Result<(), EpochError> {
-        let Self { partition, directory, .. } = self;
+        let Self { partition, directory, staging, memory, .. } = self;
         let mut to_callers = SendBuffers::default();
         updates::place_callees(directory, inbox, &mut to_callers)?;
-        if !chunks.is_empty() {
-            let (mut imported, homes) = (SendBuffers::default(), peers.homes());
-            read_chunk(peers, chunks).await?.into_iter().for_each(|update| address(update, &mut imported, homes));
-            let inbox = peers.exchange(Outbox::of(Channel::Updates, imported)).await?;
-            updates::place_callees(directory, inbox, &mut to_callers)?;
-        }
         let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
 
-        let mut outbox = Outbox::of(Channel::Updates, updates::place_callers(directory, inbox)?);
+        let mut outbox = Outbox::default();
+        if let Some(staging) = staging {
+            staging.vote(updates::has_removals(&inbox)?, &mut outbox);
+        }
+        outbox.post(Channel::Updates, updates::place_callers(directory, inbox)?);
         let mut expiries = SendBuffers::default();
-        partition.advance(times, |owner, expiry| expiries.write(owner, &expiry));
+        partition.advance(times, |owner, expiry| expiries.write_plain(owner, &RoutedExpiry::from(expiry)));
         outbox.post(Channel::Expiries, expiries);
-        let inbox = peers.exchange(outbox).await?;
+        let inbox = match rows {
+            Some(rows) => {
+                outbox.post(Channel::Imported, imports::address_rows(peers, directory, rows).await?);
+                peers.exchange_in_bulk(outbox).await?
+            }
+            None => peers.exchange(outbox).await?,
+        };
 
         updates::apply_expiries(partition, &inbox)?;
-        Ok(updates::apply_changes(partition, inbox)?)
+        let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
+        updates::apply_changes(partition, inbox, staged.flatten(), memory)
     }
 
-    /// Has new vertices go where these hints say, in place of any earlier ones.
-    pub fn follow(&mut self, hints: Option<Hints>) {
-        self.directory.follow(hints);
+    /// Has new vertices go where these hints say, and their calls be added in bulk. Every worker calls this.
+    pub fn begin_placed_import(&mut self, hints: Hints) {
+        // A worker comes to own about as many vertices as it is the home of.
+        self.directory.reserve(hints.vertices());
+        self.partition.reserve(hints.vertices());
+        self.staging = Some(Staging::new(hints.vertices()));
+        self.directory.follow(Some(hints));
+    }
+
+    /// Ends that, if it was begun. Every worker calls this after the same wave.
+    pub fn end_placed_import(&mut self) -> Result<(), EpochError> {
+        self.directory.follow(None);
+        self.staging.take().map_or(Ok(()), |mut staging| staging.add_all(&mut self.partition, &self.memory))
+    }
+
+    /// The owner of a vertex whose home is this worker, if it exists.
+    pub fn owner_of(&self, id: VertexId) -> Option<Rank> {
+        self.directory.find(id).map(|place| place.owner())
     }
 
     /// Has every vertex count as new in this superstep, for a full run.
@@ -146,9 +183,9 @@ impl Shard {
         self.partition.restore_common();
     }
 
-    /// Changes the count of neighbours that an owned vertex has in common with another.
-    pub fn add_common(&mut self, slot: Slot, other: Slot, difference: i32) -> Result<(), EpochError> {
-        let is_sound = self.partition.add_common(slot, other, difference);
+    /// See [`Partition::add_common`].
+    pub fn add_common(&mut self, differences: &[(Slot, Slot, i32)]) -> Result<(), EpochError> {
+        let is_sound = self.partition.add_common(differences);
         is_sound.then_some(()).ok_or(EpochError::Inconsistent("a count of common neighbours cannot be right"))
     }
 
@@ -198,8 +235,13 @@ impl Shard {
     /// Takes in the vertices that have been sent here, and returns their slots.
     pub fn receive_vertices(&mut self, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
         let (partition, mut slots) = (&mut self.partition, Vec::new());
+        let mut unchecked_from = 0;
         for vertices in inbox.batches::<MigratedVertex>(Channel::MigratedEdges) {
             for batch in vertices?.1.chunks(PREFETCH_VERTICES) {
+                if slots.len() >= unchecked_from + STEPS_BETWEEN_CHECKS {
+                    self.memory.check()?;
+                    unchecked_from = slots.len();
+                }
                 partition.prefetch_for_arrival(batch);
                 for vertex in batch {
                     slots.push(partition.arrive(vertex).ok_or(EpochError::Inconsistent("a vertex was sent twice"))?);
@@ -233,42 +275,46 @@ impl Shard {
         self.directory.allot_vacancies(workers);
     }
 
-    /// Whether a compacted copy is being made, during which no vertex may migrate.
+    /// Whether a compaction is under way on any worker, during which no vertex may migrate.
     pub fn is_compacting(&self) -> bool {
         self.compactor.is_under_way()
     }
 
-    /// Begins or finishes a compaction, as the votes say. If the slots have changed, returns the old slot for each new
-    /// one. With `may_stall`, a compaction that begins is finished on the spot.
-    pub async fn compact(&mut self, votes: CompactionVotes, may_stall: bool) -> Result<Option<Vec<Slot>>, EpochError> {
-        self.compactor.step(&mut self.partition, votes, may_stall).await
+    /// Begins a compaction or moves on to its next turn, as the votes say.
+    pub async fn compact(&mut self, votes: CompactionVotes) -> Result<Option<Renumbering>, EpochError> {
+        self.compactor.step(&mut self.partition, votes).await
     }
 
     /// Compacts a freshly loaded import between the applying and the computing of its full run, so that the loose graph
-    /// and its copy are never in memory beside the programs' values. Returns whether the slots have changed.
-    pub fn compact_before_full_run(&mut self) -> bool {
+    /// and its copy are never in memory beside the programs' values. Every worker calls this.
+    pub async fn compact_before_full_run(&mut self, peers: &mut Peers) -> Result<Option<Renumbering>, EpochError> {
         let partition = &mut self.partition;
-        // Compacting takes a commit, which would forget the vertices that have vanished before their homes are told.
-        let is_any_vanishing = partition.changes().touched.as_slice().iter().any(|&slot| !partition.exists(slot));
-        if is_any_vanishing || !compaction::is_needed(partition, false) {
-            return false;
+        let is_compacting = compaction::is_needed(partition, false) && self.memory.can_copy(partition);
+        // Compacting takes a commit, which forgets the vertices that have vanished, so their homes are told now. A full
+        // run has no values or results of theirs to remove.
+        let mut vanished = SendBuffers::default();
+        let touched = if is_compacting { partition.changes().touched.as_slice() } else { &[] };
+        for id in touched.iter().filter(|&&slot| !partition.is_remembered(slot)).map(|&slot| partition.id(slot)) {
+            vanished.write(peers.homes().of(id), &id);
+        }
+        self.directory.absorb(Channel::Places, &peers.exchange(Outbox::of(Channel::Vanished, vanished)).await?)?;
+        if !is_compacting {
+            return Ok(None);
         }
         partition.commit();
-        partition.compact();
+        let renumbering = partition.compact();
         partition.regard_all_as_created();
-        true
+        Ok(Some(renumbering))
     }
 
-    /// Finishes a compaction that is under way, without a vote. Returns the same as [`Shard::compact`].
-    pub async fn finish_compaction(&mut self) -> Result<Option<Vec<Slot>>, EpochError> {
+    /// Finishes a compaction that is under way, without a vote.
+    pub async fn finish_compaction(&mut self) -> Result<Option<Renumbering>, EpochError> {
         self.compactor.finish(&mut self.partition).await
     }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use tidewater_model::{Edge, VertexId};
-
     use super::*;
     use crate::Settings;
     use crate::peers::in_memory;
@@ -302,6 +348,26 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn an_edge_that_is_removed_during_a_placed_import_loses_only_the_calls_before_that() {
+        let edges = in_memory(3, Settings::default(), async |mut peers| {
+            let mut planned = crate::planning::Edges::new(&peers);
+            planned.add(&mut peers, (0..300).map(|id| (id, id + 1))).await?;
+            let (mut shard, id) = (Shard::empty(&peers), 10 * peers.rank() as u64);
+            shard.begin_placed_import(planned.plan().finish(&mut peers).await?);
+            let [earlier, kept] = [1, 2].map(|step| Change::Expire { src: id, dst: id + step });
+            let removals = if peers.is_leader() { vec![earlier, kept, insert(id, id + 2)] } else { Vec::new() };
+            for wave in [vec![insert(id, id + 1), insert(id, id + 2)], removals, vec![insert(id + 1, id + 3)]] {
+                shard.apply_changes(&mut peers, wave).await?;
+            }
+            shard.end_placed_import()?;
+            shard.commit();
+            reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
+            Ok(shard.partition().counts().edges_out)
+        });
+        assert_eq!(edges.unwrap().iter().sum::<u64>(), 8);
+    }
+
+    #[test]
     fn a_loaded_graph_fails_its_checksums_until_the_homes_know_of_it() {
         let outcome = in_memory(3, Settings::default(), async |mut peers| {
             let mut saved = cycle(&mut peers, 30).await?;
@@ -315,32 +381,35 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn an_import_is_compacted_before_its_full_run_unless_a_vertex_has_vanished() {
+    fn an_import_is_compacted_before_its_full_run_and_homes_hear_of_the_vertices_that_have_vanished() {
         let outcome = in_memory(1, Settings::default(), async |mut peers| {
-            let (mut whole, mut broken) = (cycle(&mut peers, 100).await?, cycle(&mut peers, 100).await?);
-            broken.apply_changes(&mut peers, [0, 1].map(|src| Change::Expire { src, dst: src + 1 })).await?;
-            assert!(whole.compact_before_full_run() && !broken.compact_before_full_run());
-            Ok((whole.partition().unordered_load(), whole.partition().changes().created.as_slice().len()))
+            let mut shard = cycle(&mut peers, 100).await?;
+            shard.apply_changes(&mut peers, [0, 1].map(|src| Change::Expire { src, dst: src + 1 })).await?;
+            assert!(shard.compact_before_full_run(&mut peers).await?.is_some());
+            reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
+            Ok((shard.partition().unordered_load(), shard.partition().changes().created.as_slice().len()))
         });
-        assert_eq!(outcome.unwrap(), [(0, 100)]);
+        assert_eq!(outcome.unwrap(), [(0, 99)]);
     }
 
     #[test]
-    fn every_worker_compacts_when_one_needs_to_and_all_finish_together() {
-        let supersteps = in_memory(2, Settings::default(), async |mut peers| {
+    fn every_worker_compacts_in_its_turn_when_one_needs_to_and_all_finish_together() {
+        let supersteps = in_memory(6, Settings::default(), async |mut peers| {
             let count = if peers.is_leader() { 1_000 } else { 0 };
             let homed = (0..).filter(|&id| peers.homes().of(id) == 0).take(count).collect::<Vec<_>>();
             let mut shard = Shard::empty(&peers);
             shard.apply_changes(&mut peers, homed.array_windows().map(|&[src, dst]| insert(src, dst))).await?;
             shard.commit();
             let mut history = Vec::new();
-            for _ in 0..3 {
+            for _ in 0..6 {
                 let votes = reports(&mut peers, &mut shard).await?.sum();
-                history.push((shard.compact(votes, false).await?.is_some(), shard.is_compacting()));
+                history.push((shard.compact(votes).await?.is_some(), shard.is_compacting()));
                 peers.host().runtime.sleep(std::time::Duration::from_secs(1)).await;
             }
             Ok(history)
         });
-        assert_eq!(supersteps.unwrap(), [[(false, true), (true, false), (false, false)]; 2]);
+        for (history, adopts_in) in supersteps.unwrap().into_iter().zip([1, 2, 3, 4, 1, 2]) {
+            assert_eq!(history, Vec::from_iter((0..6).map(|superstep| (superstep == adopts_in, superstep < 5))));
+        }
     }
 }

@@ -16,13 +16,13 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Store, StoreError};
 
-pub(crate) use self::vote::Search;
-use self::vote::{Finding, decide};
+use self::vote::decide;
+pub(crate) use self::vote::{Finding, Search, Vote};
 use self::voters::VoterSource;
 pub(crate) use self::voters::Voters;
-use crate::Control;
 use crate::calls::{ask, ask_all};
-use crate::protocol::{ToCoordinator, ToWorker};
+use crate::protocol::{to_coordinator, to_worker};
+use crate::{Control, Member};
 
 /// A voter may have to ask a slow store several times.
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
@@ -55,6 +55,8 @@ pub struct SharedStore {
     voter_source: VoterSource,
     /// Workers whose word is enough, if they all have an object. That spares a large cluster a vote on each.
     verifiers: Mutex<Vec<Address>>,
+    /// The verifiers must have this one too. Otherwise all their stores may have been replaced at once.
+    last_confirmed: Mutex<Option<String>>,
     /// An object that only one of the two stores has, while this node's is known to be foreign.
     mismatch: Mutex<Option<String>>,
 }
@@ -69,7 +71,13 @@ impl SharedStore {
     }
 
     fn new(host: &Host, voter_source: VoterSource) -> Self {
-        Self { host: host.clone(), voter_source, verifiers: Mutex::default(), mismatch: Mutex::default() }
+        Self {
+            host: host.clone(),
+            voter_source,
+            verifiers: Mutex::default(),
+            last_confirmed: Mutex::default(),
+            mismatch: Mutex::default(),
+        }
     }
 
     pub(crate) fn rely_on(&self, verifiers: Vec<Address>) {
@@ -87,9 +95,17 @@ impl SharedStore {
 
     /// Succeeds if the cluster's store holds an object that this node's does.
     pub async fn confirm(&self, key: &str) -> Result<(), StoreError> {
+        self.ask_others(key).await?;
+        *self.last_confirmed.lock() = Some(key.into());
+        Ok(())
+    }
+
+    async fn ask_others(&self, key: &str) -> Result<(), StoreError> {
+        let checkpoint_keys = Vec::from_iter(self.last_confirmed.lock().clone());
         let verifiers = self.verifiers.lock().clone();
-        let search = ToWorker::Search(Search { key: key.into(), checkpoint_keys: Vec::new() });
-        let has_object = |finding: Option<Option<Finding>>| finding.flatten().is_some_and(|found| found.has_object);
+        let search = to_worker::Search { search: Search { key: key.into(), checkpoint_keys } };
+        let has_object =
+            |finding: Option<Option<Finding>>| finding.flatten() == Some(Finding { has_object: true, lag: 0 });
         if !verifiers.is_empty()
             && ask_all(&self.host, &verifiers, &search, SEARCH_LIMIT).await.into_iter().all(has_object)
         {
@@ -102,8 +118,8 @@ impl SharedStore {
         ensure_not_replaced(self.compare(key, true, &voters).await?, &voters)
     }
 
-    async fn hears_any(&self, workers: &[Address]) -> bool {
-        let answers = workers.iter().map(|to| ask::<u64>(&self.host, to, &ToWorker::Incarnation, PROBE_LIMIT));
+    async fn hears_any(&self, workers: &[Member]) -> bool {
+        let answers = workers.iter().map(|to| ask(&self.host, &to.address, &to_worker::Probe {}, PROBE_LIMIT));
         FuturesUnordered::from_iter(answers).any(async |answer| answer.is_some()).await
     }
 
@@ -111,8 +127,8 @@ impl SharedStore {
     /// is what ties its store to theirs.
     async fn confirm_by_coordinator(&self, key: &str, voters: Voters) -> Result<(), StoreError> {
         let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
-        let findings = self.vote(&search, &Voters { workers: Vec::new(), ..voters }).await;
-        let is_confirmed = decide(&findings) == Some(Finding { has_object: true, lag: 0 });
+        let votes = self.vote(&search, &Voters { workers: Vec::new(), ..voters }).await;
+        let is_confirmed = decide(&votes) == Some(Finding { has_object: true, lag: 0 });
         if is_confirmed { Ok(()) } else { Err(unavailable(UNCONFIRMED)) }
     }
 
@@ -141,7 +157,8 @@ impl SharedStore {
     /// majority are enough to let it back, since whatever it then saves is still put to a full vote.
     async fn agrees_with_all_who_answer(&self, key: &str, voters: &Voters) -> bool {
         let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
-        let (own, findings) = (search.run(&*self.host.store).await, self.vote(&search, voters).await);
+        let own = search.run(&*self.host.store).await;
+        let findings = Vec::from_iter(self.vote(&search, voters).await.into_iter().map(|vote| vote.finding));
         own.is_some() && findings.contains(&own) && findings.iter().all(|found| found.is_none() || *found == own)
     }
 
@@ -160,9 +177,8 @@ impl SharedStore {
         }
         // A store with no checkpoint at all is foreign however many use it, if a voter has one even after that.
         if own.lag == voters.checkpoint_keys.len()
-            && let findings = self.vote(&search, voters).await
-            && let Some(checkpoint_key) =
-                findings.iter().flatten().find_map(|finding| voters.checkpoint_keys.get(finding.lag))
+            && let votes = self.vote(&search, voters).await
+            && let Some(checkpoint_key) = votes.iter().find_map(|vote| voters.checkpoint_keys.get(vote.finding?.lag))
         {
             return Err(self.note_foreign(checkpoint_key, false));
         }
@@ -182,22 +198,33 @@ impl SharedStore {
     }
 
     /// What each voter finds, as far as is needed for a decision.
-    async fn vote(&self, search: &Search, voters: &Voters) -> Vec<Option<Finding>> {
-        let (to_worker, to_coordinator) = (ToWorker::Search(search.clone()), ToCoordinator::Search(search.clone()));
-        let workers = voters.workers.iter().map(|to| ask(&self.host, to, &to_worker, SEARCH_LIMIT).boxed());
-        let coordinator =
-            voters.coordinator.iter().map(|to| ask(&self.host, to, &to_coordinator, SEARCH_LIMIT).boxed());
+    async fn vote(&self, search: &Search, voters: &Voters) -> Vec<Vote> {
+        let to_worker = to_worker::Search { search: search.clone() };
+        let to_coordinator = to_coordinator::Search { search: search.clone() };
+        let mut votes = Vec::new();
         let mut answers = FuturesUnordered::new();
-        for (voter, answer) in workers.chain(coordinator).enumerate() {
-            answers.push(async move { (voter, answer.await.flatten()) });
+        for Member { address, machine, .. } in &voters.workers {
+            let voter = votes.len();
+            let vote = |finding| Vote { machine: machine.clone(), finding };
+            let answer = ask(&self.host, address, &to_worker, SEARCH_LIMIT);
+            votes.push(vote(None));
+            answers.push(answer.map(move |answer| Some((voter, vote(answer?)))).boxed());
         }
-        let mut findings = vec![None; answers.len()];
-        while decide(&findings).is_none()
-            && let Some((voter, finding)) = answers.next().await
+        if let Some(address) = &voters.coordinator {
+            // Its answer names its machine. Until then it counts as one of its own, which only raises the majority.
+            let voter = votes.len();
+            let answer = ask(&self.host, address, &to_coordinator, SEARCH_LIMIT);
+            votes.push(Vote { machine: address.to_string(), finding: None });
+            answers.push(answer.map(move |answer| Some((voter, answer?))).boxed());
+        }
+        while decide(&votes).is_none()
+            && let Some(answer) = answers.next().await
         {
-            findings[voter] = finding;
+            if let Some((voter, vote)) = answer {
+                votes[voter] = vote;
+            }
         }
-        findings
+        votes
     }
 }
 

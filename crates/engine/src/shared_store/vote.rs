@@ -1,7 +1,9 @@
 //! Deciding whether the cluster's store holds an object, from what a few nodes see in theirs.
 //!
-//! The cluster's store is the one that most voters use, provided that no other holds a newer checkpoint. Where the
-//! two disagree, nothing counts as saved.
+//! The cluster's store is the one that most machines use, provided that no other holds a newer checkpoint. Where the
+//! two disagree, nothing counts as saved. A machine has one vote however many nodes it runs, since they share a mount.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_host::Store;
@@ -21,6 +23,13 @@ pub(crate) struct Finding {
     pub lag: usize,
 }
 
+/// One node's answer, which is `None` while it or its store is silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub machine: String,
+    pub finding: Option<Finding>,
+}
+
 impl Search {
     /// `None` if the store does not answer.
     pub(crate) async fn run(&self, store: &dyn Store) -> Option<Finding> {
@@ -36,14 +45,24 @@ impl Search {
     }
 }
 
-/// What most voters find, unless one holds a newer checkpoint than they do, or one that is silent might.
-pub(super) fn decide(findings: &[Option<Finding>]) -> Option<Finding> {
-    let lag = findings.iter().flatten().map(|finding| finding.lag).min()?;
-    if lag > 0 && findings.contains(&None) {
+/// What most machines find, unless a node holds a newer checkpoint than they do, or one that is silent might.
+pub(super) fn decide(votes: &[Vote]) -> Option<Finding> {
+    let lag = votes.iter().filter_map(|vote| Some(vote.finding?.lag)).min()?;
+    if lag > 0 && votes.iter().any(|vote| vote.finding.is_none()) {
         return None;
     }
-    let votes = |finding: Finding| findings.iter().filter(|vote| **vote == Some(finding)).count();
-    [true, false].map(|has_object| Finding { has_object, lag }).into_iter().find(|&it| votes(it) * 2 > findings.len())
+    let mut machines = BTreeMap::<&str, Vec<Option<Finding>>>::new();
+    for vote in votes {
+        machines.entry(&vote.machine).or_default().push(vote.finding);
+    }
+    // A machine whose nodes have all answered, and disagree evenly, abstains.
+    let voting = machines.values().filter(|nodes| nodes.contains(&None) || majority(nodes).is_some());
+    majority(&Vec::from_iter(voting.map(|nodes| majority(nodes)))).filter(|finding| finding.lag == lag)
+}
+
+fn majority(findings: &[Option<Finding>]) -> Option<Finding> {
+    let count = |finding: Finding| findings.iter().filter(|other| **other == Some(finding)).count();
+    findings.iter().flatten().copied().find(|&finding| count(finding) * 2 > findings.len())
 }
 
 #[cfg(test)]
@@ -52,9 +71,28 @@ mod tests {
 
     /// A letter for each voter: `y` or `n`, in capitals if its store lacks the newest checkpoint, or `?`.
     fn outcome(voters: &str) -> Option<bool> {
+        by_machine(Vec::from_iter(voters.chars().map(String::from)))
+    }
+
+    /// The same, with the letters of each machine's nodes together.
+    fn by_machine(machines: impl IntoIterator<Item = impl AsRef<str>>) -> Option<bool> {
         let finding = |letter: char| Finding { has_object: "yY".contains(letter), lag: letter.is_uppercase().into() };
-        let findings: Vec<_> = voters.chars().map(|letter| (letter != '?').then(|| finding(letter))).collect();
-        decide(&findings).map(|finding| finding.has_object)
+        let mut votes = Vec::new();
+        for (machine, letters) in machines.into_iter().enumerate() {
+            let vote =
+                |letter| Vote { machine: machine.to_string(), finding: (letter != '?').then(|| finding(letter)) };
+            votes.extend(letters.as_ref().chars().map(vote));
+        }
+        decide(&votes).map(|finding| finding.has_object)
+    }
+
+    #[test]
+    fn a_machine_has_one_vote_which_most_of_its_nodes_decide() {
+        assert_eq!(by_machine(["yyy", "n", "n"]), Some(false));
+        assert_eq!(by_machine(["yyyy", "n"]), None);
+        assert_eq!(by_machine(["ynnn"]), Some(false));
+        assert_eq!(by_machine(["yn", "n"]), Some(false));
+        assert_eq!(by_machine(["y?", "n"]), None);
     }
 
     #[test]

@@ -11,17 +11,19 @@ use tidewater_model::Position;
 
 use crate::calls::ask;
 use crate::checkpoint::identifying_keys;
-use crate::protocol::ToCoordinator;
-use crate::{Control, ControlState};
+use crate::protocol::to_coordinator;
+use crate::{Control, ControlState, Member};
 
 const COORDINATOR_LIMIT: Duration = Duration::from_secs(1);
+/// The most workers of one replica that are asked.
+const WORKERS_ASKED: usize = 4;
 
 /// Whom to ask, and what about, as of some position of the control log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Voters {
     pub position: Position,
-    /// Each replica's leader, and a few workers that are spread over the machines.
-    pub workers: Vec<Address>,
+    /// A few workers of each replica that is in step, on as many machines as possible.
+    pub workers: Vec<Member>,
     pub coordinator: Option<Address>,
     /// Objects of the kept checkpoints, newest first.
     pub checkpoint_keys: Vec<String>,
@@ -32,16 +34,28 @@ pub(crate) struct Voters {
 impl Voters {
     pub(crate) fn of(state: &ControlState) -> Self {
         let is_trimming = state.epochs().any(|epoch| epoch.settings.trim_after.is_some());
+        let is_trimmed = state.retention.due() > 0 || state.restoration.as_ref().is_some_and(|it| it.saved > 0);
         let mut checkpoints = Vec::from_iter(state.checkpoints());
         checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
+        // One of two replicas is half of the machines, so the other could save nothing if it had to vote while it is down.
+        let is_any_in_step = state.replica_numbers().any(|replica| state.is_in_step(replica));
+        let voting = state.epochs().filter(|epoch| !is_any_in_step || state.is_in_step(epoch.replica));
         Self {
             position: state.position,
-            workers: state.epochs().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))).collect(),
+            workers: voting.flat_map(|epoch| sample(&epoch.members)).collect(),
             coordinator: state.coordinator.clone(),
             checkpoint_keys: checkpoints.into_iter().flat_map(identifying_keys).collect(),
-            is_only_copy: is_trimming && state.replicas.iter().any(|replica| replica.checkpoints.len() > 1),
+            is_only_copy: is_trimming && is_trimmed && state.checkpoints().next().is_some(),
         }
     }
+}
+
+/// Where there are few machines, several workers of each are asked, so that one with a wrong setting does not speak for it.
+fn sample(members: &[Member]) -> Vec<Member> {
+    let machines = Vec::from_iter(members.chunk_by(|one, next| one.machine == next.machine));
+    let from_each = (WORKERS_ASKED / machines.len()).max(1);
+    let asked = machines.iter().step_by(machines.len().div_ceil(WORKERS_ASKED));
+    asked.flat_map(|workers| workers.iter().take(from_each)).cloned().collect()
 }
 
 /// Where a node learns whom to ask.
@@ -62,9 +76,7 @@ impl VoterSource {
         for to in coordinators.clone() {
             let (asker, newest, answered) = (host.clone(), Arc::clone(newest), answered.clone());
             host.runtime.spawn(Box::pin(async move {
-                if let Some(Some(voters)) =
-                    ask::<Option<Voters>>(&asker, &to, &ToCoordinator::Voters, COORDINATOR_LIMIT).await
-                {
+                if let Some(Some(voters)) = ask(&asker, &to, &to_coordinator::Voters {}, COORDINATOR_LIMIT).await {
                     let mut newest = newest.lock();
                     if voters.position > newest.position {
                         *newest = voters;

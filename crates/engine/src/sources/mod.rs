@@ -3,7 +3,9 @@
 //! This is a pure function of the log, and part of every checkpoint. It refuses nothing, since whatever is logged has
 //! been acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
 
+mod imports;
 mod seen;
+mod skipped_marks;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -13,9 +15,11 @@ use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BATCH_UPDATES_MAX, Position, Source, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Source, SourceChange, reserved_ids};
 
+pub(crate) use self::imports::{Imports, OpenImport};
 use self::seen::Seen;
+pub use self::skipped_marks::SkippedMarks;
 pub use self::verdict::{Intent, Verdict};
 
 /// What writers may make the leader remember.
@@ -30,6 +34,11 @@ pub struct SourceBudgets {
 impl SourceBudgets {
     /// The least budget of gaps. A writer that closes them between batches, as the feed does, never reaches it.
     pub const GAPS_MIN: u64 = 2 * BATCH_UPDATES_MAX as u64;
+
+    /// A token with more gaps than this, in all its sources together, may open no more.
+    pub fn gaps_per_token(self) -> u64 {
+        self.gaps_per_source.max(1_000_000)
+    }
 }
 
 impl Default for SourceBudgets {
@@ -53,6 +62,8 @@ pub struct SourceFigures {
     pub handovers: u64,
     /// Those that have passed their budget of gaps, in order.
     pub over_budget: Vec<Source>,
+    /// The tokens that have passed theirs. `None` stands for all writers without one.
+    pub tokens_over_budget: Vec<Option<Arc<str>>>,
 }
 
 /// One source.
@@ -70,6 +81,8 @@ pub struct SourceReport {
     pub gaps: u64,
     /// Its updates that were skipped as seen.
     pub repeats: u64,
+    /// The file that it stands for, if an importer has said so.
+    pub file: Option<Arc<KnownFile>>,
 }
 
 /// A page of the list of sources, which is in the order of their names.
@@ -79,6 +92,8 @@ pub struct SourcePage {
     pub prefix: Option<Source>,
     /// Only names after this.
     pub after: Option<Source>,
+    /// Only this token's sources.
+    pub owner: Option<Arc<str>>,
     /// The most to list.
     pub limit: usize,
 }
@@ -86,13 +101,22 @@ pub struct SourcePage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sources {
     entries: BTreeMap<Source, Entry>,
-    /// How many sources each token has.
-    counts_by_token: BTreeMap<Arc<str>, u64>,
+    by_token: BTreeMap<Arc<str>, Holdings>,
     /// The sources that could be over a budget of gaps, so that no superstep has to look at the rest.
     with_many_gaps: BTreeSet<Source>,
     gaps: u64,
     repeats: u64,
     handovers: u64,
+    #[serde(skip)]
+    skipped_marks: SkippedMarks,
+    imports: Imports,
+}
+
+/// What one token has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Holdings {
+    sources: u64,
+    gaps: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -103,6 +127,12 @@ struct Entry {
 }
 
 impl Sources {
+    pub(crate) fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
+        self.entries.iter().flat_map(|(source, entry)| {
+            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source, first..=last))
+        })
+    }
+
     /// Takes note of the ids of some updates. Returns the numbers that are not new, in order.
     pub(crate) fn admit(&mut self, source: &Source, seqs: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
         let (repeats, count) = self.edit(source, |entry| {
@@ -113,6 +143,15 @@ impl Sources {
         });
         self.repeats += count;
         repeats
+    }
+
+    /// Takes note of the marks that the batch at `position` repeated, by their indexes in it.
+    pub(crate) fn note_skipped_marks(&mut self, position: Position, indexes: Vec<u32>, kept_max: usize) {
+        self.skipped_marks.note(position, indexes, kept_max);
+    }
+
+    pub(crate) fn skipped_marks(&self) -> &SkippedMarks {
+        &self.skipped_marks
     }
 
     pub(crate) fn apply(&mut self, position: Position, change: SourceChange) {
@@ -132,7 +171,7 @@ impl Sources {
                 seen.insert(ids.end..=ids.end);
             }),
             SourceChange::Claim { token, sources, sources_max } => {
-                if self.judge_ownership(token.as_deref(), &sources, sources_max) == Some(Verdict::Unclaimed) {
+                if let Some(Verdict::Unclaimed(_)) = self.judge_ownership(token.as_deref(), &sources, sources_max) {
                     sources.iter().for_each(|source| self.give(source, token.as_deref()));
                 }
             }
@@ -140,46 +179,82 @@ impl Sources {
                 self.give(&source, Some(&token));
                 self.handovers += 1;
             }
+            SourceChange::BeginImport(import) => {
+                // Every source that is remembered in any way must count against its token's budget.
+                import.sources.iter().for_each(|source| self.give(source, None));
+                self.imports.begin(position, import);
+                self.imports.forget_surplus(|source| self.entries.get(source)?.owner.as_deref());
+            }
+            SourceChange::EndImport { began } => self.imports.end(began),
+            SourceChange::Files { based_on, files } => {
+                files.iter().for_each(|(source, _)| self.give(source, None));
+                self.imports.note_files(position, based_on, files);
+            }
         }
+    }
+
+    pub(crate) fn imports(&self) -> &Imports {
+        &self.imports
+    }
+
+    /// What [`admit`](Self::admit) would return, without taking note of anything.
+    pub(crate) fn repeats_among(&self, source: &Source, seqs: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        self.entries.get(source).map_or_else(Vec::new, |entry| entry.seen.among(seqs))
     }
 
     pub(crate) fn figures(&self, budgets: SourceBudgets) -> SourceFigures {
         let over_budget =
             self.with_many_gaps.iter().filter(|source| self.entries[source].seen.gaps() > budgets.gaps_per_source);
+        let tokens = self.by_token.keys().cloned().map(Some).chain([None]);
+        let tokens_over_budget = tokens.filter(|token| self.held_by(token.as_deref()).gaps > budgets.gaps_per_token());
         SourceFigures {
             count: self.entries.len() as u64,
-            unowned: self.held_by(None),
+            unowned: self.held_by(None).sources,
             gaps: self.gaps,
             repeats: self.repeats,
             handovers: self.handovers,
             over_budget: over_budget.cloned().collect(),
+            tokens_over_budget: tokens_over_budget.collect(),
         }
     }
 
-    pub(crate) fn list(&self, SourcePage { prefix, after, limit }: &SourcePage) -> Vec<SourceReport> {
+    pub(crate) fn list(&self, SourcePage { prefix, after, owner, limit }: &SourcePage) -> Vec<SourceReport> {
         let start = match (prefix, after) {
             (_, Some(name)) if after >= prefix => Bound::Excluded(name),
             _ => prefix.as_ref().map_or(Bound::Unbounded, Bound::Included),
         };
         let prefix = prefix.as_ref().map_or("", Source::as_str);
         let entries = self.entries.range((start, Bound::Unbounded));
-        let reports = entries.take_while(|(source, _)| source.as_str().starts_with(prefix)).map(|(source, entry)| {
+        let entries = entries.take_while(|(source, _)| source.as_str().starts_with(prefix));
+        let reports = entries.filter(|(_, entry)| owner.is_none() || entry.owner == *owner).map(|(source, entry)| {
             let Entry { owner, seen, repeats } = entry.clone();
             let (lowest_open, highest) = (seen.lowest_open(), seen.highest());
-            SourceReport { source: source.clone(), owner, lowest_open, highest, gaps: seen.gaps(), repeats }
+            let file = self.imports.file(source);
+            SourceReport { source: source.clone(), owner, lowest_open, highest, gaps: seen.gaps(), repeats, file }
         });
         reports.take(*limit).collect()
     }
 
     /// A source that is over its budget may still repeat itself and fill its gaps, so a retry is never refused.
     pub(crate) fn judge(&self, intent: &Intent, budgets: SourceBudgets) -> Verdict {
+        let (sources_max, gaps_max) = intent.token_budgets(budgets);
+        let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), sources_max);
+        if let Some(refusal @ (Verdict::Foreign(_) | Verdict::TooManySources { .. })) = ownership {
+            return refusal;
+        }
+        let token_gaps = self.held_by(intent.token()).gaps;
         let too_many_gaps = intent.runs().iter().find_map(|(source, runs)| {
-            let seen = &self.entries.get(source)?.seen;
-            (seen.gaps() > budgets.gaps_per_source && seen.would_grow(runs))
-                .then(|| Verdict::TooManyGaps { source: source.clone(), gaps: seen.gaps() })
+            let seen = self.entries.get(source).map_or(&Seen::Nothing, |entry| &entry.seen);
+            let refusal = if seen.gaps() > budgets.gaps_per_source {
+                Verdict::TooManyGaps { source: source.clone(), gaps: seen.gaps() }
+            } else if token_gaps > gaps_max {
+                Verdict::TooManyGapsInAll { gaps: token_gaps }
+            } else {
+                return None;
+            };
+            seen.would_grow(runs).then_some(refusal)
         });
-        let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), budgets.sources_per_token);
-        ownership.or(too_many_gaps).unwrap_or(Verdict::Granted { handovers: self.handovers })
+        too_many_gaps.or(ownership).unwrap_or(Verdict::Granted { handovers: self.handovers })
     }
 
     /// `None` if all are the token's already. A gateway without tokens lets anyone write any source.
@@ -197,31 +272,40 @@ impl Sources {
                 _ => {}
             }
         }
-        let (held, new) = (self.held_by(token), new.len() as u64);
-        (new > 0).then_some(if held + new > sources_max {
-            Verdict::TooManySources { held, new }
+        let held = self.held_by(token).sources;
+        if new.is_empty() {
+            None
+        } else if held + new.len() as u64 > sources_max {
+            Some(Verdict::TooManySources { held, new: new.len() as u64 })
         } else {
-            Verdict::Unclaimed
-        })
+            Some(Verdict::Unclaimed(new.into_iter().cloned().collect()))
+        }
     }
 
-    fn held_by(&self, token: Option<&str>) -> u64 {
-        match token {
-            Some(token) => self.counts_by_token.get(token).copied().unwrap_or(0),
-            None => self.entries.len() as u64 - self.counts_by_token.values().sum::<u64>(),
+    fn held_by(&self, token: Option<&str>) -> Holdings {
+        if let Some(token) = token {
+            return self.by_token.get(token).copied().unwrap_or_default();
         }
+        let all = Holdings { sources: self.entries.len() as u64, gaps: self.gaps };
+        self.by_token.values().fold(all, |rest, owned| Holdings {
+            sources: rest.sources - owned.sources,
+            gaps: rest.gaps.saturating_sub(owned.gaps),
+        })
     }
 
     /// Creates the source if need be. Without a token, it keeps any owner that it has.
     fn give(&mut self, source: &Source, token: Option<&str>) {
         let entry = self.entries.entry(source.clone()).or_default();
         let Some(token) = token else { return };
-        let count = self.counts_by_token.entry(token.into());
-        let previous = entry.owner.replace(Arc::clone(count.key()));
-        *count.or_default() += 1;
-        if let Some(previous) = previous {
-            self.counts_by_token.entry(previous).and_modify(|count| *count -= 1);
-            self.counts_by_token.retain(|_, count| *count > 0);
+        let (holdings, gaps) = (self.by_token.entry(token.into()), entry.seen.gaps());
+        let previous = entry.owner.replace(Arc::clone(holdings.key()));
+        let holdings = holdings.or_default();
+        holdings.sources += 1;
+        holdings.gaps += gaps;
+        if let Some(holdings) = previous.and_then(|previous| self.by_token.get_mut(&previous)) {
+            holdings.sources -= 1;
+            holdings.gaps = holdings.gaps.saturating_sub(gaps);
+            self.by_token.retain(|_, holdings| holdings.sources > 0);
         }
     }
 
@@ -235,6 +319,11 @@ impl Sources {
         let outcome = change(entry);
         let after = entry.seen.gaps();
         self.gaps = self.gaps.saturating_sub(before).saturating_add(after);
+        if before != after
+            && let Some(holdings) = entry.owner.as_ref().and_then(|owner| self.by_token.get_mut(owner))
+        {
+            holdings.gaps = holdings.gaps.saturating_sub(before).saturating_add(after);
+        }
         match [before, after].map(|gaps| gaps > SourceBudgets::GAPS_MIN) {
             [false, true] => _ = self.with_many_gaps.insert(source.clone()),
             [true, false] => _ = self.with_many_gaps.remove(source),

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use itertools::Itertools;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(super) enum Seen {
     #[default]
     Nothing,
@@ -39,6 +41,14 @@ impl Seen {
         repeats
     }
 
+    /// Those of these numbers that are seen, in order.
+    pub(super) fn among(&self, seqs: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        let runs = self.runs_down_from(*seqs.end()).take_while(|(_, last)| last >= seqs.start());
+        let mut seen = Vec::from_iter(runs.map(|(first, last)| first.max(*seqs.start())..=last.min(*seqs.end())));
+        seen.reverse();
+        seen
+    }
+
     pub(super) fn highest(&self) -> Option<u64> {
         self.runs_down_from(u64::MAX).next().map(|(_, last)| last)
     }
@@ -69,13 +79,33 @@ impl Seen {
     }
 
     /// The runs that start at `seq` or below, the highest first.
-    fn runs_down_from(&self, seq: u64) -> impl Iterator<Item = (u64, u64)> {
+    pub(super) fn runs_down_from(&self, seq: u64) -> impl Iterator<Item = (u64, u64)> {
         let (one, many) = match self {
             Self::Run(first, last) if *first <= seq => (Some((*first, *last)), None),
             Self::Runs(runs) => (None, Some(runs.range(..=seq).rev())),
             _ => (None, None),
         };
         one.into_iter().chain(many.into_iter().flatten().map(|(&first, &last)| (first, last)))
+    }
+}
+
+impl Serialize for Seen {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Everything above relies on the runs being apart, so a checkpoint in which they are not counts as damaged.
+impl<'de> Deserialize<'de> for Seen {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let seen = Self::deserialize(deserializer)?;
+        let runs = || seen.runs_down_from(u64::MAX);
+        let are_apart = runs().tuple_windows().all(|((above, _), (_, below))| below.saturating_add(1) < above);
+        if are_apart && runs().all(|(first, last)| first <= last) {
+            Ok(seen)
+        } else {
+            Err(de::Error::custom("a source's runs of ids overlap or run backwards"))
+        }
     }
 }
 
@@ -99,6 +129,7 @@ mod tests {
                 let (seqs, runs_before) = (first..=first.saturating_add(draw(1, 1 + round)), runs(&plain));
                 let would_grow = seen.would_grow(std::slice::from_ref(&seqs));
                 let repeats = Vec::from_iter(seqs.clone().filter(|&seq| !plain.insert(seq)));
+                assert_eq!(Vec::from_iter(seen.among(&seqs).into_iter().flatten()), repeats);
                 assert!(seen.insert(seqs).into_iter().flatten().eq(repeats));
                 assert_eq!(would_grow, runs(&plain) > runs_before);
                 assert_eq!(seen.gaps(), (runs(&plain) - usize::from(plain.contains(&0))) as u64);

@@ -53,6 +53,28 @@ fn a_source_over_its_budget_may_only_repeat_fill_or_close() {
 }
 
 #[test]
+fn a_tokens_gaps_count_together_and_go_with_a_source_that_is_handed_over() {
+    let (mut sources, budgets) = (Sources::default(), SourceBudgets::default());
+    let names = Vec::from_iter((0..11).map(|number| source(&format!("s{number}"))));
+    sources.apply(1, SourceChange::Claim { token: Some("feed".into()), sources: names.clone(), sources_max: 20 });
+    for name in &names {
+        (0..budgets.gaps_per_source).for_each(|number| _ = sources.admit(name, 4 * number + 2..=4 * number + 2));
+    }
+    let judge = |sources: &Sources, token, name, seq| {
+        sources.judge(&Intent::new(Some(token), [(&source(name), seq..=seq)]), budgets)
+    };
+    assert_eq!(sources.figures(budgets).tokens_over_budget, [Some("feed".into())]);
+    for name in ["s0", "new"] {
+        assert_eq!(judge(&sources, "feed", name, 4), Verdict::TooManyGapsInAll { gaps: 1_100_000 });
+    }
+    assert_eq!(judge(&sources, "feed", "s0", 3), Verdict::Granted { handovers: 0 });
+    assert_eq!(judge(&sources, "other", "new", 4), Verdict::Unclaimed(vec![source("new")]));
+
+    sources.apply(2, SourceChange::HandOver { source: source("s9"), token: "other".into() });
+    assert_eq!(judge(&sources, "feed", "s0", 4), Verdict::Granted { handovers: 1 });
+}
+
+#[test]
 fn closing_runs_leaves_the_ids_between_them_open() {
     let (mut sources, name) = (Sources::default(), source("a"));
     sources.admit(&name, 1..=1);
@@ -89,9 +111,22 @@ fn the_list_comes_in_pages() {
     let mut sources = Sources::default();
     ["a", "b", "b1", "b2", "c"].into_iter().for_each(|name| _ = sources.admit(&source(name), 0..=0));
     let names = |prefix: Option<&str>, after: Option<&str>| {
-        let page = SourcePage { prefix: prefix.map(source), after: after.map(source), limit: 2 };
+        let page = SourcePage { prefix: prefix.map(source), after: after.map(source), owner: None, limit: 2 };
         Vec::from_iter(sources.list(&page).iter().map(|report| report.source.as_str())).join(" ")
     };
     assert_eq!([names(None, None), names(None, Some("b2"))], ["a b", "c"]);
     assert_eq!([None, Some("a"), Some("b1")].map(|after| names(Some("b"), after)), ["b b1", "b b1", "b2"]);
+}
+
+#[test]
+fn a_token_that_declares_many_imports_pushes_out_only_its_own() {
+    let mut sources = Sources::default();
+    for position in 1..1_000 {
+        let name = source(&position.to_string());
+        let token = if position == 1 { "honest" } else { "greedy" }.into();
+        sources.apply(position, SourceChange::HandOver { source: name.clone(), token });
+        let import = tidewater_model::Import { sources: vec![name], rows: 1, latest: None };
+        sources.apply(position, SourceChange::BeginImport(import));
+    }
+    assert_eq!([1, 2, 999].map(|began| sources.imports().is_open(began)), [true, false, true]);
 }

@@ -6,12 +6,17 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
 
+use super::SourceBudgets;
+
+const RATIONED_SOURCES: u64 = 1_000;
+
 /// The ids that a writer means to use.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     token: Option<String>,
     /// In order, and no two touch.
     runs: BTreeMap<Source, Vec<RangeInclusive<u64>>>,
+    is_rationed: bool,
 }
 
 /// What the leader says to an [`Intent`].
@@ -20,14 +25,16 @@ pub struct Intent {
 pub enum Verdict {
     /// The sources are the token's, and stay so for as long as the count of handovers is this.
     Granted { handovers: u64 },
-    /// Some of them must be claimed first.
-    Unclaimed,
+    /// These must be claimed first, and nothing else stands in the way.
+    Unclaimed(Vec<Source>),
     /// This one is another token's.
     Foreign(Source),
     /// The token has so many, and no room for so many new ones.
     TooManySources { held: u64, new: u64 },
     /// This one has passed its budget, and the write would open more gaps.
     TooManyGaps { source: Source, gaps: u64 },
+    /// The token's sources together have passed its budget, and the write would open more gaps.
+    TooManyGapsInAll { gaps: u64 },
 }
 
 impl Intent {
@@ -38,12 +45,32 @@ impl Intent {
             by_source.entry(source).or_default().push(seqs);
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
-        Self { token: token.map(Into::into), runs: runs.collect() }
+        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false }
     }
 
     /// Of something that only a source's owner may do, and that opens no gap.
-    pub fn without_ids(token: Option<&str>, source: Source) -> Self {
-        Self { token: token.map(Into::into), runs: [(source, Vec::new())].into() }
+    pub fn without_ids(token: Option<&str>, sources: impl IntoIterator<Item = Source>) -> Self {
+        let runs = sources.into_iter().map(|source| (source, Vec::new()));
+        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false }
+    }
+
+    /// Holds it to the least budgets, because the leader is short of memory for ids.
+    pub fn ration(&mut self) {
+        self.is_rationed = true;
+    }
+
+    /// Whether it is held to the least budgets.
+    pub fn is_rationed(&self) -> bool {
+        self.is_rationed
+    }
+
+    /// The most sources and gaps that its token may have.
+    pub fn token_budgets(&self, budgets: SourceBudgets) -> (u64, u64) {
+        if self.is_rationed {
+            (budgets.sources_per_token.min(RATIONED_SOURCES), SourceBudgets::GAPS_MIN)
+        } else {
+            (budgets.sources_per_token, budgets.gaps_per_token())
+        }
     }
 
     /// The name of the writer's token.

@@ -15,7 +15,8 @@ use super::WorkerState;
 use super::status::EpochStatus;
 use crate::calls::{ask, ask_all};
 use crate::checkpoint::probe_key;
-use crate::protocol::ToWorker;
+use crate::memory::EMPTY_BYTES_MAX;
+use crate::protocol::to_worker;
 use crate::publish::ResultVersions;
 use crate::sickness::{CheckResults, FAILED, SLOW_CHECK, WRITE_REFUSED};
 use crate::{Epoch, Member, SharedStore};
@@ -42,9 +43,10 @@ pub(super) struct SelfChecks {
     host: Host,
     store: Arc<SharedStore>,
     member: Member,
-    memory_limit: Option<u64>,
     status: Arc<EpochStatus>,
     versions: Arc<ResultVersions>,
+    /// What this process took before it had any of the graph.
+    started_bytes: u64,
     results: Mutex<CheckResults>,
 }
 
@@ -54,9 +56,9 @@ impl SelfChecks {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
             member: worker.config.member.clone(),
-            memory_limit: worker.config.memory_limit,
             status: Arc::clone(&worker.status),
             versions: Arc::clone(&worker.versions),
+            started_bytes: worker.host.runtime.resident_bytes().min(EMPTY_BYTES_MAX),
             results: Mutex::default(),
         }
     }
@@ -65,9 +67,12 @@ impl SelfChecks {
         match join4(self.check_processor(), self.check_network(), self.check_store(), self.check_logs()).await.0 {}
     }
 
-    /// The latest result of each check.
+    /// The latest result of each check. A first import fills some machines' links and cores more than others' for many
+    /// minutes, and a new epoch would begin it again. So only failures are reported meanwhile.
     pub(super) fn results(&self) -> CheckResults {
-        *self.results.lock()
+        let results =
+            CheckResults { graph_percent: self.versions.graph_percent(self.started_bytes), ..*self.results.lock() };
+        if self.status.is_importing() { results.without_slowness() } else { results }
     }
 
     fn note_check(&self, note: impl FnOnce(&mut CheckResults)) {
@@ -81,8 +86,7 @@ impl SelfChecks {
         let (mut late, mut waited) = (Duration::ZERO, Duration::ZERO);
         let mut next_trial = Duration::ZERO;
         loop {
-            let memory_percent = self.memory_limit.map_or(0, |limit| runtime.resident_bytes() * 100 / limit.max(1));
-            self.note_check(|checks| (checks.processor, checks.memory_percent) = (Some(late + waited), memory_percent));
+            self.note_check(|checks| checks.processor = Some(late + waited));
             late = Duration::ZERO;
             for sleep in SLEEPS_MS.map(Duration::from_millis) {
                 let due = runtime.now() + sleep;
@@ -120,10 +124,10 @@ impl SelfChecks {
     /// How long it takes to call a peer and be called back. Delays vary, so unless that is quick it is a mean of several.
     async fn time_calls(&self, peer: &Address) -> Option<Duration> {
         let (me, began) = (&self.member, self.host.runtime.now());
-        let request = ToWorker::CallBack { asker: me.address.clone(), incarnation: me.incarnation };
+        let request = to_worker::CallBack { asker: me.address.clone(), incarnation: me.incarnation };
         let mut mean = Duration::ZERO;
         for count in 1..=CALLS_MAX {
-            ask::<bool>(&self.host, peer, &request, LIMIT).await?.then_some(())?;
+            ask(&self.host, peer, &request, LIMIT).await?.then_some(())?;
             mean = (self.host.runtime.now() - began) / count;
             if mean < SLOW_CHECK / 8 {
                 break;
@@ -172,7 +176,7 @@ impl SelfChecks {
 
     async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
         let sample = epoch.addresses(epoch.sample(&[Epoch::LEADER]));
-        ask_all(&self.host, &sample, &ToWorker::ReachesLogs, LIMIT).await.contains(&Some(true))
+        ask_all(&self.host, &sample, &to_worker::ReachesLogs {}, LIMIT).await.contains(&Some(true))
     }
 }
 
@@ -191,7 +195,7 @@ pub(super) async fn reaches_logs(host: &Host) -> bool {
 
 /// Whether that run of a worker answers at the address. A wrong address may well be some other worker's.
 pub(super) async fn call_back(host: &Host, asker: &Address, incarnation: u64) -> bool {
-    ask(host, asker, &ToWorker::Incarnation, LIMIT).await == Some(incarnation)
+    ask(host, asker, &to_worker::Probe {}, LIMIT).await.is_some_and(|pulse| pulse.incarnation == incarnation)
 }
 
 /// A few members on other machines, since a slow machine's workers still reach each other quickly. If there is only one

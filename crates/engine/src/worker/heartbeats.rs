@@ -11,7 +11,7 @@ use super::checks::SelfChecks;
 use super::status::EpochStatus;
 use crate::SharedStore;
 use crate::calls::ask;
-use crate::protocol::{HeartbeatReply, ToCoordinator};
+use crate::protocol::to_coordinator;
 use crate::tasks::RETRY_PAUSE;
 
 const LIMIT: Duration = Duration::from_secs(3);
@@ -43,15 +43,19 @@ impl Heartbeats {
         loop {
             // A worker with a foreign store falls silent, so that the cluster goes on without it, but says why.
             while self.store.is_foreign() && self.store.check().await.is_err() {
-                let why = ToCoordinator::ForeignStore(self.name.clone());
+                let why = to_coordinator::ForeignStore { name: self.name.clone() };
                 join(
-                    ask::<()>(&self.host, &coordinator, &why, STORE_RECHECK_PAUSE),
+                    ask(&self.host, &coordinator, &why, STORE_RECHECK_PAUSE),
                     self.host.runtime.sleep(STORE_RECHECK_PAUSE),
                 )
                 .await;
             }
-            let request = ToCoordinator::Heartbeat(self.status.heartbeat(self.is_spare, self.checks.results()));
-            let reply = ask::<HeartbeatReply>(&self.host, &coordinator, &request, LIMIT).await;
+            let heartbeat = self.status.heartbeat(self.is_spare, self.checks.results());
+            let request = to_coordinator::Heartbeat { heartbeat };
+            let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
+            if reply.is_some() {
+                self.status.note_answer();
+            }
             if reply.as_ref().is_some_and(|reply| reply.is_trial_wanted) {
                 self.status.request_trial();
             }

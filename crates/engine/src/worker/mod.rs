@@ -8,6 +8,7 @@ mod service;
 mod status;
 mod superstep;
 mod timing;
+mod waves;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,19 +21,26 @@ use tidewater_placement::Policy;
 
 use self::checks::SelfChecks;
 use self::heartbeats::Heartbeats;
-pub(crate) use self::report::MEMORY_FULL_PERCENT;
 use self::service::WorkerService;
 use self::status::EpochStatus;
 use self::superstep::Driver;
+use crate::containment::contain_async;
+use crate::error::{EpochError, OUT_OF_MEMORY};
 use crate::leader::LeaderRequests;
+use crate::migrate::LastPlan;
 use crate::peers::{Mailbox, Peers};
 use crate::publish::{Pins, ResultVersions};
+use crate::restored_log::{Prefix, with_whole_log};
 use crate::shared_store::SharedStore;
 use crate::tasks::{Task, race};
-use crate::{Catalog, ControlState, Epoch, Member};
+use crate::{Catalog, Control, ControlState, Epoch, Member};
 
 /// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
 const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
+
+/// The least time between epochs that run out of memory in a row. More workers, or a restart, end the wait.
+const OUT_OF_MEMORY_PAUSE: Duration = Duration::from_secs(60);
+const CONTROL_LOG_LIMIT: Duration = Duration::from_secs(5);
 
 /// Makes a worker's placement policy, given its rank and a seed.
 pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
@@ -46,9 +54,9 @@ pub struct WorkerConfig {
     pub coordinators: Vec<Address>,
     /// A spare joins only to take a lost worker's place.
     pub is_spare: bool,
-    /// The replica that it works for. A spare joins whichever needs it.
+    /// The replica that it works for. A spare joins whichever needs it, and so may a worker whose place a spare has taken.
     pub replica: usize,
-    /// Near this many resident bytes, it has the cluster refuse inserts.
+    /// Near this many resident bytes it has the cluster refuse inserts, and not far beyond them it stops.
     pub memory_limit: Option<u64>,
     /// The programs that it can run.
     pub catalog: Catalog,
@@ -66,6 +74,19 @@ impl WorkerConfig {
     }
 }
 
+/// What a worker can tell a monitor of itself.
+#[derive(Clone, Debug)]
+pub struct WorkerVitals {
+    /// The newest epoch that it has been told of, or 0.
+    pub epoch: u64,
+    /// Whether it takes part in that epoch.
+    pub is_at_work: bool,
+    /// Its memory.
+    pub resident_bytes: u64,
+    /// Whether it is at work or offering itself to a coordinator, as a spare does, or else why not.
+    pub readiness: Result<(), String>,
+}
+
 /// One worker.
 ///
 /// ```
@@ -80,7 +101,7 @@ impl WorkerConfig {
 ///     is_spare: false,
 ///     replica: 0,
 ///     memory_limit: None,
-///     catalog: Catalog::default().with(|rounds| Cdlp { rounds: rounds.unwrap_or(3) }),
+///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
 ///     policy: None,
 /// };
 /// let worker = Worker::new(cluster.host(), config);
@@ -108,6 +129,7 @@ struct WorkerState {
     leader_requests: Arc<LeaderRequests>,
     versions: Arc<ResultVersions>,
     pins: Arc<Pins>,
+    last_plan: LastPlan,
 }
 
 impl Worker {
@@ -119,6 +141,7 @@ impl Worker {
             mailbox: Arc::default(),
             leader_requests: Arc::default(),
             versions: Arc::default(),
+            last_plan: LastPlan::default(),
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },
             store,
@@ -130,6 +153,23 @@ impl Worker {
     /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
     pub fn service(&self) -> Arc<dyn Service> {
         self.service.clone()
+    }
+
+    /// A way to look at the worker, however busy [`Worker::run`] is.
+    pub fn vitals(&self) -> impl Fn() -> WorkerVitals + use<> {
+        let state = Arc::clone(&self.state);
+        move || {
+            let is_at_work = state.status.is_at_work().is_ok();
+            let readiness = if state.store.is_foreign() {
+                Err("its store is not the cluster's".into())
+            } else if is_at_work || state.status.is_heard() {
+                Ok(())
+            } else {
+                Err("it is not at work, and no coordinator answers it".into())
+            };
+            let epoch = state.status.epoch().map_or(0, |epoch| epoch.number);
+            WorkerVitals { epoch, is_at_work, resident_bytes: state.host.runtime.resident_bytes(), readiness }
+        }
     }
 
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
@@ -167,9 +207,34 @@ impl Worker {
         let Some(rank) = epoch.members.iter().position(|member| *member == state.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
-        let Err(error) = Driver::run(state, Peers::new(&state.host, &epoch, rank, &state.mailbox), control).await;
+        let prefix = Prefix::of(&control);
+        let host = with_whole_log(&state.host, move || prefix);
+        let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
+        let began = state.host.runtime.now();
+        let outcome = contain_async(Driver::run(state, peers, control)).await;
+        let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
+        // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
+        if matches!(error, EpochError::Trimmed(_) | EpochError::Unreadable(..)) && has_ended(&state.host, &epoch).await
+        {
+            error = EpochError::Superseded;
+        }
         tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
         state.leader_requests.open_for(None);
+        if matches!(error, EpochError::OutOfMemory { .. }) {
+            state.pins.release_all();
+            // A new epoch starts from a compact graph with no pins, so the first is worth trying at once. So is the
+            // one after an epoch that has shown results, which during a pause would look stale and not out of memory.
+            if epoch.reason.contains(OUT_OF_MEMORY) && !state.versions.has_completed_in(epoch.number) {
+                let runtime = &state.host.runtime;
+                runtime.sleep((began + OUT_OF_MEMORY_PAUSE).saturating_sub(runtime.now())).await;
+            }
+        }
         state.status.give_up(&epoch, &error);
     }
+}
+
+/// False if the control log does not answer in time.
+async fn has_ended(host: &Host, epoch: &Epoch) -> bool {
+    let Some(Ok(control)) = host.runtime.within(CONTROL_LOG_LIMIT, Control::connect(host)).await else { return false };
+    control.read(|state| !state.replica(epoch.replica).is_running(epoch.number))
 }

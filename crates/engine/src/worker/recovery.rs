@@ -12,7 +12,7 @@ use tidewater_graph::Graph;
 use super::timing::PhaseTimer;
 use crate::checkpoint::{Fallback, Loader, Restored};
 use crate::leader::{Leader, LeaderRequests, Sequencer};
-use crate::peers::{Aggregate, Channel, Outbox, Peers};
+use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
 use crate::{Control, ControlState, EpochError};
 
@@ -49,11 +49,11 @@ pub(super) async fn recover(
 ) -> Result<Recovered, EpochError> {
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
     let kept = &control.replica(epoch.replica).checkpoints;
-    let (loader, mut timer) = (Loader::new(&host, kept), PhaseTimer::start(&host.runtime));
+    let (loader, mut timer) = (Loader::new(&host, peers.memory()), PhaseTimer::start(&host.runtime));
     let start = |peers: &Peers, graph, sequencer| {
         let shard = Shard::new(peers, graph);
         let edges = shard.partition().counts().edges_out * peers.size() as u64;
-        let leader = peers.is_leader().then(|| Leader::new(&host, &epoch, control.clone(), sequencer, edges, requests));
+        let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));
         (shard, leader)
     };
 
@@ -64,30 +64,32 @@ pub(super) async fn recover(
         let Some(checkpoint) = checkpoints.next() else {
             break (0, start(peers, Graph::new(peers.rank()), Sequencer::default()));
         };
-        let (started, mut outbox) = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
-            Ok(Restored { graph, reassigned, sequencer }) => {
-                (Some(start(peers, graph, sequencer)), Outbox::of(Channel::MigratedEdges, reassigned))
-            }
+        let started = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
+            Ok(Restored { graph, handover, sequencer }) => Some((start(peers, graph, sequencer), handover)),
+            // An older checkpoint and a longer replay would take no less.
+            Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
             Err(_) if Control::resume(&host, control.clone()).has_superseded(&epoch).await? => {
                 return Err(EpochError::Superseded);
             }
             Err(error) => {
                 tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
-                (None, Outbox::default())
+                None
             }
         };
         timer.end("index");
 
         let awaited = loader.take_awaited();
+        let mut outbox = Outbox::default();
         outbox.add(LoadFailures { all: started.is_none().into(), awaiting_store: awaited.is_some().into() });
-        let inbox = peers.exchange(outbox).await?;
-        let failures: LoadFailures = inbox.sum();
+        let failures: LoadFailures = peers.exchange(outbox).await?.sum();
         timer.end("agree");
 
-        if let Some((mut shard, leader)) = started.filter(|_| failures.all == 0) {
-            shard.receive_vertices(&inbox)?;
-            timer.end("reassign");
+        if let (0, Some(((mut shard, leader), handover))) = (failures.all, started) {
+            if let Some(handover) = handover {
+                handover.carry_out(peers, &mut shard).await?;
+                timer.end("handover");
+            }
             break (checkpoint.cutoff, (shard, leader));
         }
         if failures.awaiting_store == failures.all {

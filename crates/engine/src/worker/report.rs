@@ -7,14 +7,11 @@ use tidewater_placement::LoadReport;
 
 use crate::checkpoint::SaveProgress;
 use crate::leader::SuperstepPlan;
+use crate::memory::{FULL_PERCENT, committed_bytes};
 use crate::migrate::Moves;
 use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers};
 use crate::shard::{Checksums, CompactionVotes};
-use crate::{EpochError, Stamp, Summary, Traffic, WorkerReport};
-
-/// Inserts are refused from this share of the memory limit, in percent. The rest is for what is already in the log, and
-/// for a recovery.
-pub(crate) const MEMORY_FULL_PERCENT: u64 = 80;
+use crate::{EpochError, ProgramSet, Stamp, Summary, Traffic, WorkerReport};
 
 /// The network and memory that the workers use.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -30,27 +27,36 @@ impl Aggregate for Usage {
 
 pub(super) struct Reporter {
     epoch_began: Duration,
-    memory_limit: Option<u64>,
 }
 
 impl Reporter {
-    pub(super) fn start(peers: &Peers, memory_limit: Option<u64>) -> Self {
-        Self { epoch_began: peers.host().runtime.now(), memory_limit }
+    pub(super) fn start(peers: &Peers) -> Self {
+        Self { epoch_began: peers.host().runtime.now() }
     }
 
     /// The report goes to every worker, since placement needs each one's load. The rest is only summed.
-    pub(super) fn report(&self, peers: &Peers, load: LoadReport, waited_as_leader: Duration, outbox: &mut Outbox) {
+    pub(super) fn report(
+        &self,
+        peers: &Peers,
+        load: LoadReport,
+        marks: u64,
+        waited_as_leader: Duration,
+        outbox: &mut Outbox,
+    ) {
         let runtime = &peers.host().runtime;
         let resident_bytes = runtime.resident_bytes();
+        let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
         let report = WorkerReport {
             share: load,
             resident_mebibytes: resident_bytes >> 20,
-            room_mebibytes: self.memory_limit.map(|limit| limit.saturating_sub(resident_bytes) >> 20),
+            limit_mebibytes: memory_limit.map(|limit| limit >> 20),
+            marks,
             busy_milliseconds: busy.as_millis() as u64,
         };
         outbox.broadcast(Channel::Reports, &report);
-        let is_full = self.memory_limit.is_some_and(|limit| resident_bytes >= limit / 100 * MEMORY_FULL_PERCENT);
+        let is_full = memory_limit
+            .is_some_and(|limit| committed_bytes(resident_bytes, &load, limit) >= limit / 100 * FULL_PERCENT);
         outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
     }
 }
@@ -60,6 +66,7 @@ pub(super) fn summarise(
     peers: &Peers,
     plan: &SuperstepPlan,
     inbox: &Inbox,
+    unconverged: ProgramSet,
     is_placement_settled: bool,
     duration: Duration,
 ) -> Result<Summary, EpochError> {
@@ -70,7 +77,8 @@ pub(super) fn summarise(
     }
     let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());
     Ok(Summary {
-        stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices },
+        stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices, unconverged },
+        is_meeting: plan.is_meeting,
         sources: plan.sources.clone(),
         stream_time: plan.stream_time,
         edge_checksum: inbox.sum::<Checksums>().edges(),

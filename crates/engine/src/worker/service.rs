@@ -10,9 +10,9 @@ use tidewater_model::Superstep;
 
 use super::WorkerState;
 use super::checks::{call_back, reaches_logs};
-use crate::calls::{respond, serve};
-use crate::protocol::ToWorker;
-use crate::publish::{News, PinId, PinnedQuery, Proof};
+use crate::calls::serve;
+use crate::protocol::{Pulse, ToWorker};
+use crate::publish::{News, Proof};
 use crate::semaphore::{Semaphore, SemaphorePermit};
 
 /// How long a watch is held before the reader is told that there is nothing new.
@@ -47,72 +47,74 @@ impl WorkerService {
     async fn handle(&self, request: ToWorker) -> Bytes {
         let WorkerState { host, config, status, mailbox, leader_requests, versions, pins, .. } = &*self.worker;
         match request {
-            ToWorker::Progress { asker, rank } => {
+            ToWorker::Progress { asker, rank, reply } => {
                 let (sent, message) = mailbox.progress(rank);
                 host.network.send(&asker, message);
-                respond(&sent)
+                reply.with(sent)
             }
-            ToWorker::Resend { asker, asker_rank, hop } => {
+            ToWorker::Resend { asker, asker_rank, hop, reply } => {
                 mailbox.kept(hop, asker_rank).into_iter().for_each(|frame| host.network.send(&asker, frame));
-                respond(&())
+                reply.with(())
             }
-            ToWorker::IsAtWork => respond(&status.is_at_work()),
-            ToWorker::UnixTime => respond(&host.runtime.unix_time()),
-            ToWorker::Search(search) => respond(&search.run(&*host.store).await),
-            ToWorker::ReachesLogs => respond(&reaches_logs(host).await),
-            ToWorker::CallBack { asker, incarnation } => respond(&call_back(host, &asker, incarnation).await),
-            ToWorker::Incarnation => respond(&config.member.incarnation),
-            ToWorker::Watch { after, proof } => respond(&self.watch(after, proof).await),
-            ToWorker::Vertex { proof, id } => {
-                respond(&versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
+            ToWorker::Probe { reply } => reply.with(Pulse {
+                incarnation: config.member.incarnation,
+                unix_time: host.runtime.unix_time(),
+                at_work: status.is_at_work(),
+            }),
+            ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),
+            ToWorker::ReachesLogs { reply } => reply.with(reaches_logs(host).await),
+            ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
+            ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
+            ToWorker::Vertex { proof, id, reply } => {
+                reply.with(versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
             }
-            ToWorker::Ranking { proof, program, limit } => {
+            ToWorker::Ranking { proof, program, limit, reply } => {
                 let permit = if limit > INLINE_RANKING_MAX { Some(self.scans.acquire().await) } else { None };
                 let published = versions.at_least(proof);
-                let list = move || respond(&published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
+                let list = move || reply.with(published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
                 match permit {
                     Some(permit) => self.in_background(permit, list).await,
                     None => list(),
                 }
             }
-            ToWorker::Crossings { proof, threshold, after } => {
+            ToWorker::Crossings { proof, threshold, after, reply } => {
                 let permit = self.alert_searches.acquire().await;
                 let history = versions.at_least(proof).map(|published| published.table.history().clone());
-                let search = move || respond(&history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
+                let search = move || reply.with(history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.in_background(permit, search).await
             }
-            ToWorker::Judge { position, intent, budgets } => {
+            ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
-                respond(&host.runtime.within(WATCH_HOLD, verdict).await)
+                reply.with(host.runtime.within(WATCH_HOLD, verdict).await)
             }
-            ToWorker::Sources { position, page } => {
+            ToWorker::Sources { position, page, reply } => {
                 let reports = leader_requests.consult(position, |sources| sources.list(&page));
-                respond(&host.runtime.within(WATCH_HOLD, reports).await)
+                reply.with(host.runtime.within(WATCH_HOLD, reports).await)
             }
-            ToWorker::Pin { epoch, is_full_run } => {
-                respond(&leader_requests.pin(epoch, is_full_run, pins.count()).await)
+            ToWorker::SkippedIn { positions, reply } => {
+                let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
+                reply.with(host.runtime.within(WATCH_HOLD, marks).await)
             }
-            ToWorker::Pass { superstep } => {
+            ToWorker::Pin { epoch, moment, reply } => {
+                reply.with(leader_requests.pin(epoch, moment, pins.count()).await)
+            }
+            ToWorker::Pass { superstep, reply } => {
                 leader_requests.ask_to_pass(superstep);
-                respond(&())
+                reply.with(())
             }
-            ToWorker::Pinned { pin, query } => self.query_pin(pin, query).await,
-        }
-    }
-
-    async fn query_pin(&self, pin: PinId, query: PinnedQuery) -> Bytes {
-        let renew = || self.worker.pins.renew(pin);
-        match query {
-            PinnedQuery::Renew => respond(&renew().map(drop)),
-            PinnedQuery::Release => {
-                self.worker.pins.release(pin);
-                respond(&Some(()))
+            ToWorker::RenewPin { pin, reply } => {
+                pins.renew(pin);
+                reply.with(())
             }
-            query => {
+            ToWorker::ReleasePin { pin, reply } => {
+                pins.release(pin);
+                reply.with(())
+            }
+            ToWorker::QueryPin { pin, query, reply } => {
                 // The pin is looked up afterwards, so that a question in the queue does not keep it from being evicted.
                 let permit = self.scans.acquire().await;
-                let Some(pinned) = renew() else { return respond(&None::<()>) };
-                self.in_background(permit, move || pinned.answer(&query)).await
+                let Some(pinned) = pins.renew(pin) else { return reply.with(None) };
+                self.in_background(permit, move || pinned.answer(query)).await
             }
         }
     }

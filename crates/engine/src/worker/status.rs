@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_host::Runtime;
 
 use super::timing::Pace;
-use crate::protocol::{Heartbeat, Trouble};
+use crate::protocol::{Ending, Heartbeat, Trouble};
 use crate::sickness::CheckResults;
 use crate::watched::Watched;
 use crate::{ControlState, Epoch, EpochError, Member};
+
+/// A coordinator that is well answers several heartbeats a second.
+const ANSWER_MEMORY: Duration = Duration::from_secs(10);
 
 pub(super) struct EpochStatus {
     runtime: Arc<dyn Runtime>,
@@ -17,6 +21,8 @@ pub(super) struct EpochStatus {
     /// The replica that it was started for.
     replica: usize,
     state: Watched<State>,
+    /// When a coordinator last answered a heartbeat.
+    answered: Mutex<Option<Duration>>,
 }
 
 /// All of it starts again with each epoch.
@@ -30,6 +36,8 @@ struct State {
     pace: Pace,
     /// Whether a coordinator has asked for a trial of the processor since the last one.
     is_trial_wanted: bool,
+    /// Whether the present superstep is placing and loading a first import.
+    is_importing: bool,
 }
 
 impl State {
@@ -40,7 +48,13 @@ impl State {
 
 impl EpochStatus {
     pub(super) fn new(runtime: &Arc<dyn Runtime>, member: &Member, replica: usize) -> Self {
-        Self { runtime: Arc::clone(runtime), member: member.clone(), replica, state: Watched::default() }
+        Self {
+            runtime: Arc::clone(runtime),
+            member: member.clone(),
+            replica,
+            state: Watched::default(),
+            answered: Mutex::default(),
+        }
     }
 
     /// The newest epoch, which need not name this worker.
@@ -78,7 +92,8 @@ impl EpochStatus {
         };
         self.state.with(|state| {
             if state.epoch_number() == epoch.number {
-                state.trouble = Some(Trouble { reason: error.to_string(), suspect, halt: error.halt().map(Box::new) });
+                let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
+                state.trouble = Some(Trouble { reason: error.to_string(), suspect, ending: ending.map(Box::new) });
             }
         });
     }
@@ -90,6 +105,23 @@ impl EpochStatus {
             (Some(epoch), None) if epoch.members.contains(&self.member) => Ok(()),
             _ => Err("has restarted or been left out".into()),
         })
+    }
+
+    pub(super) fn note_importing(&self, is_importing: bool) {
+        self.state.with(|state| state.is_importing = is_importing);
+    }
+
+    pub(super) fn is_importing(&self) -> bool {
+        self.state.with(|state| state.is_importing)
+    }
+
+    pub(super) fn note_answer(&self) {
+        *self.answered.lock() = Some(self.runtime.now());
+    }
+
+    /// Whether any coordinator has answered lately.
+    pub(super) fn is_heard(&self) -> bool {
+        self.answered.lock().is_some_and(|at| self.runtime.now() < at + ANSWER_MEMORY)
     }
 
     pub(super) fn note_pace(&self, note: fn(&mut Pace, Duration)) {
@@ -107,7 +139,7 @@ impl EpochStatus {
     pub(super) fn heartbeat(&self, is_spare: bool, checks: CheckResults) -> Heartbeat {
         self.state.with(|state| Heartbeat {
             member: self.member.clone(),
-            is_spare,
+            own_replica: if is_spare { None } else { Some(self.replica) },
             replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
             epoch: state.epoch_number(),
             trouble: state.trouble.clone(),

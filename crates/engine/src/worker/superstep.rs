@@ -5,31 +5,44 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use tidewater_graph::Slot;
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::Renumbering;
 use tidewater_placement::MigrationStep;
 
 use super::WorkerState;
 use super::recovery::{Recovered, recover};
 use super::report::{Reporter, summarise};
 use super::timing::{Pace, PhaseTimer};
-use crate::checkpoint::{Checkpointer, Fallback};
+use super::waves::Waves;
+use crate::checkpoint::Checkpointer;
 use crate::compute::{Programs, Publication};
-use crate::leader::{Leader, Placing, Purpose, SuperstepPlan, Wave};
+use crate::leader::{Leader, Placing, Purpose, SuperstepPlan};
 use crate::migrate::{Migration, Migrator};
-use crate::partitioner::Partitioner;
-use crate::peers::{Channel, Inbox, Outbox, Peers};
+use crate::peers::{Aggregate, Inbox, Outbox, Peers};
 use crate::publish::Publisher;
-use crate::shard::{Checksums, Shard, read_chunk};
+use crate::shard::{Checksums, CompactionVotes, Shard};
 use crate::{ControlState, EpochError, Summary};
+
+/// How many workers have taken so long over a superstep that no migration step should follow it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Overdue(u64);
+
+impl Aggregate for Overdue {
+    const TAG: [u8; 4] = *b"ovrd";
+}
 
 /// One worker's parts in one epoch. None of them survives a failure, and none needs to.
 pub(super) struct Driver<'a> {
     worker: &'a WorkerState,
     peers: Peers,
+    waves: Waves,
     shard: Shard,
     programs: Programs,
     publisher: Publisher,
     migrator: Migrator,
+    /// The migration step that ended the last superstep, which the next one publishes.
+    migration: Migration,
     checkpointer: Checkpointer,
     reporter: Reporter,
     /// Only on worker 0.
@@ -45,12 +58,14 @@ impl<'a> Driver<'a> {
     ) -> Result<Infallible, EpochError> {
         worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
-        let reporter = Reporter::start(&peers, worker.config.memory_limit);
-        let Recovered { shard, leader, mut fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
+        let reporter = Reporter::start(&peers);
+        let Recovered { shard, leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
         let mut driver = Self {
+            waves: Waves::new(fallback),
             programs: Programs::default(),
             publisher: Publisher::new(&peers, schemas, &worker.versions),
-            migrator: Migrator::new(worker.config.make_policy(&peers)),
+            migrator: Migrator::new(worker.config.make_policy(&peers)).remembering(&worker.last_plan),
+            migration: Migration::default(),
             checkpointer: Checkpointer::new(&peers),
             worker,
             peers,
@@ -58,125 +73,72 @@ impl<'a> Driver<'a> {
             reporter,
             leader,
         };
-        let mut migration = Migration::default();
         loop {
-            migration = driver.superstep(migration, fallback.take()).await?;
+            driver.superstep().await?;
         }
     }
 
-    /// A superstep publishes the `migration` that ended the one before, and returns its own.
-    async fn superstep(
-        &mut self,
-        mut migration: Migration,
-        fallback: Option<Fallback>,
-    ) -> Result<Migration, EpochError> {
+    async fn superstep(&mut self) -> Result<(), EpochError> {
         // On an idle cluster, this is where everyone waits.
-        let first_wave = self.next_wave(fallback.as_ref()).await?;
+        let first = self.waves.next(&mut self.peers, &mut self.leader).await?;
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
         self.worker.status.note_pace(Pace::begin);
+        self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
 
-        let plan = self.apply(first_wave, fallback).await?;
-        if plan.has_import && self.shard.compact_before_full_run() {
-            self.migrator.forget_slots();
-            // These slots are stale, and a full run looks at every vertex anyway.
-            (migration.arrived, migration.neighbours_of_moved) = Default::default();
+        let is_full_run = first.wave.is_full_run;
+        if is_full_run {
+            self.begin_full_run().await?;
         }
+        let mut plan = self.waves.apply(first, &mut self.peers, &mut self.leader, &mut self.shard).await?;
         timer.end("apply");
+        if plan.has_import {
+            let compacted = self.shard.compact_before_full_run(&mut self.peers).await?;
+            self.follow_compaction(compacted);
+            timer.end("order");
+        }
 
         let results =
             if plan.has_news { self.programs.run(&mut self.peers, &mut self.shard).await? } else { Vec::new() };
         timer.end("compute");
 
-        let inbox = self.commit(&plan, results, migration).await?;
+        let created = self.shard.partition().changes().created.as_slice().len();
+        self.peers.memory().ensure_room_for_step(created, 0)?;
+        let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
+        let inbox = self.commit(&plan, results, overdue).await?;
+        plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
-        let summary = Arc::new(summarise(&self.peers, &plan, &inbox, self.migrator.is_settled(), timer.elapsed())?);
+        let unconverged = self.programs.unconverged();
+        let summary =
+            Arc::new(summarise(&self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
         self.shard.note_loads(&summary.workers);
+        self.migrator.note_memory(&summary);
         timer.end("commit");
 
-        let old_slots = self.shard.compact(inbox.sum(), plan.has_import).await?;
-        self.follow_compaction(old_slots);
+        if !self.migrator.is_rebuilding() {
+            let compacted = self.shard.compact(inbox.sum()).await?;
+            self.follow_compaction(compacted);
+        }
         timer.end("compact");
 
+        // A full run's rows are in the table already.
+        self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
         self.publish(&plan, &summary, inbox).await?;
         timer.end("publish");
 
-        let migration = self.migrate(&plan, &summary).await?;
+        self.migration = self.migrate(&plan, &summary).await?;
         timer.end("migrate");
 
         timer.log(&plan);
         self.worker.status.note_pace(Pace::end);
-        Ok(migration)
-    }
-
-    /// What the leader sends next: a wave, and the updates in it whose callees have their home here.
-    async fn next_wave(&mut self, fallback: Option<&Fallback>) -> Result<(Wave, Inbox), EpochError> {
-        let reached = self.leader.as_ref().map(Leader::position);
-        let outbox = match &mut self.leader {
-            Some(leader) => leader.next_wave().await,
-            None => Ok(Outbox::default()),
-        };
-        let inbox = match fallback {
-            Some(fallback) => fallback.exchange(&mut self.peers, outbox, reached).await?,
-            None => self.peers.exchange(outbox?).await?,
-        };
-        let wave = inbox.items(Channel::Plan).next().ok_or(EpochError::Inconsistent("the leader gave no plan"))??.1;
-        Ok((wave, inbox))
-    }
-
-    /// Applies the log up to the next cutoff, a wave at a time. The last wave brings the plan.
-    async fn apply(
-        &mut self,
-        (mut wave, mut inbox): (Wave, Inbox),
-        fallback: Option<Fallback>,
-    ) -> Result<SuperstepPlan, EpochError> {
-        if wave.is_full_run {
-            self.begin_full_run().await?;
-        }
-        if wave.purpose != Purpose::Apply {
-            self.place_import((wave, inbox), fallback.as_ref()).await?;
-            (wave, inbox) = self.next_wave(fallback.as_ref()).await?;
-        }
-        let plan = loop {
-            if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
-                self.shard.apply(&mut self.peers, inbox, &wave.chunks, wave.times).await?;
-            }
-            match wave.plan {
-                Some(plan) => break plan,
-                None => (wave, inbox) = self.next_wave(fallback.as_ref()).await?,
-            }
-        };
-        self.shard.follow(None);
-        if wave.is_full_run {
-            Programs::promote_hubs(&mut self.peers, &mut self.shard).await?;
-        }
-        Ok(plan)
-    }
-
-    /// Takes in the preview of an import, and decides where its vertices are to go when they come again.
-    async fn place_import(
-        &mut self,
-        (mut wave, mut inbox): (Wave, Inbox),
-        fallback: Option<&Fallback>,
-    ) -> Result<(), EpochError> {
-        let mut partitioner = Partitioner::new(self.worker.config.memory_limit);
-        while wave.purpose == Purpose::Preview {
-            let chunk = read_chunk(&self.peers, &wave.chunks).await?;
-            partitioner.add_inserts(&mut self.peers, inbox, chunk).await?;
-            (wave, inbox) = self.next_wave(fallback).await?;
-        }
-        if wave.purpose == (Purpose::EndPreview { is_worth_placing: true }) {
-            let began = self.worker.host.runtime.now();
-            self.shard.follow(Some(partitioner.finish(&mut self.peers).await?));
-            tracing::info!(name: "imports placed", took = ?self.worker.host.runtime.now() - began, "placed an import");
-        }
+        self.worker.status.note_importing(false);
         Ok(())
     }
 
     /// Forgets every result, so that this superstep computes all of them anew.
     async fn begin_full_run(&mut self) -> Result<(), EpochError> {
-        // Or the compacted copy would have to be told of a whole import, change by change.
-        let old_slots = self.shard.finish_compaction().await?;
-        self.follow_compaction(old_slots);
+        // Finish compacting first, so that an import need not be replayed into the copy.
+        let compacted = self.shard.finish_compaction().await?;
+        self.follow_compaction(compacted);
         let names = &self.peers.epoch().settings.programs;
         self.programs = Programs::new(&self.worker.config.catalog, names, self.peers.homes())?;
         self.publisher.clear();
@@ -190,10 +152,16 @@ impl<'a> Driver<'a> {
         &mut self,
         plan: &SuperstepPlan,
         results: Vec<Publication>,
-        migration: Migration,
+        overdue: Overdue,
     ) -> Result<Inbox, EpochError> {
-        let Self { peers, shard, publisher, migrator, checkpointer, reporter, leader, .. } = self;
-        let mut outbox = publisher.send(shard, &migration.arrived, results);
+        let migration = std::mem::take(&mut self.migration);
+        let Self { peers, shard, programs, publisher, migrator, checkpointer, reporter, leader, .. } = self;
+        let mut outbox = if shard.partition().changes().is_everything() {
+            publisher.deliver_all(peers, shard.partition(), results).await?;
+            Outbox::default()
+        } else {
+            publisher.send(shard.partition(), &migration.arrived, results)
+        };
         let changed = shard.commit();
         migrator.notice(shard, changed, migration);
         if let Some(barrier) = plan.barrier {
@@ -202,17 +170,29 @@ impl<'a> Driver<'a> {
         checkpointer.clear_cache_before(plan.committed_base);
 
         let waited_as_leader = leader.as_ref().map(Leader::waited).unwrap_or_default();
-        reporter.report(peers, shard.load(migrator.signal()), waited_as_leader, &mut outbox);
+        reporter.report(
+            peers,
+            shard.load(migrator.signal()),
+            shard.partition().mark_count(),
+            waited_as_leader,
+            &mut outbox,
+        );
         checkpointer.report(shard, &mut outbox);
         migrator.report(&mut outbox);
+        outbox.add(overdue);
         shard.report(migrator.is_migrating(), &mut outbox);
+        if !programs.continue_compaction(shard.partition(), &peers.epoch().settings.limits) {
+            outbox.add(CompactionVotes::FOLLOWING);
+        }
         peers.exchange(outbox).await
     }
 
-    fn follow_compaction(&mut self, old_slots: Option<Vec<Slot>>) {
-        if let Some(old_slots) = old_slots {
-            self.programs.compact(&old_slots, self.shard.partition());
+    /// Tells every part that keeps slots that they have been numbered anew, if they have.
+    fn follow_compaction(&mut self, compacted: Option<Renumbering>) {
+        if let Some(renumbering) = compacted {
+            self.programs.compact(renumbering, self.shard.partition());
             self.migrator.forget_slots();
+            self.migration.forget_slots();
         }
     }
 
@@ -223,9 +203,9 @@ impl<'a> Driver<'a> {
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
         }
-        self.publisher.complete(&mut self.peers, staged).await?;
+        let digest = self.publisher.complete(&mut self.peers, staged).await?;
         if let Some(leader) = &mut self.leader {
-            leader.conclude(summary, &inbox);
+            leader.conclude(summary, &inbox, digest);
         }
         Ok(())
     }
@@ -236,6 +216,9 @@ impl<'a> Driver<'a> {
         let (placing, migration) = if self.shard.is_compacting() {
             (Placing::Compaction, Migration::default())
         } else if load_allowance == 0 {
+            self.migrator.put_off();
+            (Placing::PutOff, Migration::default())
+        } else if plan.is_placement_paused {
             (Placing::PutOff, Migration::default())
         } else {
             let loads: Vec<_> = summary.workers.iter().map(|worker| worker.share).collect();

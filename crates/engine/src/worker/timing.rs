@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_host::Runtime;
 
 use crate::leader::SuperstepPlan;
+use crate::peers::{Peers, Traffic};
 
 /// Supersteps that take longer than this are logged as information, and the others only for debugging.
 const SLOW: Duration = Duration::from_millis(500);
@@ -33,6 +34,11 @@ impl PhaseTimer {
 
     pub(super) fn log_loading(&self, vertices: u64) {
         tracing::info!(vertices, took = ?self.elapsed(), "loaded: {:.1?}", self.phases);
+    }
+
+    pub(super) fn log_placing(&self, peers: &Peers) {
+        let (waited, bytes_sent) = (peers.waited(), peers.bytes_sent(Traffic::Migration));
+        tracing::info!(name: "imports placed", ?waited, bytes_sent, "placed an import: {:.1?}", self.phases);
     }
 
     pub(super) fn log(&self, plan: &SuperstepPlan) {

@@ -48,6 +48,24 @@ impl RateLimiter {
         }
     }
 
+    /// Adds a cost unless that would take the client further ahead than `burst`. Returns whether it did.
+    pub fn try_charge(&self, cost: Duration, burst: Duration) -> bool {
+        let Some(settled_at) = &self.settled_at else { return true };
+        let (mut settled_at, now) = (settled_at.lock(), Instant::now());
+        let later = now.max(*settled_at) + cost;
+        if later <= now + burst {
+            *settled_at = later;
+        }
+        later <= now + burst
+    }
+
+    /// Takes back a cost that was not incurred after all.
+    pub fn refund(&self, cost: Duration) {
+        if let Some(settled_at) = &self.settled_at {
+            *settled_at.lock() -= cost;
+        }
+    }
+
     pub fn timer(&self) -> Timer<'_> {
         Timer { limiter: self, began: Instant::now() }
     }

@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::body::{Body, HttpBody, to_bytes};
-use axum::extract::{Query, Request, State};
+use axum::extract::{Query, Request};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, CONNECTION};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::Wanted;
@@ -24,23 +22,27 @@ use crate::server::Peer;
 /// Runs a request on its caller's [`Account`], which handlers find among its extensions. This comes before any check of
 /// the caller's rights, since being refused costs something too.
 pub async fn meter(
-    State(cluster): State<Arc<Cluster>>,
-    State(security): State<Arc<Security>>,
-    Extension(Peer(address)): Extension<Peer>,
-    Extension(connection): Extension<Arc<Connection>>,
+    cluster: &Cluster,
+    security: &Security,
     mut request: Request,
-    next: Next,
+    answer: impl AsyncFnOnce(Request) -> Response,
 ) -> Response {
+    let &Peer(address) = request.extensions().get().expect("the server says where a request is from");
+    let connection = request.extensions().get::<Arc<Connection>>().expect("and on which connection").clone();
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let account = security.account(header, address);
     if let Err(refusal) = connection.assign(&account) {
         return ([(CONNECTION, "close")], refusal).into_response();
     }
+    // A balancer's probes may share an address with every stranger, and cost less than a refusal would.
+    if matches!(request.uri().path(), "/healthz" | "/readyz") {
+        return answer(request).await;
+    }
     account.requests.admit(account.request_cost).await;
     request.extensions_mut().insert(account.clone());
-    let waiting = will_wait(&cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
+    let waiting = will_wait(cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
-        Ok(_lease) => hold_until_read(next.run(request).await, &account, connection).await.into_response(),
+        Ok(_lease) => hold_until_read(answer(request).await, &account, connection).await.into_response(),
         Err(refusal) => refusal.into_response(),
     };
     if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
@@ -51,12 +53,15 @@ pub async fn meter(
 
 /// Whether it asks for a superstep that is still to come. Every superstep wakes all such requests.
 fn will_wait(cluster: &Cluster, request: &Request) -> bool {
+    if request.uri().query().is_none() {
+        return false;
+    }
     let Ok(Query(wanted)) = Query::<Wanted>::try_from_uri(request.uri()) else { return false };
     let latest = cluster.latest().map(|latest| latest.stamp).unwrap_or_default();
     wanted.min_superstep > latest.superstep || wanted.min_cutoff > latest.cutoff
 }
 
-/// Counts a large answer against the account until its last byte has been sent. Streams have budgets of their own.
+/// Counts a large answer against the account until its last byte has been sent. Streams count their own parts.
 async fn hold_until_read(
     response: Response,
     account: &Account,
@@ -75,13 +80,16 @@ async fn hold_until_read(
         tokio::time::sleep(ANSWER_LIMIT).await;
         connection.close();
     });
-    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Unread { bytes, _lease: lease, _deadline: deadline }))))
+    Ok(Response::from_parts(
+        head,
+        Body::from(Bytes::from_owner(Unread { bytes, _lease: lease, _deadline: Some(deadline) })),
+    ))
 }
 
-struct Unread {
-    bytes: Bytes,
-    _lease: Lease,
-    _deadline: JoinSet<()>,
+pub(super) struct Unread {
+    pub bytes: Bytes,
+    pub _lease: Lease,
+    pub _deadline: Option<JoinSet<()>>,
 }
 
 impl AsRef<[u8]> for Unread {

@@ -3,7 +3,7 @@
 //! Each token has an [`Account`]. Whatever a request holds (a connection, memory, a pin) is a [`Lease`] on a
 //! [`Resource`], which counts against both the token's share and the gateway's total until it is dropped. Whatever it
 //! uses up (the time of the gateway and the workers) is charged to a [`RateLimiter`], which makes the token's next
-//! request wait.
+//! request wait. Whatever it leaves behind for ever is taken from an [`Allowance`].
 
 mod limiter;
 mod meter;
@@ -14,12 +14,14 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::limiter::RateLimiter;
+use self::meter::Unread;
 pub use self::meter::meter;
-use crate::limits::{ANONYMOUS_REQUEST_COST, Resource};
+use crate::limits::{ANONYMOUS_REQUEST_COST, Allowance, Resource, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND};
 use crate::refusal::Refusal;
 
 /// Whom a request is charged to.
@@ -53,6 +55,10 @@ pub struct Account {
     requests: RateLimiter,
     /// and inquiries and exports to this as well, so that a long one does not hold up the token's other requests.
     pub scans: RateLimiter,
+    /// Likewise the bytes that it sends, and the checking of them.
+    pub uploads: RateLimiter,
+    /// By [`Allowance`].
+    allowances: [RateLimiter; Allowance::ALL.len()],
 }
 
 /// Some of a resource, until this is dropped.
@@ -83,6 +89,8 @@ impl Budgets {
                 },
                 requests: RateLimiter::new(!is_trusted),
                 scans: RateLimiter::new(!is_trusted),
+                uploads: RateLimiter::new(!is_trusted),
+                allowances: Allowance::ALL.map(|_| RateLimiter::new(!is_trusted)),
             })
         };
         self.accounts.lock().entry(holder).or_insert_with_key(open).clone()
@@ -92,7 +100,9 @@ impl Budgets {
     pub fn forget_idle(&self) {
         self.accounts.lock().retain(|_, account| {
             let is_held = Arc::strong_count(account) > 1 || account.share.iter().any(|it| Arc::strong_count(it) > 1);
-            is_held || !account.requests.is_settled() || !account.scans.is_settled()
+            let mut limiters =
+                [&account.requests, &account.scans, &account.uploads].into_iter().chain(&account.allowances);
+            is_held || !limiters.all(RateLimiter::is_settled)
         });
     }
 }
@@ -109,11 +119,57 @@ impl Account {
         Ok(Lease { share, total: take(&self.total).ok_or_else(|| total_spent(resource))? })
     }
 
-    /// Waits for one of a resource. Only a token's share can queue for the gateway's total, so tokens take turns.
+    /// Waits for one of a resource.
     pub async fn queue_for(&self, resource: Resource) -> Lease {
-        let take =
-            async |of: &Semaphores| of[resource as usize].clone().acquire_owned().await.expect("it is never closed");
+        self.queue_for_many(resource, 1).await
+    }
+
+    /// Waits for so much of a resource, or for a whole share if that is less. Only a token's share can queue for the
+    /// gateway's total, so tokens take turns.
+    async fn queue_for_many(&self, resource: Resource, amount: usize) -> Lease {
+        let amount = amount.min(resource.budget().share) as u32;
+        let take = async |of: &Semaphores| {
+            of[resource as usize].clone().acquire_many_owned(amount).await.expect("it is never closed")
+        };
         Lease { share: take(&self.share).await, total: take(&self.total).await }
+    }
+
+    /// Waits until a part of a stream fits among the unread answers, and only then has it written. It counts there
+    /// until it has been sent.
+    pub async fn hold_answer(&self, bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        let is_small = bytes as u64 <= SMALL_ANSWER_BYTES_MAX;
+        let lease = if is_small { None } else { Some(self.queue_for_many(Resource::AnswerBytes, bytes).await) };
+        let mut part = Vec::with_capacity(bytes);
+        write(&mut part);
+        match lease {
+            Some(lease) => Bytes::from_owner(Unread { bytes: part.into(), _lease: lease, _deadline: None }),
+            None => part.into(),
+        }
+    }
+
+    /// Charges bytes that the gateway has had to take in.
+    pub fn charge_upload(&self, bytes: usize) {
+        self.uploads.charge(time_for(bytes, UPLOAD_BYTES_PER_SECOND));
+    }
+
+    /// Takes bytes from an allowance, if it has that many.
+    pub fn spend(&self, allowance: Allowance, bytes: usize) -> Result<(), Refusal> {
+        let [cost, burst] =
+            [bytes, Allowance::BURST_BYTES as usize].map(|it| time_for(it, Allowance::BYTES_PER_SECOND));
+        if self.allowances[allowance as usize].try_charge(cost, burst) {
+            return Ok(());
+        }
+        Err(Refusal::busy(format!(
+            "this token has used up its allowance of {}, which is {} MiB and then {} KiB a second",
+            allowance.name(),
+            Allowance::BURST_BYTES >> 20,
+            Allowance::BYTES_PER_SECOND >> 10
+        )))
+    }
+
+    /// Returns bytes that were not written after all, so that retries against a full disk cost nothing.
+    pub fn refund(&self, allowance: Allowance, bytes: usize) {
+        self.allowances[allowance as usize].refund(time_for(bytes, Allowance::BYTES_PER_SECOND));
     }
 
     fn share_spent(&self, resource: Resource) -> Refusal {
@@ -123,6 +179,10 @@ impl Account {
         let budget = resource.budget();
         Refusal::busy(format!("this token has used its budget of {} {} on this gateway", budget.share, budget.unit))
     }
+}
+
+fn time_for(bytes: usize, bytes_per_second: u32) -> Duration {
+    Duration::from_secs(bytes as u64) / bytes_per_second
 }
 
 fn total_spent(resource: Resource) -> Refusal {
@@ -140,11 +200,38 @@ impl Lease {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     fn all_it_can(account: &Account, resource: Resource) -> Vec<Lease> {
         let step = resource.budget().share.div_ceil(64);
         std::iter::from_fn(|| account.take(resource, step).ok()).collect()
+    }
+
+    #[test]
+    fn a_token_that_fills_a_log_slows_only_itself() {
+        let budgets = Budgets::new(NonZero::<u32>::MIN);
+        let spend = |name: &str, bytes: u32| {
+            budgets.account(Holder::Token(name.into())).spend(Allowance::AuditLog, bytes as usize)
+        };
+        let began = std::time::Instant::now();
+        assert!(spend("greedy", Allowance::BURST_BYTES).is_ok());
+        budgets.forget_idle();
+        let granted = (0..1000).filter(|_| spend("greedy", Allowance::BYTES_PER_SECOND).is_ok()).count();
+        assert!(granted as u64 <= began.elapsed().as_secs());
+        assert!(spend("other", Allowance::BURST_BYTES).is_ok());
+    }
+
+    #[test]
+    fn a_part_of_a_stream_is_not_written_until_it_has_room() {
+        let account = Budgets::new(NonZero::<u32>::MIN).account(Holder::Token("reader".into()));
+        let unread = all_it_can(&account, Resource::AnswerBytes);
+        let is_written = std::cell::Cell::new(false);
+        let mut part = Box::pin(account.hold_answer(1 << 20, |_| is_written.set(true)));
+        assert!((&mut part).now_or_never().is_none() && !is_written.get());
+        drop(unread);
+        assert!(part.now_or_never().is_some() && is_written.get());
     }
 
     #[test]

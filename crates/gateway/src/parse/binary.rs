@@ -7,7 +7,7 @@ use crate::refusal::Refusal;
 
 pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
     let rules = "it must be a batch whose sources are valid and whose weights are at least 1";
-    let batch = match Record::decode(body) {
+    let mut batch = match Record::decode(body) {
         Ok(Record::Batch(batch)) => batch,
         Ok(_) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),
         Err(why) => return Err(Refusal::malformed(format!("{why}; {rules}"))),
@@ -20,5 +20,21 @@ pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
             clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
         }
     }
+    if batch.sources.len() > 1 {
+        drop_unused_sources(&mut batch);
+    }
     Ok(batch)
+}
+
+/// A name that no update uses is judged by no budget, so it must not reach the log.
+fn drop_unused_sources(batch: &mut Batch) {
+    let listed = std::mem::take(&mut batch.sources);
+    let mut new_indexes = vec![None; listed.len()];
+    for update in &mut batch.updates {
+        let old = usize::from(update.source);
+        update.source = *new_indexes[old].get_or_insert_with(|| {
+            batch.sources.push(listed[old].clone());
+            batch.sources.len() as u16 - 1
+        });
+    }
 }

@@ -1,6 +1,7 @@
 //! From a request's body to a [`Batch`], or to the reason why not.
 //!
 //! Each format only splits its rows into [`Fields`] of text. The rules are here, once, so the formats cannot disagree.
+//! They take only the [strict](tidewater_records::strict) form of each field, since a program wrote it.
 
 mod binary;
 mod csv;
@@ -9,10 +10,12 @@ mod json;
 mod tests;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Time, Update};
+use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
 pub use self::json::Updates;
 use crate::refusal::Refusal;
@@ -49,8 +52,8 @@ impl Clock {
 pub enum Fault {
     #[error("`{0}` is missing")]
     Missing(&'static str),
-    #[error("`{field}` is {found}, but must be a whole number from {least} to {most}")]
-    Number { field: &'static str, found: String, least: u64, most: u64 },
+    #[error("`{field}` is {found}, but must be a whole number from {} to {}", allowed.start(), allowed.end())]
+    Number { field: &'static str, found: String, allowed: RangeInclusive<u64> },
     #[error("`op` is {0}, but must be insert, expire, flag, clear or unflag")]
     Op(String),
     #[error("`{0}` does not apply to this op, so leave it out")]
@@ -78,7 +81,7 @@ struct Fields<'a> {
 
 impl Fields<'_> {
     fn change(&self, clock: Clock) -> Result<Change, Fault> {
-        let id = |field, text| number(field, text, 0, u64::MAX);
+        let id = |field, text| number(field, text, 0..=u64::MAX);
         let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
         let (src, time) = (id("src", self.src)?, self.time(clock)?);
         match self.op {
@@ -93,30 +96,24 @@ impl Fields<'_> {
     }
 
     fn weight(&self) -> Result<u32, Fault> {
-        if self.weight.is_empty() { Ok(1) } else { Ok(number("weight", self.weight, 1, u32::MAX.into())? as u32) }
+        if self.weight.is_empty() { Ok(DEFAULT_WEIGHT) } else { Ok(number("weight", self.weight, WEIGHTS)? as u32) }
     }
 
     fn time(&self, clock: Clock) -> Result<Time, Fault> {
-        match digits(self.time) {
+        match whole_number(self.time) {
             _ if self.time.is_empty() => Ok(clock.now),
             Some(time) => clock.check(time.try_into().map_err(|_| Fault::Milliseconds(time))?),
-            None => Err(Fault::Number { field: "time", found: quoted(self.time), least: 0, most: Time::MAX.into() }),
+            None => Err(Fault::Number { field: "time", found: quoted(self.time), allowed: TIMES }),
         }
     }
 }
 
-fn digits(text: &[u8]) -> Option<u64> {
-    text.iter().try_fold(0_u64, |value, &byte| {
-        value.checked_mul(10)?.checked_add(byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?)
-    })
-}
-
-fn number(field: &'static str, text: &[u8], least: u64, most: u64) -> Result<u64, Fault> {
+fn number(field: &'static str, text: &[u8], allowed: RangeInclusive<u64>) -> Result<u64, Fault> {
     if text.is_empty() {
         return Err(Fault::Missing(field));
     }
-    let value = digits(text).filter(|value| (least..=most).contains(value));
-    value.ok_or_else(|| Fault::Number { field, found: quoted(text), least, most })
+    let value = whole_number(text).filter(|value| allowed.contains(value));
+    value.ok_or_else(|| Fault::Number { field, found: quoted(text), allowed })
 }
 
 fn quoted(text: &[u8]) -> String {
@@ -151,10 +148,16 @@ impl Builder {
 
     fn update(&mut self, fields: &Fields<'_>) -> Result<Update, Fault> {
         let source = self.source_index(fields.source)?;
-        Ok(Update { source, seq: number("seq", fields.seq, 0, u64::MAX)?, change: fields.change(self.clock)? })
+        Ok(Update { source, seq: number("seq", fields.seq, 0..=u64::MAX)?, change: fields.change(self.clock)? })
     }
 
     fn source_index(&mut self, name: &[u8]) -> Result<u16, Fault> {
+        // Most rows have the source of the row before, which is cheaper to compare than to hash.
+        if let Some(last) = self.batch.updates.last()
+            && self.batch.sources[usize::from(last.source)].as_str().as_bytes() == name
+        {
+            return Ok(last.source);
+        }
         if let Some(&index) = self.source_indexes.get(name) {
             return Ok(index);
         }

@@ -49,15 +49,14 @@ impl Pins {
         let (late, _timer) =
             (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
         let working = async {
-            let (superstep, replicas) = (shared.pin().stamp().superstep, shared.pin().layout().epoch.replicas);
-            match work.clone()(shared).await {
-                // A later pin can only come from a replica that still completes supersteps.
-                Err(refusal) if refusal.status == StatusCode::SERVICE_UNAVAILABLE && replicas > 1 => {
-                    let later = Wanted { min_superstep: superstep + 1, ..wanted };
-                    work(self.shared.acquire(later, self.new_pin(account, wanted)).await?).await
-                }
-                outcome => outcome,
+            let is_broken = |refusal: &Refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE;
+            if let Some(outcome) = shared.pin().unless_replaced(work.clone()(Arc::clone(&shared)), is_broken).await {
+                return outcome;
             }
+            // A later pin can only come from a replica that still completes supersteps.
+            let later = Wanted { min_superstep: shared.pin().stamp().superstep + 1, ..wanted };
+            drop(shared);
+            work(self.shared.acquire(later, self.new_pin(account, wanted)).await?).await
         };
         timeout(INQUIRY_LIMIT, working).await.map_err(late).map_err(Refusal::unavailable)?
     }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use tidewater_api::{MigrationCap, Orders, Recomputation, Retirement, Skip, Skipped};
+use tidewater_api::{MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
 use tidewater_engine::{self as engine, ControlError, ControlState, Pin, Wanted};
-use tidewater_model::Omission;
+use tidewater_host::Log;
+use tidewater_model::{Omission, Position, Record};
 
 use crate::cluster::Cluster;
 use crate::http::Upload;
@@ -16,7 +17,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 
-const ORDER_LIMIT: Duration = Duration::from_secs(8);
+pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 
 pub fn describe(orders: &engine::Orders) -> Orders {
     let retired = orders.retired.iter().cloned().collect();
@@ -84,6 +85,28 @@ pub async fn migration(
     change_orders(&cluster, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
+/// Switch a program off, or on again
+///
+/// Switching off costs the other programs one recovery. A program that is switched on is computed from scratch, by a
+/// shadow if there are several replicas, and `/v1/status` says when it is on, or why it has failed again.
+#[utoipa::path(post, path = "/v1/admin/program", tag = "Administration", request_body = ProgramSwitch,
+    responses((status = OK, description = "The order, now logged", body = ProgramSwitch)),
+)]
+pub async fn program(
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<ProgramSwitch>, Refusal> {
+    let order: ProgramSwitch = body.json(&headers).await?;
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    security.audit().record(&caller, vec![Action::SwitchProgram { program: &order.program, on: order.on }]).await?;
+    let outcome = in_time(control.switch(&order.program, order.on)).await?;
+    outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    Ok(Json(order))
+}
+
 /// Skip the record on which the cluster has halted
 ///
 /// That position counts as empty from then on: in every recovery, in the log's export, and so in backups.
@@ -119,14 +142,28 @@ pub fn skipped(state: &ControlState) -> Vec<Skipped> {
 )]
 pub async fn recompute(State(cluster): State<Arc<Cluster>>) -> Result<Json<Recomputation>, Refusal> {
     let (reader, wanted) = (cluster.reader(ORDER_LIMIT).await?, Wanted { wait: ORDER_LIMIT, ..Wanted::default() });
+    if reader.control().read(|state| state.replica_numbers().any(|replica| state.is_last_in_step(replica))) {
+        return Err(Refusal::unavailable("only one replica is in step and serving, and a full run would hold it up"));
+    }
     // Each pin is let go before the next, so that workers never hold two whole tables for it.
     let digest = async |pin: Pin| pin.digest().await.map(|digest| (pin.stamp().cutoff, format!("{digest:016x}")));
     let (cutoff, incremental_digest) = digest(reader.pin(wanted).await?).await?;
     let (full_run_cutoff, full_run_digest) = digest(reader.pin_full_run(wanted).await?).await?;
-    if full_run_cutoff != cutoff {
+    if !are_only_meetings(cluster.update_log().await?, cutoff, full_run_cutoff).await? {
         return Err(Refusal::new(StatusCode::CONFLICT, "updates came between the two runs; stop the writers first"));
     }
     Ok(Json(Recomputation { cutoff, incremental_digest, full_run_digest }))
+}
+
+/// Whether nothing but meetings, which change no result, is in the log after one position and up to another.
+async fn are_only_meetings(log: &dyn Log, after: Position, through: Position) -> Result<bool, Refusal> {
+    let mut reader = log.read_after(after);
+    for _ in after..through {
+        if Record::decode(&reader.next().await?.payload) != Ok(Record::Meeting) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn change_orders(cluster: &Cluster, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
@@ -139,4 +176,22 @@ pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> 
     outcome
         .map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?
         .map_err(Refusal::unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    #[test]
+    fn a_meeting_between_two_runs_is_not_taken_for_an_update() {
+        let cluster = MemoryCluster::default();
+        let log = cluster.host().updates;
+        for record in [Record::Advance(1), Record::Meeting, Record::Advance(2)] {
+            cluster.block_on(log.append(record.encode())).unwrap();
+        }
+        let outcomes = [1, 2, 3].map(|through| cluster.block_on(are_only_meetings(&*log, 1, through)).unwrap());
+        assert_eq!(outcomes, [true, true, false]);
+    }
 }

@@ -1,22 +1,26 @@
 //! Alerts, as server-sent events.
 //!
-//! A feed is nothing but a threshold and the last superstep that it has told of. It asks the homes for what came after,
-//! at its client's pace, so the gateway buffers nothing and any other gateway can take over.
+//! A feed's place is the last superstep that it has told of. It asks the homes for what came after, at its client's
+//! pace, so the gateway buffers nothing and any other gateway can take over.
 
+use std::convert::Infallible;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::sse::{self, Sse};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use serde::Deserialize;
-use tidewater_api::{self as api, Subscription, Wanted};
-use tidewater_engine::{self as engine, Crossings, Health, ReadError, Reader};
-use tidewater_inquiry::{Alert, Scorers};
-use tidewater_model::Superstep;
+use serde::{Deserialize, Serialize, Serializer};
+use tidewater_api::{self as api, AlertPlace, Subscription, Wanted};
+use tidewater_engine::{self as engine, Crossing, Crossings, Health, ReadError};
+use tidewater_inquiry::Scorers;
+use tidewater_model::{ClusterId, Superstep};
 use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
@@ -27,7 +31,30 @@ use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::refusal::Refusal;
 use crate::watch::Watch;
 
-type Event = api::AlertEvent<Alert>;
+type Event<'a> = api::AlertEvent<Told<'a>>;
+
+/// An alert that is made only while it is written, since one superstep may have millions.
+struct Told<'a>(&'a Watch, &'a Crossing);
+
+impl Serialize for Told<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.alert(self.1).serialize(serializer)
+    }
+}
+
+/// Counts what is written to it.
+struct Length(usize);
+
+impl Write for Length {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// A quiet feed reports its progress about this often, by which a client tells it from a dead connection.
 const QUIET_LIMIT: Duration = Duration::from_secs(2);
@@ -36,17 +63,18 @@ const QUIET_LIMIT: Duration = Duration::from_secs(2);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Resumption {
-    /// Start after this superstep, and not after the newest. The header `Last-Event-ID` overrides it.
-    after: Option<u64>,
+    /// Start after this event's id or this superstep, and not after the newest. The header `Last-Event-ID` overrides it.
+    after: Option<String>,
 }
 
 /// A feed of the scores, or other results, that cross a threshold
 ///
-/// Each event's id is a superstep, after which the feed can be resumed on any gateway. It ends after five minutes,
+/// Each event's id names the cluster and a superstep, after which the feed can be resumed on any gateway. An id from
+/// another cluster, or from before a restore, gets a gap up to the present. A feed ends after five minutes,
 /// and clients then resume it. It also ends, and is refused, while this gateway cannot hear from every worker, so
 /// that clients try another.
 #[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
-    params(Subscription, Resumption, ("Last-Event-ID" = Option<u64>, Header), Wanted),
+    params(Subscription, Resumption, ("Last-Event-ID" = Option<String>, Header), Wanted),
     responses((status = OK, description = "The events", content((api::AlertEvent = "text/event-stream")))),
 )]
 pub async fn alerts(
@@ -58,36 +86,42 @@ pub async fn alerts(
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
-    let after = last_event_id(&headers)?.or(after);
+    // Before any wait, so that feeds which start from a future superstep count too.
+    let lease = account.take(Resource::Feeds, 1)?;
+    let own = cluster.started_epoch().await?.cluster;
+    let place = resumed_place(&headers, after)?;
+    let is_foreign = place.is_some_and(|place| place.cluster.is_some_and(|named| named != own));
+    let after = if is_foreign { None } else { place.map(|place| place.superstep) };
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    let watch = Watch::new(&subscription, &newest.layout, &scorers)?;
+    let reader = cluster.reader(wanted.wait()).await?;
+    let watch = Watch::new(&subscription, &newest.layout, &scorers, reader.control())?;
     let health = cluster.health();
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
     }
-    let lease = account.take(Resource::Feeds, 1)?;
     account.scans.admit(FEED_COST).await;
+    let watched = watch.clone();
     let feed = Feed {
         _lease: lease,
-        reader: cluster.reader(wanted.wait()).await?.clone(),
+        source: engine::Feed::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| watched.threshold(it)),
         cluster: Arc::clone(&cluster),
         watch,
-        told: after.unwrap_or(newest.stamp.superstep),
         opened: Instant::now(),
+        account,
+        cluster_id: own,
     };
-    let opening = [Event::Progress { superstep: feed.told }].into_iter().chain(feed.delay(&health)).collect();
+    let superstep = feed.source.told();
+    let first = if is_foreign { Event::Gap { after: 0, superstep } } else { Event::Progress { superstep } };
+    let opening = Bytes::from(feed.encode([first].into_iter().chain(feed.delay(&health))));
     let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
-    let events = stream::iter([opening]).chain(rest).flat_map(stream::iter);
-    let frame =
-        |event: Event| sse::Event::default().event(event.name()).id(event.superstep().to_string()).json_data(event);
-    Ok(Sse::new(events.map(frame)).into_response())
+    let body = Body::from_stream(stream::iter([opening]).chain(rest).map(Ok::<_, Infallible>));
+    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], body).into_response())
 }
 
-fn last_event_id(headers: &HeaderMap) -> Result<Option<Superstep>, Refusal> {
-    let Some(value) = headers.get("last-event-id") else { return Ok(None) };
-    let superstep = value.to_str().ok().and_then(|text| text.parse().ok());
-    superstep.map(Some).ok_or_else(|| Refusal::malformed("Last-Event-ID is the number of a superstep"))
+fn resumed_place(headers: &HeaderMap, after: Option<String>) -> Result<Option<AlertPlace>, Refusal> {
+    let last_event_id = headers.get("last-event-id").map(|value| value.to_str().unwrap_or_default());
+    last_event_id.or(after.as_deref()).map(str::parse).transpose().map_err(Refusal::malformed)
 }
 
 /// Crossings need every home. If one is out of this gateway's reach, it may not be out of another's.
@@ -97,51 +131,87 @@ fn can_follow(health: &Health) -> bool {
 
 struct Feed {
     cluster: Arc<Cluster>,
-    reader: Reader,
+    source: engine::Feed,
     watch: Watch,
-    /// The client has been told all that there is to tell up to here.
-    told: Superstep,
     opened: Instant,
+    account: Arc<Account>,
+    cluster_id: ClusterId,
     _lease: Lease,
 }
 
 impl Feed {
     /// The next events, or `None` at the end. A recovery only makes it wait.
-    async fn next(&mut self) -> Option<Vec<Event>> {
+    async fn next(&mut self) -> Option<Bytes> {
         let began = Instant::now();
-        let wanted = engine::Wanted { wait: QUIET_LIMIT, ..engine::Wanted::default() };
         while self.opened.elapsed() < FEED_LIFE {
             tokio::time::sleep(FEED_PAUSE).await;
-            let outcome = self.reader.crossings(self.told, wanted, |layout| self.watch.threshold(layout)).await;
+            let told = self.source.told();
+            let replica = self.source.replica();
+            // One superstep may have any number of crossings, so a token's feeds take turns to fetch them.
+            let news = Wanted {
+                min_superstep: told.saturating_add(1),
+                wait_ms: QUIET_LIMIT.as_millis() as u64,
+                ..Wanted::LATEST
+            };
+            let has_news = self.cluster.read(news, |reader, wanted| reader.summary(wanted)).await.is_ok();
+            let _turn = if has_news { Some(self.account.queue_for(Resource::AlertSearches).await) } else { None };
+            let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
             let events = match &outcome {
-                Ok(run) => self.tell(run),
+                Ok(run) => self.tell(told, run),
                 Err(ReadError::NotYet | ReadError::Unavailable | ReadError::PinLost) => Vec::new(),
-                Err(ReadError::UnknownProgram(_)) => return None,
+                Err(ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_)) => return None,
             };
             if !events.is_empty() {
-                return Some(events);
+                let mut length = Length(0);
+                self.write(&events, &mut length);
+                return Some(self.account.hold_answer(length.0, |text| self.write(&events, text)).await);
+            }
+            // A client that resumes from a replica that has been lost may get a gap, so it is told its new place at once.
+            if self.source.replica() != replica {
+                return Some(self.encode([self.progress()]).into());
             }
             if began.elapsed() >= QUIET_LIMIT {
                 let health = Some(self.cluster.health()).filter(can_follow)?;
                 // Homes that withhold their crossings are no sign of progress, whatever the probes have found so far.
-                let progress = || Event::Progress { superstep: self.told };
                 let is_heard = !matches!(outcome, Err(ReadError::Unavailable));
-                return self.delay(&health).or_else(|| is_heard.then(progress)).map(|event| vec![event]);
+                return self
+                    .delay(&health)
+                    .or_else(|| is_heard.then(|| self.progress()))
+                    .map(|event| self.encode([event]).into());
             }
         }
         None
     }
 
-    fn delay(&self, health: &Health) -> Option<Event> {
-        (*health != Health::Running).then(|| Event::Delayed { superstep: self.told, health: describe(health) })
+    fn encode<'a>(&self, events: impl IntoIterator<Item = Event<'a>>) -> Vec<u8> {
+        let mut text = Vec::new();
+        self.write(&Vec::from_iter(events), &mut text);
+        text
     }
 
-    fn tell(&mut self, run: &Crossings) -> Vec<Event> {
-        let gap = (run.after > self.told).then_some(Event::Gap { after: self.told, superstep: run.after });
-        self.told = run.through;
+    fn write(&self, events: &[Event], text: &mut impl Write) {
+        let written: io::Result<()> = events.iter().try_for_each(|event| {
+            let place = AlertPlace { cluster: Some(self.cluster_id), superstep: event.superstep() };
+            write!(text, "event: {}\nid: {place}\ndata: ", event.name())?;
+            serde_json::to_writer(&mut *text, event)?;
+            text.write_all(b"\n\n")
+        });
+        written.expect("plain data always serialises into memory");
+    }
+
+    fn progress(&self) -> Event<'static> {
+        Event::Progress { superstep: self.source.told() }
+    }
+
+    fn delay(&self, health: &Health) -> Option<Event<'static>> {
+        (!health.is_up_to_date()).then(|| Event::Delayed { superstep: self.source.told(), health: describe(health) })
+    }
+
+    fn tell<'a>(&'a self, told: Superstep, run: &'a Crossings) -> Vec<Event<'a>> {
+        let gap = (run.after > told).then_some(Event::Gap { after: told, superstep: run.after });
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
             let engine::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
-            Event::Alerts { superstep, cutoff, alerts: crossings.iter().map(|it| self.watch.alert(it)).collect() }
+            Event::Alerts { superstep, cutoff, alerts: crossings.iter().map(|it| Told(&self.watch, it)).collect() }
         });
         gap.into_iter().chain(supersteps).collect()
     }

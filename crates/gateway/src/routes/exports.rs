@@ -28,6 +28,7 @@ use crate::view::View;
 /// Export a table
 ///
 /// Rows come in any order, except in the ring list. An export that cannot be finished breaks the connection.
+/// The results of a program that has reached its limit on rounds have one more column, `converged`, which is 0.
 #[utoipa::path(get, path = "/v1/export/{table}", tag = "Reads",
     params(("table" = inline(Export), Path), ExportOptions, Wanted),
     responses((status = OK, description = "The table", content((String = "text/csv"), ("application/vnd.apache.parquet")))),
@@ -48,18 +49,19 @@ pub async fn export(
     ensure_framed(version)?;
     let held = options.pin.as_deref().map(|name| held_pin(&pins, name, wanted)).transpose()?;
     let (lease, _) = pins.admit_scan(&account, Resource::Exports, wanted).await?;
+    let refuse = |error| match (&error, &options.pin) {
+        (ReadError::PinLost, Some(_)) => Refusal::new(StatusCode::GONE, format!("{error}; make a new pin")),
+        _ => error.into(),
+    };
     let pin = match held {
-        Some(pin) => pin,
+        Some(pin) => pin.ensure_held().await.map(|()| pin).map_err(refuse)?,
         None => pins.new_pin(&account, wanted).await?,
     };
     let (columns, mut pages) = cells(&pin, &scorers, table, &options)?;
     let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
     // The first page is fetched while a failure can still be put in words.
     let timer = account.scans.timer();
-    let mut next_page = pages.try_next().await.map_err(|error| match (&error, &options.pin) {
-        (ReadError::PinLost, Some(_)) => Refusal::new(StatusCode::GONE, format!("{error}; make a new pin")),
-        _ => error.into(),
-    })?;
+    let mut next_page = pages.try_next().await.map_err(refuse)?;
     drop(timer);
     security
         .audit()
@@ -108,14 +110,19 @@ fn cells(
     let integers = |names: &[&str]| names.iter().map(|name| Column::integer(name)).collect::<Vec<_>>();
     Ok(match table {
         Export::Subscribers => {
-            let View { program, columns } = View::of_vertices(pin.layout(), pin.stamp(), scorers, program, raw)?;
+            let View { program, columns } =
+                View::of_vertices(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;
             let width = columns.len();
+            // A column, unlike a header, stays with the rows wherever they are saved.
+            let has_converged = pin.stamp().has_converged(program);
+            let warning = integers(if has_converged { &[] } else { &["converged"] });
             let pages = flatten(pin.results(), move |cells, result| {
                 cells.push(result.id);
                 cells.extend(&result.rows[program][..width]);
+                cells.extend((!has_converged).then_some(0));
                 cells.push(result.owner as u64);
             });
-            ([integers(&["id"]), columns, integers(&["worker"])].concat(), pages)
+            ([integers(&["id"]), columns, warning, integers(&["worker"])].concat(), pages)
         }
         Export::Edges => (
             integers(&["src", "dst", "weight", "time"]),
@@ -126,8 +133,12 @@ fn cells(
         Export::Owners => {
             (integers(&["id", "worker"]), flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])))
         }
+        Export::Flags | Export::Cleared => {
+            (integers(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
+        }
         Export::Rings => {
-            let View { program, columns } = View::of_groups(pin.layout(), pin.stamp(), scorers, program, raw)?;
+            let View { program, columns } =
+                View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;
             let (width, pin) = (columns.len(), pin.clone());
             let ranking = stream::once(async move { pin.ranking(program).await }).boxed();
             (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))

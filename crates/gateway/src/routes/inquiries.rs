@@ -30,7 +30,7 @@ pub struct Score {
 }
 
 impl Score {
-    fn open(&self, scorers: &Scorers, shared: &SharedPin) -> Result<Inquiry, Refusal> {
+    pub fn open(&self, scorers: &Scorers, shared: &SharedPin) -> Result<Inquiry, Refusal> {
         Ok(Inquiry::new(shared.pin().clone(), scorers, self.program.as_deref())?)
     }
 }
@@ -69,7 +69,8 @@ pub async fn lookup(
     let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
     let answer = async |shared: Arc<SharedPin>| {
-        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.lookup(&ids).await?))
+        let program = scorers.choose(shared.pin().layout(), score.program.as_deref())?;
+        Ok(stamped(shared.pin().stamp(), inquiry::lookup(shared.pin(), program, &ids).await?))
     };
     pins.inquire(&account, wanted, answer).await
 }

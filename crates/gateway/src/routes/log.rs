@@ -42,7 +42,7 @@ pub struct Extent {
 
 /// Export the log
 ///
-/// For `tidewater verify`. The records in order, each as its length (four bytes, the lowest first) and its
+/// For `tidewater verify` and `backup`. The records in order, each as its length (four bytes, the lowest first) and its
 /// bytes. A bulk record is followed by its chunk, framed the same way. A position that was skipped, or cannot be
 /// read, has a record that says so instead. It needs no worker, so it works on a cluster that has halted.
 #[utoipa::path(get, path = "/v1/log", tag = "Administration", params(Extent),
@@ -58,12 +58,13 @@ pub async fn log(
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     let control = caught_up(&cluster).await?;
-    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > cluster.update_log().end().await? {
+    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > cluster.update_log().await?.end().await? {
         cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
-    let exported = control.read(ExportedLog::new);
+    let id = cluster.known_id()?;
+    let exported = control.read(|state| ExportedLog::new(id, state));
     let lease = account.take(Resource::Exports, 1)?;
-    let mut reader = cluster.update_log().read_after(after);
+    let mut reader = cluster.update_log().await?.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };
     security.audit().record(&caller, vec![Action::ExportLog { cutoff }]).await?;
@@ -76,19 +77,18 @@ pub async fn log(
 
 /// Where the log ends
 ///
-/// For `tidewater backup`. It needs no worker either.
+/// It needs no worker either.
 #[utoipa::path(get, path = "/v1/log/end", tag = "Administration",
     responses((status = OK, description = "Its last position", body = LogEnd)),
 )]
 pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
-    let known =
-        caught_up(&cluster).await?.read(|state| Some((Arc::clone(state.newest_epoch()?), state.declared.cutoff)));
-    let (epoch, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
-    Ok(Json(LogEnd { position: cluster.update_log().end().await?.max(declared), window_s: epoch.settings.window }))
+    let known = caught_up(&cluster).await?.read(|state| Some((state.cluster_settings()?, state.declared.cutoff)));
+    let (settings, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
+    Ok(Json(LogEnd { position: cluster.update_log().await?.end().await?.max(declared), window_s: settings.window }))
 }
 
 /// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
-async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
+pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
     let (control, end) = (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end().await?);
     in_time(control.until(|state| (state.position >= end).then_some(()))).await?;
     Ok(control)

@@ -2,18 +2,18 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::AtomicU64;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidewater_engine::{Answer, ControlState, Summary, Traffic, WorkerStatus};
+use tidewater_api::ReplicaStatus;
+use tidewater_engine::{Answer, Cause, ControlState, Reader, Summary, Traffic, WorkerStatus};
 
 use crate::cluster::Cluster;
 use crate::health;
@@ -38,14 +38,6 @@ pub async fn metrics(
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
-pub async fn measure(State(metrics): State<Arc<Metrics>>, request: Request, next: Next) -> Response {
-    let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
-    let began = Instant::now();
-    let response = next.run(request).await;
-    metrics.note_request(route, response.status().as_u16(), began.elapsed());
-    response
-}
-
 fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Metrics) -> Result<String, fmt::Error> {
     let mut registry = Registry::with_prefix("tidewater");
     let (age, updates) = writes.lag();
@@ -53,6 +45,9 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
     gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
+    let last_backup = cluster.connected().and_then(|reader| reader.control().read(|state| state.last_backup));
+    let backup_time = last_backup.map_or(0, |backup| backup.time);
+    gauge("last_backup_timestamp_seconds", "When the last backup was finished, or 0 if none was", backup_time.into());
     let (checkpoint_cutoff, checkpoint_age) = metrics.checkpoint();
     gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
     gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
@@ -63,9 +58,12 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     );
     gauge("gateway_audit_failing", "1 while the audit log cannot be written", security.audit().is_failing().into());
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
+    gauge("memory_full", "1 while inserts are refused for lack of memory", cluster.is_memory_full().into());
     gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
+        let differences = reader.control().read(|state| state.refused_epochs.len());
+        gauge("result_differences", "Epochs whose results have differed from another replica's", differences as f64);
         gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
     }
     let (present, states) = (health::state(&cluster.health()), Family::<[(&str, &str); 1], Gauge>::default());
@@ -74,11 +72,12 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     }
     registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
     describe_replicas(&mut registry, &cluster.replicas());
-    if let Some(latest) = cluster.latest() {
+    if let Some(latest) = cluster.connected().and_then(Reader::steady) {
         describe_cluster(&mut registry, &latest);
     }
     if let Some(reader) = cluster.connected() {
         reader.control().read(|state| describe_workers(&mut registry, state));
+        reader.control().read(|state| describe_programs(&mut registry, state));
     }
     let mut text = String::new();
     encode_registry(&mut text, &registry)?;
@@ -102,7 +101,6 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         ("imbalance_ratio", "The heaviest worker's load over the mean", summary.imbalance()),
         ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
         ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
-        ("memory_full", "1 while inserts are refused for lack of memory", summary.is_memory_full.into()),
         ("stream_time_seconds", "The time from which the window is counted", summary.stream_time.time.into()),
         ("stream_time_advanced", "1 if full memory has moved it on", summary.stream_time.is_advanced.into()),
         ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
@@ -118,14 +116,41 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
     registry.register("sent_bytes", "What workers have sent to workers in this epoch", sent);
 }
 
-fn describe_replicas(registry: &mut Registry, replicas: &[tidewater_api::ReplicaStatus]) {
-    let [in_step, cutoffs] = [(); 2].map(|()| Family::<[(&str, usize); 1], Gauge>::default());
-    for status in replicas {
-        in_step.get_or_create(&[("replica", status.replica)]).set(status.in_step.into());
-        cutoffs.get_or_create(&[("replica", status.replica)]).set(status.cutoff as i64);
+fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
+    let mut gauge = |name, help, figure: fn(&ReplicaStatus) -> f64| {
+        let family = Family::<[(&str, usize); 1], Gauge<f64, AtomicU64>>::default();
+        replicas.iter().for_each(|status| _ = family.get_or_create(&[("replica", status.replica)]).set(figure(status)));
+        registry.register(name, help, family);
+    };
+    gauge("replica_in_step", "1 for each replica that keeps up with the log", |it| it.in_step.into());
+    gauge("replica_shadow", "1 for a replica on trial, which nobody is answered from", |it| it.shadow.into());
+    gauge("replica_disputed", "1 for each replica whose results have differed from another's", |it| it.disputed.into());
+    gauge("replica_cutoff", "The cutoff of each replica's newest completed superstep", |it| it.cutoff as f64);
+    gauge("replica_epoch", "Each replica's newest epoch", |it| it.epoch as f64);
+    gauge("replica_workers", "How many workers that has", |it| it.worker_count as f64);
+    gauge("replica_resident_bytes", "The memory that they use", |it| it.resident_bytes as f64);
+    gauge("replica_cut_ratio", "The share of edges whose ends are on different workers", |it| it.cut);
+    let supersteps = Family::<[(&str, usize); 1], Counter>::default();
+    replicas.iter().for_each(|it| _ = supersteps.get_or_create(&[("replica", it.replica)]).inc_by(it.supersteps));
+    registry.register("replica_supersteps", "The supersteps that each replica has begun", supersteps);
+}
+
+/// A panic's message may name a subscriber, so only the status has that.
+fn describe_programs(registry: &mut Registry, state: &ControlState) {
+    let family = Family::<[(&str, String); 2], Gauge>::default();
+    for program in &state.served.programs {
+        let present = state.why_off(program).map(|off| off.cause);
+        for cause in Cause::ALL {
+            let labels = [("program", label(&program.name)), ("cause", cause.name().into())];
+            family.get_or_create(&labels).set((present == Some(cause)).into());
+        }
     }
-    registry.register("replica_in_step", "1 for each replica that could carry the cluster alone", in_step);
-    registry.register("replica_cutoff", "The cutoff of each replica's newest completed superstep", cutoffs);
+    registry.register("program_off", "1 for each program that is switched off, under its cause", family);
+}
+
+/// The encoder escapes nothing, and a worker or a program may have any name.
+fn label(name: &str) -> String {
+    name.replace(['"', '\\', '\n'], "_")
 }
 
 fn describe_workers(registry: &mut Registry, state: &ControlState) {
@@ -137,9 +162,7 @@ fn describe_workers(registry: &mut Registry, state: &ControlState) {
     ] {
         let family = Family::<[(&str, String); 2], Gauge>::default();
         for (worker, why) in workers {
-            // The encoder escapes nothing, and a worker may have any name.
-            let worker = worker.replace(['"', '\\', '\n'], "_");
-            family.get_or_create(&[("worker", worker), ("reason", why.name().into())]).set(1);
+            family.get_or_create(&[("worker", label(worker)), ("reason", why.name().into())]).set(1);
         }
         registry.register(name, help, family);
     }

@@ -4,13 +4,18 @@
 
 mod admin;
 mod alerts;
+mod backups;
 mod console;
+mod evidence;
 mod exports;
 mod health;
+mod imports;
 mod inquiries;
 pub mod log;
 mod metrics;
+mod numbers;
 mod reads;
+mod shadows;
 mod sources;
 mod status;
 mod writes;
@@ -21,7 +26,7 @@ use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
-use tidewater_api::{Alert, Problem};
+use tidewater_api::{Alert, Member, Problem, Reasons};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -29,16 +34,16 @@ use utoipa_axum::routes;
 
 use crate::parameters;
 use crate::refusal::Refusal;
-use crate::security::browsers::{Hosts, refuse_other_sites};
+use crate::security::browsers::Hosts;
 use crate::security::require;
 use crate::security::tokens::Role;
 use crate::state::GatewayState;
-use crate::{background, budget};
+use crate::{background, front};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
     info(title = "Tidewater", description = "Exact, fresh communities and scores on a changing call graph."),
-    components(schemas(Alert, Problem)),
+    components(schemas(Alert, Member, Problem, Reasons)),
     security(("token" = [])),
 )]
 struct Preamble;
@@ -55,15 +60,19 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(inquiries::explanation))
         .routes(routes!(inquiries::ring_of))
         .routes(routes!(inquiries::ring))
+        .routes(routes!(evidence::of_subscriber))
+        .routes(routes!(evidence::of_ring))
         .routes(routes!(exports::export))
         .route_layer(from_fn(background::route));
     let readers = OpenApiRouter::new()
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
+        .routes(routes!(numbers::number))
         .merge(scans)
         .routes(routes!(alerts::alerts))
         .routes(routes!(status::status))
         .routes(routes!(status::timeline))
+        .routes(routes!(status::model))
         .routes(routes!(exports::pin))
         .routes(routes!(exports::release))
         .route_layer(needs(Role::Reader));
@@ -76,16 +85,29 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
     let writers = OpenApiRouter::new()
         .routes(routes!(writes::store_chunk))
         .routes(routes!(writes::log_chunk))
+        .routes(routes!(imports::begin))
+        .routes(routes!(imports::end))
+        .routes(routes!(imports::files))
         .routes(routes!(sources::close))
         .route_layer(needs(Role::Writer));
     let admins = OpenApiRouter::new()
         .routes(routes!(log::log))
         .routes(routes!(log::end))
+        .routes(routes!(backups::hold))
+        .routes(routes!(backups::end_hold))
+        .routes(routes!(backups::object))
         .routes(routes!(admin::skip))
         .routes(routes!(sources::hand_over))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
+        .routes(routes!(admin::program))
         .routes(routes!(admin::recompute))
+        .routes(routes!(shadows::show))
+        .routes(routes!(shadows::start))
+        .routes(routes!(shadows::stop))
+        .routes(routes!(shadows::promote))
+        .routes(routes!(shadows::trust))
+        .merge(OpenApiRouter::new().routes(routes!(shadows::compare)).route_layer(from_fn(background::route)))
         .route_layer(needs(Role::Admin));
     let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));
 
@@ -94,17 +116,13 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
     let (router, document) = groups.into_iter().fold(all, OpenApiRouter::merge).split_for_parts();
     let document = Arc::new(completed(document));
     let known_parameters = from_fn_with_state(document.clone(), parameters::refuse_unknown);
-    let mut router = router
+    let router = router
         .merge(console::files())
         .route("/openapi.json", get(async move || Json(document)))
         .route_layer(known_parameters)
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"));
-    if !state.security().has_tokens() {
-        router = router.layer(from_fn_with_state(hosts, refuse_other_sites));
-    }
-    let router = router.layer(from_fn_with_state(state.clone(), budget::meter));
-    router.layer(from_fn_with_state(state.clone(), metrics::measure)).with_state(state.clone())
+    router.layer(from_fn_with_state((state.clone(), hosts), front::handle)).with_state(state.clone())
 }
 
 /// Adds what all operations have in common.

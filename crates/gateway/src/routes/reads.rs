@@ -38,11 +38,15 @@ struct Identified<T> {
     id: VertexId,
     #[serde(flatten)]
     results: T,
+    /// Left out unless it is false.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    converged: bool,
 }
 
 /// One subscriber's results
 ///
-/// The fields after `id` are the program's columns. A 404 also names its superstep.
+/// The fields after `id` are the program's columns, and `"converged": false` if it has reached its limit on rounds.
+/// A 404 also names its superstep.
 #[utoipa::path(get, path = "/v1/subscribers/{id}", tag = "Reads", params(("id" = u64, Path), Choice, Wanted),
     responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
 )]
@@ -54,9 +58,11 @@ pub async fn subscriber(
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value } = cluster.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
-    let view = View::of_vertices(&layout, stamp, &scorers, program.as_deref(), raw)?;
+    let control = cluster.reader(wanted.wait()).await?.control();
+    let view = View::of_vertices(control, &layout, stamp, &scorers, program.as_deref(), raw)?;
     let found = value.ok_or(InquiryError::UnknownSubscriber(stamp))?;
-    Ok(stamped(stamp, Identified { id, results: view.object(&found.rows[view.program]) }))
+    let results = view.object(&found.rows[view.program]);
+    Ok(stamped(stamp, Identified { id, results, converged: stamp.has_converged(view.program) }))
 }
 
 /// How much of the list.
@@ -115,6 +121,7 @@ async fn list_rings(
     };
     let Answer { stamp, layout, value } =
         cluster.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
-    let view = View::of_groups(&layout, stamp, scorers, Some(name), choice.raw)?;
+    let control = cluster.reader(wanted.wait()).await?.control();
+    let view = View::of_groups(control, &layout, stamp, scorers, Some(name), choice.raw)?;
     Ok(stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() }))
 }

@@ -13,12 +13,11 @@ use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, SourceChange,
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
-use crate::limits::LOOKUP_BODY;
+use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
-use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, LEADER_LIMIT, Writes, reserved_source};
+use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
 
@@ -33,20 +32,21 @@ pub async fn list(
     Extension(caller): Extension<Caller>,
     Query(SourceQuery { prefix, after, min_cutoff }): Query<SourceQuery>,
 ) -> Result<Json<SourceList>, Refusal> {
-    let (page, end) = (SourcePage { prefix, after, limit: PAGE_SOURCES }, cluster.update_log().end().await?);
-    let (position, mut reports) =
+    caller.account.scans.admit(SOURCE_PAGE_COST).await;
+    let owner = if caller.is_analyst() { caller.name } else { None };
+    let (page, end) =
+        (SourcePage { prefix, after, owner, limit: PAGE_SOURCES }, cluster.update_log().await?.end().await?);
+    let (position, reports) =
         cluster.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
-    if caller.ensure_role(Role::Writer).is_err() {
-        reports.retain(|report| report.owner == caller.name);
-    }
-    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats }| SourceStatus {
+    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats, file }| SourceStatus {
         source,
         owner: owner.as_deref().map(Into::into),
         lowest_open,
         highest,
         gaps,
         repeats,
+        file: file.map(Arc::unwrap_or_clone),
     };
     Ok(Json(SourceList { position, sources: reports.into_iter().map(describe).collect(), next }))
 }
@@ -67,7 +67,7 @@ pub async fn close(
     let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
     let (intent, change) = match below {
         Some(below) if runs.is_empty() => {
-            (Intent::without_ids(token, source.clone()), SourceChange::Close { source, below })
+            (Intent::without_ids(token, [source.clone()]), SourceChange::Close { source, below })
         }
         // Runs can open gaps as well as fill them, so they are held to the budget as updates are.
         None if (1..=BATCH_UPDATES_MAX).contains(&runs.len()) && !runs.iter().any(|run| run.is_empty()) => (
@@ -79,7 +79,7 @@ pub async fn close(
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
         }
     };
-    change_source(&writes, intent, change).await
+    change_source(&writes, &caller, intent, change).await
 }
 
 /// Get ids that nothing else has had
@@ -103,18 +103,20 @@ pub async fn reserve(
     let source = reserved_source(caller.name.as_deref(), &*cluster.started_epoch().await?);
     // A reservation opens one gap, as an id above all others does.
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
-    let logged = change_source(&writes, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
+    let logged =
+        change_source(&writes, &caller, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
     Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))
 }
 
 /// Logs a change that a writer makes to a source of its own.
-async fn change_source(
+pub(super) async fn change_source(
     writes: &Writes,
+    caller: &Caller,
     intent: Intent,
     change: SourceChange,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    writes.admit(Kind::Batch, false, intent).await?;
-    Ok(Json(Acknowledgement { position: writes.append(Kind::Batch, Record::Source(change).encode(), 0).await? }))
+    let admitted = writes.admit(caller, Kind::Batch, Write::new(&Record::Source(change), intent)).await?;
+    Ok(Json(Acknowledgement { position: admitted.append().await? }))
 }
 
 /// Give a source to a token
@@ -125,6 +127,7 @@ async fn change_source(
 )]
 pub async fn hand_over(
     State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
@@ -139,8 +142,9 @@ pub async fn hand_over(
         ));
     }
     cluster.ensure_running()?;
+    let record = Record::Source(SourceChange::HandOver { source: source.clone(), token: token.clone() });
+    let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
-    let position =
-        cluster.update_log().append(Record::Source(SourceChange::HandOver { source, token }).encode()).await?;
+    let position = admitted.append().await?;
     Ok(Json(Acknowledgement { position }))
 }

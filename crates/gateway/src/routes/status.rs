@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
 use tidewater_api::{self as api, ProgramInfo, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
+use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
@@ -32,6 +34,7 @@ pub struct Detail {
 )]
 pub async fn status(
     State(cluster): State<Arc<Cluster>>,
+    State(numbering): State<Arc<Numbering>>,
     Query(detail): Query<Detail>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Response, Refusal> {
@@ -40,10 +43,19 @@ pub async fn status(
     let (reader, health) = (cluster.reader(wanted.wait()).await?, (cluster.health(), cluster.behind()));
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.replicas = cluster.replicas();
+    status.replicas_warning = crate::replicas::warning(&status.replicas);
+    status.memory_full = cluster.is_memory_full();
+    status.region = numbering.name();
     status.present = reader.agreed_time();
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
-        status.workers = layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect();
+        status.workers = describe_workers(&layout, &summary);
+    }
+    if detail.workers && status.replicas.len() > 1 {
+        for replica in &mut status.replicas {
+            let latest = reader.latest_of(replica.replica);
+            replica.workers = latest.map(|it| describe_workers(&it.layout, &it.value)).unwrap_or_default();
+        }
     }
     Ok(stamped(stamp, status))
 }
@@ -67,18 +79,42 @@ pub async fn timeline(State(timeline): State<Arc<Timeline>>, Query(since): Query
     Json(timeline.since(since.after_ms))
 }
 
+/// The file of a model that a replica runs
+#[utoipa::path(get, path = "/v1/models/{digest}", tag = "Reads",
+    params(("digest" = String, Path, description = "As the status gives it")),
+    responses((status = OK, description = "The file, whose SHA-256 is the digest", content_type = "text/plain")),
+)]
+pub async fn model(State(cluster): State<Arc<Cluster>>, Path(digest): Path<String>) -> Result<String, Refusal> {
+    let found = cluster.reader(Wanted::LATEST.wait()).await?.control().read(|state| {
+        let mut models = state.epochs().flat_map(|epoch| &epoch.settings.programs).flat_map(|spec| &spec.model);
+        models.find(|model| model.digest().to_string() == digest).cloned()
+    });
+    let text = found.and_then(|model| model.text().ok());
+    text.ok_or_else(|| {
+        Refusal::new(StatusCode::NOT_FOUND, "no replica runs this model; /v1/status names those that run")
+    })
+}
+
 fn describe(
     summary: &Summary,
     layout: &Layout,
     control: &ControlState,
     (health, behind): (Health, Duration),
 ) -> Status {
-    let programs = layout.schemas.iter().map(|schema| ProgramInfo {
+    let programs = layout.schemas.iter().zip(&layout.epoch.settings.programs).enumerate();
+    let programs = programs.map(|(number, (schema, spec))| ProgramInfo {
         name: schema.name.clone(),
+        parameters: spec.parameters.iter().cloned().collect(),
+        model: spec.model.as_ref().map(|model| model.digest().to_string()),
         rounds: schema.rounds,
+        converged: summary.stamp.has_converged(number),
         columns: schema.columns.iter().map(|column| column.name.clone()).collect(),
+        switched_off: control
+            .why_off(spec)
+            .map(|off| api::SwitchedOff { cause: off.cause.name().into(), reason: off.reason() }),
     });
     Status {
+        cluster: layout.epoch.cluster,
         health: crate::health::describe(&health),
         behind_ms: behind.as_millis() as u64,
         vertices: summary.stamp.vertices,
@@ -95,6 +131,8 @@ fn describe(
         sources_over_budget: summary.sources.over_budget.len(),
         replica: layout.epoch.replica,
         replicas: Vec::new(),
+        replicas_warning: None,
+        differences: control.refused_epochs.len(),
         epoch: layout.epoch.number,
         worker_count: summary.workers.len(),
         resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
@@ -102,8 +140,10 @@ fn describe(
         superstep_ms: summary.duration.as_micros() as f64 / 1000.0,
         placing: summary.is_placing && control.orders.migration_bytes_per_s != Some(0),
         placement_passes: summary.workers.iter().map(|worker| worker.share.signal.passes).min().unwrap_or(0),
-        memory_full: summary.is_memory_full,
+        memory_full: false,
         checkpoints_failing: summary.are_checkpoints_failing,
+        last_backup: control.last_backup.map(|it| api::LastBackup { cutoff: it.cutoff, time: it.time }),
+        restored_cutoff: control.restoration.as_ref().map(|restoration| restoration.declared.cutoff),
         halted: control.halt_in_force().map(|halt| halt.reason.clone()),
         skipped: super::admin::skipped(control),
         left_out: control.left_out().map(|(name, state)| (name.clone(), state.name().into())).collect(),
@@ -112,6 +152,7 @@ fn describe(
         window_s: layout.epoch.settings.window,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
+        region: None,
         present: None,
         wrong_clocks: Vec::new(),
         programs: programs.collect(),
@@ -121,6 +162,10 @@ fn describe(
 
 fn describe_clock(clock: tidewater_engine::WrongClock) -> WrongClock {
     WrongClock { node: clock.node, ahead_s: clock.ahead_seconds }
+}
+
+fn describe_workers(layout: &Layout, summary: &Summary) -> Vec<WorkerStatus> {
+    layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect()
 }
 
 fn describe_worker((member, report): (&Member, &WorkerReport)) -> WorkerStatus {

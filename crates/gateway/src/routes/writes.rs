@@ -5,29 +5,32 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, StoredChunk};
-use tidewater_engine::Intent;
+use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
+use tidewater_engine::memory::EndCounts;
+use tidewater_engine::{GraphSketch, Intent, Reader};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
-use tidewater_model::{Batch, BulkChunk, Change, Record, Source};
+use tidewater_model::{BulkChunk, ClusterId, Record, Source};
 use utoipa::IntoParams;
 
-use crate::cluster::Cluster;
+use super::admin::in_time;
+use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
 use crate::parse::{Clock, Updates, parser_for};
 use crate::refusal::Refusal;
-use crate::security::audit::Action;
+use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, Writes};
+use crate::writes::{Kind, UnloggedChunks, Write, Writes};
 
 /// Write a batch of updates
 ///
 /// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once.
 /// The role `analyst` may send flags, and only `writer` may insert or expire.
-#[utoipa::path(post, path = "/v1/updates", tag = "Writes",
+#[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason),
     request_body(
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`.",
         content((Updates = "application/json"), (String = "text/csv")),
@@ -39,48 +42,36 @@ pub async fn updates(
     State(writes): State<Arc<Writes>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
+    Query(PartOfImport { import }): Query<PartOfImport>,
+    Query(MarkReason { reason }): Query<MarkReason>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
     let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
     let token = caller.name.clone();
+    let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let prepare = move || {
         let batch = parse(&bytes, clock)?;
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
-        Ok::<_, Refusal>((Record::Batch(batch.clone()).encode(), intent, batch))
+        let marks = SentMarks::of(&batch, reason.as_deref())?;
+        Ok::<_, Refusal>((Write::sketched(&Record::Batch(batch), intent, sketch_key), marks))
     };
-    let (record, intent, batch) =
+    let (mut write, marks) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
-    caller.ensure_role(role_for(&batch))?;
-    let kind = writes.kind_of(&batch);
-    writes.admit(kind, has_inserts(&batch), intent).await?;
-    security.audit().record(&caller, flags(&batch)).await?;
-    let expiries = batch.updates.iter().filter(|update| matches!(update.change, Change::Expire { .. }));
-    security.audit().count_expiries(&caller, expiries.count() as u64);
-    Ok(Json(Acknowledgement { position: writes.append(kind, record, batch.updates.len() as u64).await? }))
-}
-
-fn role_for(batch: &Batch) -> Role {
-    let only_marks = batch.updates.iter().all(|update| update.change.is_mark());
-    if only_marks { Role::Analyst } else { Role::Writer }
-}
-
-fn has_inserts(batch: &Batch) -> bool {
-    batch.updates.iter().any(|update| matches!(update.change, Change::Insert(edge) if edge.src != edge.dst))
-}
-
-fn flags(batch: &Batch) -> Vec<Action<'_>> {
-    let actions = batch.updates.iter().filter_map(|update| {
-        let (source, seq) = (&batch.sources[usize::from(update.source)], update.seq);
-        match update.change {
-            Change::Flag(subscriber) => Some(Action::Flag { subscriber, source, seq }),
-            Change::Clear(subscriber) => Some(Action::Clear { subscriber, source, seq }),
-            Change::Unflag(subscriber) => Some(Action::Unflag { subscriber, source, seq }),
-            Change::Insert(_) | Change::Expire { .. } => None,
-        }
-    });
-    actions.collect()
+    let demand = write.demand();
+    caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
+    let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
+    let admitted = writes.admit(&caller, kind, write).await?;
+    if let Some(marks) = &marks {
+        security.audit().record(&caller, marks.actions()).await?;
+    }
+    security.audit().count_expiries(&caller, demand.expiries);
+    let position = admitted.append().await?;
+    if let Some(marks) = marks {
+        security.audit().await_outcome(caller, position, marks);
+    }
+    Ok(Json(Acknowledgement { position }))
 }
 
 /// The id of a chunk's first row. The other rows count up from it.
@@ -102,20 +93,25 @@ pub struct ChunkId {
 pub async fn store_chunk(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
+    Extension(caller): Extension<Caller>,
     Query(ChunkId { source, seq }): Query<ChunkId>,
     body: Upload,
 ) -> Result<Json<StoredChunk>, Refusal> {
     let body = body.receive(CHUNK_BODY).await?;
+    caller.account.charge_upload(BulkChunk::plain_bytes(&body.bytes).saturating_sub(body.bytes.len()));
     let _permit = writes.begin_chunk_check().await;
     let (clock, object) = (cluster.clock().await?, body.bytes.clone());
+    let generation = cluster.reader(START_WAIT).await?.chunk_generation();
     let (stored, chunk) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
-        describe(&stored, &object, clock).map(|chunk| (stored, chunk))
+        describe(unexamined(&stored, generation), &object, clock, None).map(|(chunk, _)| (stored, chunk))
     })
     .await??;
     let store = cluster.store().await?;
-    store.put(&chunk.key(), body.bytes.clone()).await?;
-    if store.get(&chunk.key()).await? != body.bytes {
+    UnloggedChunks::of(&caller, &cluster, clock.now).await?.add(chunk.digest, clock.now).await?;
+    let key = chunk.key(cluster.known_id()?);
+    store.put(&key, body.bytes.clone()).await?;
+    if store.get(&key).await? != body.bytes {
         return Err(Refusal::unavailable("the store gave back something other than what was put in"));
     }
     Ok(Json(stored))
@@ -125,53 +121,85 @@ pub async fn store_chunk(
 ///
 /// This applies those of its rows whose ids are new. From then on the store holds the only copy of acknowledged data,
 /// so it must keep three synced copies of everything.
-#[utoipa::path(post, path = "/v1/imports", tag = "Writes", request_body = StoredChunk,
+#[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport), request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn log_chunk(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
+    Query(PartOfImport { import }): Query<PartOfImport>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let stored: StoredChunk = body.json(&headers).await?;
     let _permit = writes.begin_chunk_check().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
-    let (store, key) = (cluster.store().await?, unexamined(&stored).key());
-    let object = match store.get(&key).await {
-        Err(StoreError::Missing(_)) => {
-            return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk; store it first"));
-        }
-        object => object?,
-    };
-    store.confirm(&key).await?;
+    let reader = cluster.reader(START_WAIT).await?;
+    let (chunk, object) = find_chunk(reader, cluster.known_id()?, &stored).await?;
+    caller.account.charge_upload(object.len().max(BulkChunk::plain_bytes(&object)));
+    reader.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
-    let chunk = offload(move || describe(&stored, &object, clock)).await??;
+    let sketch_key = writes.sketch_key();
+    let (chunk, ends) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
-    writes.admit(Kind::Import, chunk.latest.is_some(), Intent::new(caller.name.as_deref(), seqs)).await?;
-    let rows = chunk.rows;
-    Ok(Json(Acknowledgement { position: writes.append(Kind::Import, Record::Bulk(chunk).encode(), rows).await? }))
+    let write = Write::sketched(&Record::Bulk(chunk.clone()), Intent::new(caller.name.as_deref(), seqs), sketch_key);
+    let mut write = write.with_ends(&ends);
+    writes.note_import(import, &mut write).await?;
+    let admitted = writes.admit(&caller, Kind::Import, write).await?;
+    reader.keep_chunk(&chunk).await?;
+    let position = admitted.append().await?;
+    if !in_time(reader.is_chunk_kept(&chunk)).await? {
+        return Err(Refusal::unavailable("the chunk was stored too long ago"));
+    }
+    UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await?;
+    Ok(Json(Acknowledgement { position }))
+}
+
+/// Looks for a stored chunk in the generations that are open.
+async fn find_chunk(reader: &Reader, cluster: ClusterId, stored: &StoredChunk) -> Result<(BulkChunk, Bytes), Refusal> {
+    for generation in reader.control().read(|state| state.chunks.open()).rev() {
+        let chunk = unexamined(stored, generation);
+        match reader.store().get(&chunk.key(cluster)).await {
+            Err(StoreError::Missing(_)) => {}
+            object => return Ok((chunk, object?)),
+        }
+    }
+    Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk, or not any more; store it first"))
 }
 
 /// Enough of a chunk's record to find its object and unpack it.
-fn unexamined(stored: &StoredChunk) -> BulkChunk {
-    BulkChunk { source: stored.source.clone(), seq: stored.seq, digest: stored.digest, rows: 0, latest: None }
+fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64) -> BulkChunk {
+    BulkChunk {
+        source: source.clone(),
+        seq: *seq,
+        digest: *digest,
+        generation,
+        rows: 0,
+        latest: None,
+        sketch: Vec::new(),
+    }
 }
 
 /// A chunk's record, worked out from its object and not taken from the client.
-fn describe(stored: &StoredChunk, object: &[u8], clock: Clock) -> Result<BulkChunk, Refusal> {
-    let chunk = unexamined(stored);
-    let edges = chunk.unpack(object).map_err(Refusal::malformed)?;
-    if edges.len() > CHUNK_ROWS_MAX {
+fn describe(
+    chunk: BulkChunk,
+    object: &[u8],
+    clock: Clock,
+    sketch_key: Option<u64>,
+) -> Result<(BulkChunk, EndCounts), Refusal> {
+    let Some(edges) = chunk.unpack_up_to(CHUNK_ROWS_MAX, object).map_err(Refusal::malformed)? else {
         let detail = format!("a chunk holds at most {CHUNK_ROWS_MAX} inserts; split it");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
-    }
+    };
+    let mut ends = EndCounts::default();
     for (row, edge) in (1..).zip(&edges) {
+        ends.add(*edge);
         clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
     }
     let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
-    let chunk = BulkChunk { rows: edges.len() as u64, latest, ..chunk };
+    let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());
+    let chunk = BulkChunk { rows: edges.len() as u64, latest, sketch: sketch.unwrap_or_default(), ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
-    Ok(chunk)
+    Ok((chunk, ends))
 }

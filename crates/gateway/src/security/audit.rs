@@ -2,10 +2,11 @@
 //!
 //! It is the only log that names subscribers, so it has a file of its own. What is rare gets a line each time. That is
 //! written before its action, and an action whose line cannot be written is refused; so a line may stand for a request
-//! that then failed or was a retry. What is frequent is counted, so that the file grows with time and not with traffic.
+//! that then failed or was a retry. Later lines say what became of [marks]. What is frequent is counted, so that the
+//! file grows with time and not with traffic.
 
-mod allowances;
 mod counts;
+mod marks;
 
 use std::convert::Infallible;
 use std::fs::{File, OpenOptions};
@@ -23,15 +24,18 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tidewater_engine::Reader;
 use tidewater_model::{Position, Source, Superstep, VertexId};
+use tokio::sync::Notify;
 
-use self::allowances::Allowances;
 use self::counts::{Activity, Count, Counts, Subject};
+pub use self::marks::SentMarks;
+use self::marks::{LoggedMarks, MarkLine};
 use super::Caller;
 use super::tokens::Role;
 use crate::FileError;
 use crate::http::offload;
-use crate::limits::AUDIT_COUNT_PERIOD;
+use crate::limits::{AUDIT_COUNT_PERIOD, AUDIT_MARKS_AWAITED_MAX, Allowance};
 use crate::refusal::Refusal;
 
 /// How often counts are looked at, to see which are due.
@@ -41,17 +45,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Serialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
 pub enum Action<'a> {
-    Flag { subscriber: VertexId, source: &'a Source, seq: u64 },
-    Clear { subscriber: VertexId, source: &'a Source, seq: u64 },
-    Unflag { subscriber: VertexId, source: &'a Source, seq: u64 },
+    Flag(MarkLine<'a>),
+    Clear(MarkLine<'a>),
+    Unflag(MarkLine<'a>),
+    Skipped(MarkLine<'a>),
+    Applied { request: &'a str, position: Position, marks: usize },
     Expire { edges: u64 },
     Request { route: &'a str, requests: u64, answer_bytes: u64 },
     Administer { route: &'a str },
     Export { table: &'a str, superstep: Superstep },
+    Evidence { label: VertexId, members: usize, superstep: Superstep },
     Skip { position: Position, accept_loss: bool },
     ExportLog { cutoff: Position },
     Retire { worker: &'a str, retired: bool },
     HandOver { source: &'a Source, token: &'a str },
+    SwitchProgram { program: &'a str, on: bool },
     CapMigration { bytes_per_s: Option<u64> },
 }
 
@@ -75,6 +83,8 @@ impl Policy {
             "/metrics" | "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => Self::Exempt,
             "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
             "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources" | "/v1/sources/reserve" => Self::Counted,
+            "/v1/admin/shadow" => Self::Counted,
+            "/v1/admin/objects" => Self::CountedAfterFirst,
             _ if needed == Role::Admin => Self::Each,
             _ if needed == Role::Writer => Self::Counted,
             _ => Self::CountedAfterFirst,
@@ -91,18 +101,20 @@ struct Line<'a> {
     action: Action<'a>,
 }
 
+#[derive(Default)]
 pub struct AuditLog {
     path: Arc<PathBuf>,
-    allowances: Mutex<Allowances>,
     counts: Mutex<Counts>,
+    /// With the number of marks in them.
+    awaiting_outcome: Mutex<(Vec<LoggedMarks>, usize)>,
+    marks_logged: Notify,
     is_failing: AtomicBool,
 }
 
 impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         open_private(path).map_err(|why| FileError::new(path, why))?;
-        let (allowances, counts) = Default::default();
-        Ok(Self { path: Arc::new(path.into()), allowances, counts, is_failing: AtomicBool::new(false) })
+        Ok(Self { path: Arc::new(path.into()), ..Self::default() })
     }
 
     /// Whether the last attempt to write to the file failed.
@@ -159,12 +171,41 @@ impl AuditLog {
             return Ok(());
         }
         let lines = encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)));
-        let Some(name) = &caller.name else { return self.append(lines).await };
-        let bytes = lines.len() as u64;
-        if !self.allowances.lock().take(name, bytes, Instant::now()) {
-            return Err(Refusal::busy("this token has used up its allowance of the audit log"));
+        let bytes = lines.len();
+        caller.account.spend(Allowance::AuditLog, bytes)?;
+        self.append(lines).await.inspect_err(|_| caller.account.refund(Allowance::AuditLog, bytes))
+    }
+
+    /// Has the outcome of marks that are now durable written, as soon as it is known.
+    pub fn await_outcome(&self, caller: Caller, position: Position, sent: SentMarks) {
+        let (awaiting, count) = &mut *self.awaiting_outcome.lock();
+        if *count < AUDIT_MARKS_AWAITED_MAX {
+            *count += sent.count();
+            awaiting.push(LoggedMarks { caller, position, sent });
+            self.marks_logged.notify_one();
         }
-        self.append(lines).await.inspect_err(|_| self.allowances.lock().give_back(name, bytes))
+    }
+
+    /// Asks the leader what became of marks, and writes that, through any outage of the workers or the file.
+    pub async fn keep_writing_outcomes(&self, reader: &Reader) -> Infallible {
+        loop {
+            self.marks_logged.notified().await;
+            let (mut logged, _) = std::mem::take(&mut *self.awaiting_outcome.lock());
+            logged.sort_by_key(|marks| marks.position);
+            let Some((first, last)) = logged.first().zip(logged.last()) else { continue };
+            let known = loop {
+                if let Ok(known) = reader.skipped_marks(first.position..=last.position, AUDIT_COUNT_PERIOD).await {
+                    break known;
+                }
+            };
+            let lines = encode(logged.iter().flat_map(|marks| {
+                let Caller { name, address, .. } = &marks.caller;
+                marks.outcome(&known).into_iter().map(|action| (name.as_deref(), *address, action))
+            }));
+            while self.append(lines.clone()).await.is_err() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Writes counts as they fall due. Those that the file refuses are kept until it takes them.

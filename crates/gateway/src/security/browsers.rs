@@ -5,11 +5,9 @@
 
 use std::net::IpAddr;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
-use axum::middleware::Next;
-use axum::response::Response;
 
 use crate::refusal::Refusal;
 
@@ -21,9 +19,8 @@ pub enum Hosts {
     Any,
 }
 
-pub async fn refuse_other_sites(State(hosts): State<Hosts>, request: Request, next: Next) -> Result<Response, Refusal> {
-    check(hosts, request.uri().path(), request.headers()).map_err(|why| Refusal::new(StatusCode::FORBIDDEN, why))?;
-    Ok(next.run(request).await)
+pub fn refuse_other_sites(hosts: Hosts, request: &Request) -> Result<(), Refusal> {
+    check(hosts, request.uri().path(), request.headers()).map_err(|why| Refusal::new(StatusCode::FORBIDDEN, why))
 }
 
 fn check(hosts: Hosts, path: &str, headers: &HeaderMap) -> Result<(), &'static str> {

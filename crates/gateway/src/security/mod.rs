@@ -82,18 +82,24 @@ pub struct Caller {
     /// The name of its token, where the gateway uses tokens.
     pub name: Option<Arc<str>>,
     pub address: IpAddr,
+    pub account: Arc<Account>,
     role: Role,
     revoked: Option<Arc<SetOnce<()>>>,
 }
 
 impl Caller {
     /// Where a gateway has no tokens, whoever can connect may do anything.
-    fn without_token(address: IpAddr) -> Self {
-        Self { name: None, address, role: Role::Admin, revoked: None }
+    fn without_token(address: IpAddr, account: Arc<Account>) -> Self {
+        Self { name: None, address, account, role: Role::Admin, revoked: None }
     }
 
-    fn with_token(address: IpAddr, Grant { name, role, revoked }: Grant) -> Self {
-        Self { name: Some(name), address, role, revoked: Some(revoked) }
+    fn with_token(address: IpAddr, account: Arc<Account>, Grant { name, role, revoked }: Grant) -> Self {
+        Self { name: Some(name), address, account, role, revoked: Some(revoked) }
+    }
+
+    /// Whether it may do all that an analyst may, and no more.
+    pub fn is_analyst(&self) -> bool {
+        self.role == Role::Analyst
     }
 
     pub fn ensure_role(&self, needed: Role) -> Result<(), Refusal> {
@@ -120,10 +126,15 @@ pub async fn require(
     next: Next,
 ) -> Result<Response, Refusal> {
     let header = request.headers().get(AUTHORIZATION).cloned();
+    let account = request.extensions().get::<Arc<Account>>().expect("every request is metered").clone();
     let authorise = || {
         let caller = match &security.tokens {
-            Some(tokens) => Caller::with_token(address, find(tokens, header.as_ref().and_then(|it| it.to_str().ok()))?),
-            None => Caller::without_token(address),
+            Some(tokens) => Caller::with_token(
+                address,
+                account.clone(),
+                find(tokens, header.as_ref().and_then(|it| it.to_str().ok()))?,
+            ),
+            None => Caller::without_token(address, account.clone()),
         };
         caller.ensure_role(needed).map(|()| caller)
     };

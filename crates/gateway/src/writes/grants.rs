@@ -1,8 +1,8 @@
 //! Whether a write's ids are its sender's to use, and within their budgets.
 //!
 //! Only the leader knows, and an ordinary write must not wait for it. So a gateway asks once for each source, and keeps
-//! the grant until a superstep's figures cast doubt on it. A refusal always comes from the leader, and from after a
-//! record that was logged for the purpose, so it is never out of date and two tokens cannot both win a source.
+//! the grant until a superstep's figures cast doubt on it. A refusal always comes from the leader, as of the end of
+//! the log, so it is never out of date. A new source is won by a logged claim, so two tokens cannot both win it.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,14 +12,18 @@ use parking_lot::Mutex;
 use tidewater_engine::{Epoch, Intent, Reader, SourceBudgets, SourceFigures, Verdict};
 use tidewater_host::Log;
 use tidewater_model::hash::Digest;
-use tidewater_model::{Record, Source, SourceChange, Superstep};
+use tidewater_model::{Position, Record, Source, SourceChange, Superstep};
 
+use crate::limits::{JUDGED_RUN_COST, JUDGED_SOURCE_COST};
 use crate::refusal::Refusal;
+use crate::security::Caller;
 
 /// How long a request waits for one answer from the leader.
 pub const LEADER_LIMIT: Duration = Duration::from_secs(4);
 /// Without tokens there are no owners, so a new source need not wait while the budget is this many times what is used.
 const HEADROOM: u64 = 10;
+/// Between two supersteps, a gateway lets a token open one part in so many of its budget of gaps without asking.
+const TRUSTED_SHARES_OF_GAPS: u64 = 4;
 const RESERVED_PREFIX: &str = "reserved:";
 
 #[derive(Default)]
@@ -28,6 +32,8 @@ pub struct SourceGrants(Mutex<Cache>);
 #[derive(Default)]
 struct Cache {
     by_source: HashMap<Source, Grant>,
+    /// By the token's name, which is empty for writers without one.
+    by_token: HashMap<String, Unreported>,
     /// The grants are as of this many handovers.
     handovers: u64,
 }
@@ -35,7 +41,12 @@ struct Cache {
 #[derive(Default)]
 struct Grant {
     token: Option<String>,
-    /// The most gaps that this gateway's writes may have opened since it heard of this superstep.
+    unreported: Unreported,
+}
+
+/// The most gaps that this gateway's writes may have opened since it heard of a superstep.
+#[derive(Default)]
+struct Unreported {
     gaps: u64,
     since: Superstep,
 }
@@ -64,50 +75,99 @@ fn reserved_prefix(token: Option<&str>) -> String {
 }
 
 impl SourceGrants {
-    /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget.
-    pub async fn ensure(&self, intent: Intent, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
-        let (budgets, declared) = reader
-            .control()
-            .read(|state| (state.newest_epoch().map(|epoch| epoch.settings.source_budgets), state.declared.cutoff));
-        let budgets = budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
+    /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget. Returns the
+    /// claim, if one must first be logged and [confirmed](Self::confirm).
+    pub async fn ensure(
+        &self,
+        caller: &Caller,
+        intent: &Intent,
+        reader: &Reader,
+        log: &dyn Log,
+    ) -> Result<Option<Record>, Refusal> {
+        let budgets = budgets(reader)?;
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
-        let outcome = self.0.lock().consider(&intent, latest.stamp.superstep, &latest.sources, budgets);
+        let outcome = self.0.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
         if outcome == LocalCheck::Allowed {
-            return Ok(());
+            return Ok(None);
         }
-        let own = reserved_prefix(intent.token());
-        let is_reserved_for_another =
-            |source: &Source| source.as_str().starts_with(RESERVED_PREFIX) && !source.as_str().starts_with(&own);
-        if let Some((source, _)) = intent.sources().find(|(source, _)| is_reserved_for_another(source)) {
-            return Err(foreign(source));
-        }
-        let judge = async |position| {
-            let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
-            verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
-        };
-        let known = if outcome == LocalCheck::AskLeader { Some(judge(declared).await?) } else { None };
+        let declared = reader.control().read(|state| state.declared.cutoff);
+        let known =
+            if outcome == LocalCheck::AskLeader { Some(judge(caller, intent, reader, declared).await?) } else { None };
         let verdict = match known {
             Some(verdict @ Verdict::Granted { .. }) => verdict,
-            _ => judge(log.append(claim(&intent, budgets).encode()).await?).await?,
+            _ => judge(caller, intent, reader, log.end().await?).await?,
         };
-        let handovers = explain(verdict, budgets)?;
-        self.0.lock().grant(&intent, handovers);
+        let Verdict::Unclaimed(sources) = verdict else {
+            return self.accept(caller, intent, verdict, budgets).map(|()| None);
+        };
+        if let Some(source) = sources.iter().find(|source| !may_claim(caller, source)) {
+            return Err(foreign(caller, source));
+        }
+        let token = intent.token().map(Into::into);
+        Ok(Some(Record::Source(SourceChange::Claim { token, sources, sources_max: budgets.sources_per_token })))
+    }
+
+    /// Refuses a write unless the claim at `position` has won its sources.
+    pub async fn confirm(
+        &self,
+        caller: &Caller,
+        intent: &Intent,
+        reader: &Reader,
+        position: Position,
+    ) -> Result<(), Refusal> {
+        self.accept(caller, intent, judge(caller, intent, reader, position).await?, budgets(reader)?)
+    }
+
+    fn accept(
+        &self,
+        caller: &Caller,
+        intent: &Intent,
+        verdict: Verdict,
+        budgets: SourceBudgets,
+    ) -> Result<(), Refusal> {
+        let handovers = explain(caller, intent, verdict, budgets)?;
+        self.0.lock().grant(intent, handovers);
         Ok(())
     }
 }
 
-fn claim(intent: &Intent, budgets: SourceBudgets) -> Record {
-    let (token, sources) =
-        (intent.token().map(Into::into), intent.sources().map(|(source, _)| source.clone()).collect());
-    Record::Source(SourceChange::Claim { token, sources, sources_max: budgets.sources_per_token })
+fn budgets(reader: &Reader) -> Result<SourceBudgets, Refusal> {
+    let budgets = reader.control().read(|state| state.cluster_settings().map(|cluster| cluster.source_budgets));
+    budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
+}
+
+/// Asks the leader, at the caller's expense.
+async fn judge(caller: &Caller, intent: &Intent, reader: &Reader, position: Position) -> Result<Verdict, Refusal> {
+    let cost = intent.sources().map(|(_, runs)| JUDGED_SOURCE_COST + JUDGED_RUN_COST * runs as u32).sum();
+    caller.account.uploads.admit(cost).await;
+    let verdict = reader.judge(intent.clone(), budgets(reader)?, position, LEADER_LIMIT).await;
+    verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
+}
+
+/// Reserved sources are for the token that they are named for. An analyst may take no other source but those that bear
+/// its name, or it could take a switch's or a feed's before its first write, and use up its ids.
+fn may_claim(caller: &Caller, source: &Source) -> bool {
+    let (token, name) = (caller.name.as_deref(), source.as_str());
+    if name.starts_with(RESERVED_PREFIX) {
+        return name.starts_with(&reserved_prefix(token));
+    }
+    let rest = token.and_then(|token| name.strip_prefix(token));
+    !caller.is_analyst() || rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
 }
 
 /// The count of handovers that a grant is as of, or else the refusal.
-fn explain(verdict: Verdict, budgets: SourceBudgets) -> Result<u64, Refusal> {
+fn explain(caller: &Caller, intent: &Intent, verdict: Verdict, budgets: SourceBudgets) -> Result<u64, Refusal> {
     let detail = match verdict {
         Verdict::Granted { handovers } => return Ok(handovers),
-        Verdict::Unclaimed => return Err(Refusal::unavailable("a source has just been handed over; try again")),
-        Verdict::Foreign(source) => return Err(foreign(&source)),
+        Verdict::Unclaimed(_) => return Err(Refusal::unavailable("a source has just been handed over; try again")),
+        Verdict::Foreign(source) => return Err(foreign(caller, &source)),
+        Verdict::TooManySources { .. } | Verdict::TooManyGapsInAll { .. } if intent.is_rationed() => {
+            let (sources, gaps) = intent.token_budgets(budgets);
+            return Err(Refusal::busy(format!(
+                "sources and their gaps have taken their share of the leader's memory (memory_limit), so a token's \
+                 budget is {sources} sources and {gaps} gaps. Close the ids that will never come, with /v1/sources/close"
+            )));
+        }
         Verdict::TooManySources { held, new } => format!(
             "this writer has {held} sources, and {new} more would pass its budget of {} (sources_per_token). \
              Number updates under a source that it has, or get ids from /v1/sources/reserve",
@@ -118,11 +178,24 @@ fn explain(verdict: Verdict, budgets: SourceBudgets) -> Result<u64, Refusal> {
              Count upwards by one, or close the ids that will never come, with /v1/sources/close",
             budgets.gaps_per_source
         ),
+        Verdict::TooManyGapsInAll { gaps } => format!(
+            "this writer's sources have {gaps} gaps in their ids, which passes its budget of {} gaps for a token. \
+             Count upwards by one, or close the ids that will never come, with /v1/sources/close",
+            budgets.gaps_per_token()
+        ),
     };
     Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, format!("{detail}. Nothing of this batch was applied")))
 }
 
-fn foreign(source: &Source) -> Refusal {
+/// An analyst is not told whether the source exists.
+fn foreign(caller: &Caller, source: &Source) -> Refusal {
+    if caller.is_analyst() {
+        let detail = format!(
+            "the source {source} is not this token's. An analyst gets ids from /v1/sources/reserve, or uses its token's \
+             name as a source, alone or followed by a full stop and more"
+        );
+        return Refusal::new(StatusCode::FORBIDDEN, detail);
+    }
     let remedy = "use another name, or have an admin hand it over with `tidewater sources hand-over`";
     Refusal::new(StatusCode::FORBIDDEN, format!("the source {source} belongs to another token; {remedy}"))
 }
@@ -138,13 +211,20 @@ impl Cache {
         self.note_handovers(figures.handovers);
         let in_use = figures.unowned + (self.by_source.len() + intent.sources().count()) as u64;
         let needs_no_grant = intent.token().is_none() && in_use * HEADROOM <= budgets.sources_per_token;
-        let mut outcome = LocalCheck::Allowed;
+        let gaps = intent.sources().map(|(_, gaps)| gaps).sum();
+        let unreported = self.by_token.entry(intent.token().unwrap_or_default().into()).or_default();
+        if unreported.count(gaps, superstep) > intent.token_budgets(budgets).1 / TRUSTED_SHARES_OF_GAPS {
+            return LocalCheck::TooFarAhead;
+        }
+        let is_over_budget = figures.tokens_over_budget.iter().any(|token| token.as_deref() == intent.token());
+        let mut outcome =
+            if is_over_budget || intent.is_rationed() { LocalCheck::AskLeader } else { LocalCheck::Allowed };
         for (source, gaps) in intent.sources() {
             if needs_no_grant && !self.by_source.contains_key(source) {
                 self.by_source.insert(source.clone(), Grant::default());
             }
             let grant = self.by_source.get_mut(source).filter(|grant| grant.token.as_deref() == intent.token());
-            match grant.map(|grant| grant.count(gaps, superstep)) {
+            match grant.map(|grant| grant.unreported.count(gaps, superstep)) {
                 Some(unreported) if unreported > budgets.gaps_per_source => return LocalCheck::TooFarAhead,
                 Some(_) if figures.over_budget.binary_search(source).is_err() => {}
                 _ => outcome = LocalCheck::AskLeader,
@@ -164,12 +244,12 @@ impl Cache {
 
     fn note_handovers(&mut self, handovers: u64) {
         if handovers > self.handovers {
-            *self = Self { by_source: HashMap::new(), handovers };
+            *self = Self { handovers, ..Self::default() };
         }
     }
 }
 
-impl Grant {
+impl Unreported {
     /// Adds to the gaps that no superstep has reported, and returns how many there were before.
     fn count(&mut self, gaps: u64, superstep: Superstep) -> u64 {
         let before = if superstep > self.since { 0 } else { self.gaps };

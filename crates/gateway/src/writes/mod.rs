@@ -1,32 +1,108 @@
-//! Whether a write may be logged, and logging it.
+//! The one door into the update log: whether a write may be logged, and logging it.
+//!
+//! Every write meets the same budgets, whatever its kind: the [backlog](admission) that supersteps have yet to apply,
+//! the workers' [memory](room), its token's [sources and gaps](grants), and an analyst's allowance of the log.
+//! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
+mod declared;
 mod grants;
-mod imports;
+mod room;
+mod unlogged;
 
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_engine::Intent;
-use tidewater_model::{Batch, Position};
+use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
+use tidewater_engine::{ControlState, GraphSketch, Intent};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, Record, SourceChange};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::admission::Admission;
 pub use self::admission::Kind;
-use self::admission::{Admission, Denial};
+use self::declared::Declarations;
 use self::grants::SourceGrants;
 pub use self::grants::{LEADER_LIMIT, reserved_source};
-use self::imports::Unapplied;
+pub use self::room::deciding;
+use self::room::{Reservation, Room};
+pub use self::unlogged::UnloggedChunks;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
-use crate::limits::CHUNK_CHECKS_MAX;
+use crate::limits::{Allowance, CHUNK_CHECKS_MAX, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
+use crate::security::Caller;
 use crate::timeline::Timeline;
 
-/// The way into the update log. A write is [admitted](Self::admit), then [appended](Self::append).
+/// A record that a caller wants logged, with all that the budgets need to know of it.
+pub struct Write {
+    record: Bytes,
+    demand: Demand,
+    sketch: Option<GraphSketch>,
+    intent: Intent,
+    is_first_import: bool,
+}
+
+impl Write {
+    pub fn new(record: &Record, intent: Intent) -> Self {
+        let encoded = record.encode();
+        // Ids that count upwards open no gap, so each source's first run is free.
+        let gaps = intent.sources().map(|(_, runs)| runs.saturating_sub(1)).sum();
+        Self {
+            demand: Demand::of(record, encoded.len()).with_gaps(gaps),
+            record: encoded,
+            sketch: None,
+            intent,
+            is_first_import: false,
+        }
+    }
+
+    /// Part of an import, whose vertices are counted if there is a [key](Writes::sketch_key), and not taken to be all new.
+    pub fn sketched(record: &Record, intent: Intent, key: Option<u64>) -> Self {
+        Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::new(record, intent) }
+    }
+
+    /// The same for a chunk whose rows have these ends.
+    pub fn with_ends(self, ends: &EndCounts) -> Self {
+        Self { demand: self.demand.with_ends(ends), ..self }
+    }
+
+    pub fn demand(&self) -> Demand {
+        self.demand
+    }
+}
+
+/// A write that has met every budget, and has its room until it is logged or dropped.
+pub struct Admitted<'a> {
+    writes: &'a Writes,
+    kind: Kind,
+    record: Bytes,
+    updates: u64,
+    reservation: Option<Reservation<'a>>,
+}
+
+impl Admitted<'_> {
+    /// Logs it. It is durable when this returns.
+    pub async fn append(self) -> Result<Position, Refusal> {
+        let Self { writes, kind, record, updates, reservation } = self;
+        let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
+        let position = writes.cluster.update_log().await?.append(record).await?;
+        if let Some(reservation) = reservation {
+            reservation.logged_at(position);
+        }
+        writes.timeline.acknowledged(position, updates, began);
+        writes.admission().acknowledged(kind, position, updates, bytes as u64, Instant::now());
+        writes.metrics.note_append(updates, began.elapsed());
+        Ok(position)
+    }
+}
+
+/// The way into the update log. A write is [admitted](Self::admit), then [appended](Admitted::append).
 pub struct Writes {
     cluster: Arc<Cluster>,
     timeline: Arc<Timeline>,
@@ -36,8 +112,10 @@ pub struct Writes {
     chunk_checks: Semaphore,
     admission: Mutex<Admission>,
     grants: SourceGrants,
-    /// Held until a chunk is in the log, where the next will find it.
-    unapplied: tokio::sync::Mutex<Unapplied>,
+    declarations: Declarations,
+    room: Room,
+    /// The inserts and marks that came before any superstep's figures.
+    taken_unheard: AtomicU64,
 }
 
 impl Writes {
@@ -50,7 +128,9 @@ impl Writes {
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
             grants: SourceGrants::default(),
-            unapplied: tokio::sync::Mutex::default(),
+            declarations: Declarations::default(),
+            room: Room::default(),
+            taken_unheard: AtomicU64::new(0),
         }
     }
 
@@ -65,29 +145,76 @@ impl Writes {
         self.chunk_checks.acquire().await.expect("it is never closed")
     }
 
-    /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use.
-    pub async fn admit(&self, kind: Kind, has_inserts: bool, intent: Intent) -> Result<(), Refusal> {
+    /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
+    /// a write that is refused, unless its claim to a new source has just lost a race.
+    pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
+        let Write { record, demand, sketch, mut intent, is_first_import } = write;
         self.cluster.ensure_running()?;
-        let verdict = self.admission().admit(kind, has_inserts, Instant::now());
-        if verdict == Err(Denial::MemoryFull) {
-            self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
+        self.await_first_figures(demand).await?;
+        // Calls are exempt, so that they never wait for the leader. Their gaps are charged with them.
+        if demand.inserts == 0 && self.cluster.latest().is_some_and(|latest| are_ids_over_share(&latest.value)) {
+            intent.ration();
         }
-        verdict?;
-        self.grants.ensure(intent, self.cluster.reader(START_WAIT).await?, self.cluster.update_log()).await
+        let is_placed = is_first_import && self.is_placing_imports();
+        let reservation = self.reserve_room(demand, sketch, is_placed).await?;
+        self.admission().admit(kind, Instant::now())?;
+        let (reader, log) = (self.cluster.reader(START_WAIT).await?, self.cluster.update_log().await?);
+        if let Some(claim) = self.grants.ensure(caller, &intent, reader, log).await? {
+            let encoded = claim.encode();
+            let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
+            spend_allowance(caller, &encoded)?;
+            let position = log.append(encoded).await?;
+            if let Some(reservation) = reservation {
+                reservation.logged_at(position);
+            }
+            self.grants.confirm(caller, &intent, reader, position).await?;
+        }
+        spend_allowance(caller, &record)?;
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation })
     }
 
-    /// What a batch counts as just now.
-    pub fn kind_of(&self, batch: &Batch) -> Kind {
-        if batch.is_import() && self.admission().would_place_import() { Kind::Import } else { Kind::Batch }
+    /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets
+    /// the import run far enough ahead to be taken as a whole, and the write is charged as part of it.
+    pub async fn note_import(&self, import: Option<Position>, write: &mut Write) -> Result<bool, Refusal> {
+        let Some(position) = import else { return Ok(false) };
+        let Some(import) = self.declarations.get(position, self.cluster.update_log().await?).await? else {
+            return Ok(false);
+        };
+        let sources = Vec::from_iter(write.intent.sources());
+        let is_declared = matches!(sources[..], [(source, _)] if import.sources.contains(source));
+        write.is_first_import = is_declared && self.admission().note_import(import.rows);
+        Ok(write.is_first_import)
     }
 
-    /// Logs a record with so many updates, and an import's only if the workers have the memory for it. It is durable
-    /// when this returns.
-    pub async fn append(&self, kind: Kind, record: Bytes, updates: u64) -> Result<Position, Refusal> {
-        let Kind::Import = kind else { return self.log(kind, record, updates).await };
-        let mut unapplied = self.unapplied.lock().await;
-        unapplied.ensure_room(updates, self.cluster.update_log(), &*self.cluster.figures().await?).await?;
-        self.log(kind, record, updates).await
+    /// Admits an order: a small record that must be logged however far the supersteps lag, since they may be waiting
+    /// for just that. So the sender's allowance bounds it in place of the backlog, whatever its role.
+    pub async fn admit_order(&self, caller: &Caller, record: &Record) -> Result<Admitted<'_>, Refusal> {
+        let encoded = record.encode();
+        let reservation = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
+        caller.account.spend(Allowance::UpdateLog, ORDER_BYTES)?;
+        Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, updates: 0, reservation })
+    }
+
+    /// Ends an import for the token that owns its sources.
+    pub async fn end_import(&self, caller: &Caller, began: Position) -> Result<Position, Refusal> {
+        self.cluster.ensure_running()?;
+        let log = self.cluster.update_log().await?;
+        if let Some(token) = caller.name.as_deref() {
+            // Without its declaration nobody can tell whose it is. It is left to lapse, which delays results by 20 s.
+            let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end().await?) };
+            let intent = Intent::without_ids(Some(token), import.sources.first().cloned());
+            self.grants.ensure(caller, &intent, self.cluster.reader(START_WAIT).await?, log).await?;
+        }
+        self.admit_order(caller, &Record::Source(SourceChange::EndImport { began })).await?.append().await
+    }
+
+    /// The secret by which all gateways sketch an import's vertices. There is none unless workers have a memory limit.
+    pub fn sketch_key(&self) -> Option<u64> {
+        let reader = self.cluster.connected()?;
+        let replicas = reader.control().read(ControlState::replica_numbers);
+        let limited =
+            replicas.filter_map(|replica| reader.latest_of(replica)).find(|it| it.value.limit_bytes().is_some());
+        Some(limited?.layout.epoch.home_key)
     }
 
     /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.
@@ -97,18 +224,55 @@ impl Writes {
 
     /// Drops what is known of records that a superstep now includes.
     pub fn forget_applied(&self) {
-        if let (Ok(mut unapplied), Some(latest)) = (self.unapplied.try_lock(), self.cluster.latest()) {
-            unapplied.forget_until(latest.stamp.cutoff);
+        if let Some((summary, _)) = self.cluster.memory() {
+            self.room.forget_until(summary.stamp.cutoff);
         }
     }
 
-    async fn log(&self, kind: Kind, record: Bytes, updates: u64) -> Result<Position, Refusal> {
-        let began = Instant::now();
-        let position = self.cluster.update_log().append(record).await?;
-        self.timeline.acknowledged(position, updates, began);
-        self.admission().acknowledged(kind, position, updates, Instant::now());
-        self.metrics.note_updates(updates);
-        Ok(position)
+    /// A gateway that has heard of no superstep knows nothing of the room, and the workers may be recovering at their
+    /// limit. It takes one batch's worth on trust, and the rest must wait.
+    async fn await_first_figures(&self, demand: Demand) -> Result<(), Refusal> {
+        let rows = demand.inserts + demand.marks;
+        if rows > 0
+            && self.cluster.latest().is_none()
+            && self.taken_unheard.fetch_add(rows, Ordering::Relaxed) + rows > BATCH_UPDATES_MAX as u64
+        {
+            let why = "no superstep has told this gateway how much room the workers have, and it has used its budget \
+                       of one batch until then";
+            self.cluster.figures().await.map_err(|_| Refusal::busy(why))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the workers would place an import before they load it.
+    fn is_placing_imports(&self) -> bool {
+        let Some((reader, latest)) = self.cluster.connected().zip(self.cluster.latest()) else { return false };
+        reader.control().read(|state| latest.layout.epoch.places_imports(state, latest.value.edges()))
+    }
+
+    /// When an insert is refused and no superstep is about to make room, this moves the window on in its stead.
+    async fn reserve_room(
+        &self,
+        demand: Demand,
+        sketch: Option<GraphSketch>,
+        is_placed: bool,
+    ) -> Result<Option<Reservation<'_>>, Refusal> {
+        let key_if_limited = self.sketch_key();
+        if key_if_limited.is_none() && demand.marks == 0 {
+            return Ok(None);
+        }
+        let sketch_key = key_if_limited.unwrap_or_default();
+        let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
+        let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
+            Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
+        } else {
+            self.room.reserve(demand, sketch, is_placed, &summary, self.cluster.update_log().await?, sketch_key).await
+        };
+        let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
+        if is_refused && key_if_limited.is_some() && (summary.is_memory_full || (demand.inserts > 0 && !is_at_work)) {
+            self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
+        }
+        outcome
     }
 
     /// The admission of writes, brought up to date.
@@ -117,8 +281,16 @@ impl Writes {
         let mut admission = self.admission.lock();
         if let Some(latest) = latest {
             let summary = &latest.value;
-            admission.completed(latest.stamp.cutoff, summary.workers.len(), summary.edges(), summary.is_memory_full);
+            admission.completed(latest.stamp.cutoff, summary.workers.len(), summary.edges());
         }
         admission
+    }
+}
+
+fn spend_allowance(caller: &Caller, record: &Bytes) -> Result<(), Refusal> {
+    if caller.is_analyst() {
+        caller.account.spend(Allowance::UpdateLog, record.len() + RECORD_OVERHEAD_BYTES)
+    } else {
+        Ok(())
     }
 }

@@ -8,7 +8,8 @@ use std::borrow::Cow;
 
 use super::overflow::Overflow;
 use crate::Slot;
-use crate::lists::{ByteLists, Item, Lists};
+use crate::lists::{ByteLists, Item, Lists, SHORT_ITEMS_MAX};
+use crate::prefetch::prefetch_all;
 
 /// This byte says that the count is kept by neighbour. It is also what programs see of such a count.
 const CLIPPED: u8 = u8::MAX;
@@ -56,6 +57,46 @@ impl CommonCounts {
             None => (self.by_neighbour.has_any(slot), count > 0),
         };
         self.by_neighbour.set(slot, other, had, has.then_some(count));
+    }
+
+    /// A short list's counts are changed in one pass, and must stay within a byte. The search for each neighbour starts
+    /// where the last one ended.
+    pub(super) fn add(
+        &mut self,
+        lists: &Lists<impl Item>,
+        slot: Slot,
+        differences: impl Iterator<Item = (Slot, i32)>,
+        changed: &mut Vec<(Slot, u16, u16)>,
+    ) -> Option<()> {
+        if lists.is_long(slot) {
+            for (other, difference) in differences {
+                let before = lists.get(slot, other).map(|_| self.get(lists, slot, other))?;
+                let after = u16::try_from(difference.checked_add(before.into())?).ok()?;
+                self.set(lists, slot, other, after);
+                changed.push((other, before, after));
+            }
+            return Some(());
+        }
+        let (neighbours, old) = (lists.short(slot), self.by_position.list(slot));
+        let (mut new, mut position, mut length) = ([0; SHORT_ITEMS_MAX], 0, old.len());
+        new[..length].copy_from_slice(old);
+        for (other, difference) in differences {
+            let find = |items: &[_]| items.iter().position(|item| Item::key(item) == other);
+            position = find(&neighbours[position..]).map(|ahead| position + ahead).or_else(|| find(neighbours))?;
+            let before = new[position];
+            new[position] = u8::try_from(difference.checked_add(before.into())?).ok().filter(|&it| it < CLIPPED)?;
+            changed.push((other, before.into(), new[position].into()));
+            length = length.max(position + 1);
+        }
+        self.by_position.replace(slot, &new[..length]);
+        Some(())
+    }
+
+    /// For a loop that is at the first of these vertices, fetches the counts of later ones, in two steps.
+    #[inline]
+    pub(super) fn prefetch(&self, slots: &[Slot]) {
+        slots.get(12).into_iter().for_each(|&slot| self.by_position.prefetch_page(slot));
+        slots.get(6).into_iter().for_each(|&slot| prefetch_all(self.by_position.list(slot)));
     }
 
     /// Forgets the count of a neighbour that is about to be removed.

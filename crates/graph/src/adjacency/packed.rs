@@ -119,6 +119,7 @@ impl Field {
         Self { shift: self.shift + self.width, width }
     }
 
+    #[inline]
     const fn max(self) -> u32 {
         (1 << self.width) - 1
     }

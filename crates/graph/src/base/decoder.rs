@@ -12,6 +12,11 @@ use crate::clock::TimedWeight;
 use crate::marks::Marks;
 use crate::{EdgePair, Graph, IdIndex, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
 
+pub(crate) fn slot_count(parts: &[&[u8]]) -> Result<Slot, FormatError> {
+    let mut reader = Reader::new(parts);
+    reader.take(Column::Other).and_then(|_rank| reader.take(Column::Other))
+}
+
 pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
     let mut reader = Reader::new(parts);
     let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);

@@ -11,15 +11,49 @@ use crate::clock::TimedWeight;
 use crate::marks::Marks;
 use crate::{IdIndex, Neighbour, Place, Slot, VertexRef};
 
-const FREE: Slot = Slot::MAX;
+/// Each slot's number in the base, which has no free slots. Every neighbour's is looked up, and at two bits a slot that
+/// seldom misses the cache.
+struct DenseNumbers(Vec<Block>);
+
+#[derive(Clone, Copy, Default)]
+struct Block {
+    /// The number of the first slot in use.
+    first: Slot,
+    /// A bit for each slot in use.
+    used: u32,
+}
+
+impl DenseNumbers {
+    fn of(index: &IdIndex) -> Self {
+        let mut blocks = vec![Block::default(); index.slot_count().div_ceil(u32::BITS) as usize];
+        for (slot, number) in index.slots_from(0).zip(0..) {
+            let block = &mut blocks[(slot / u32::BITS) as usize];
+            if block.used == 0 {
+                block.first = number;
+            }
+            block.used |= 1 << (slot % u32::BITS);
+        }
+        Self(blocks)
+    }
+
+    #[inline]
+    fn is_used(&self, slot: Slot) -> bool {
+        self.0[(slot / u32::BITS) as usize].used >> (slot % u32::BITS) & 1 == 1
+    }
+
+    #[inline]
+    fn get(&self, slot: Slot) -> Slot {
+        let Block { first, used } = self.0[(slot / u32::BITS) as usize];
+        first + (used & ((1 << (slot % u32::BITS)) - 1)).count_ones()
+    }
+}
 
 /// Yields the parts of a base, and frees each page of adjacency lists once it is written.
 pub(crate) struct Encoder {
     writer: Writer,
     adjacency: Adjacency,
     owned: FixedBitSet,
-    /// Each slot's number in the base, which has no free slots.
-    dense: Vec<Slot>,
+    dense: DenseNumbers,
     unwritten: Range<Slot>,
     /// The list being written.
     list: Vec<Neighbour>,
@@ -30,24 +64,24 @@ impl Encoder {
     pub(crate) fn new(
         rank: Rank,
         index: &IdIndex,
-        places: &[Place],
+        places: &crate::column::Column<Place>,
         marks: &Marks,
         owned: FixedBitSet,
         adjacency: Adjacency,
         part_bytes: usize,
     ) -> Self {
-        let (mut writer, mut dense) = (Writer::new(part_bytes), vec![FREE; places.len()]);
+        let mut writer = Writer::new(part_bytes);
+        let dense = DenseNumbers::of(index);
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
-        for (slot, number) in index.slots_from(0).zip(0..) {
-            dense[slot as usize] = number;
+        for slot in index.slots_from(0) {
             write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize] });
         }
         for mark in Marks::KINDS {
             writer.put(Column::Other, marks.slots(mark).count() as u32);
-            marks.slots(mark).for_each(|slot| writer.put(Column::Other, dense[slot as usize]));
+            marks.slots(mark).for_each(|slot| writer.put(Column::Other, dense.get(slot)));
         }
-        Self { writer, adjacency, owned, unwritten: 0..dense.len() as Slot, dense, list: Vec::new() }
+        Self { writer, adjacency, owned, unwritten: 0..index.slot_count(), dense, list: Vec::new() }
     }
 
     fn write_list(&mut self, slot: Slot) {
@@ -70,7 +104,7 @@ impl Iterator for Encoder {
         while !self.writer.has_full_part()
             && let Some(slot) = self.unwritten.next()
         {
-            if self.dense[slot as usize] != FREE {
+            if self.dense.is_used(slot) {
                 self.write_list(slot);
             }
             self.adjacency.release(slot);
@@ -86,11 +120,11 @@ fn write_vertex(writer: &mut Writer, VertexRef { id, place }: VertexRef) {
 }
 
 /// Compaction puts neighbours close together, so each is written as a step from the one before.
-fn write_neighbours(writer: &mut Writer, slot: Slot, neighbours: &[Neighbour], dense: &[Slot]) {
+fn write_neighbours(writer: &mut Writer, slot: Slot, neighbours: &[Neighbour], dense: &DenseNumbers) {
     writer.put(Column::Degrees, neighbours.len() as u32);
-    let mut previous = dense[slot as usize];
+    let mut previous = dense.get(slot);
     for neighbour in neighbours {
-        let (other, weights) = (dense[neighbour.other as usize], neighbour.edges.weights());
+        let (other, weights) = (dense.get(neighbour.other), neighbour.edges.weights());
         writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
         writer.put(Column::Weights, weights.made);
         writer.put(Column::Weights, weights.received);

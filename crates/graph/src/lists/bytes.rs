@@ -1,20 +1,19 @@
 //! A short list of bytes for every slot, read by position.
 
-use super::page::{PAGE_SLOTS, Page};
-use super::{SHORT_ITEMS_MAX, locate};
+use super::table::PageTable;
+use super::{SHORT_ITEMS_MAX, offset};
 use crate::Slot;
 
 /// Every byte past the end of a list is zero, and so is every list past the last page. Zeros alone take no memory.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ByteLists {
-    pages: Vec<Page<u8>>,
+    pages: PageTable<u8>,
 }
 
 impl ByteLists {
     #[inline]
     pub(crate) fn list(&self, slot: Slot) -> &[u8] {
-        let (number, offset) = locate(slot);
-        self.pages.get(number).map_or(&[], |page| page.list(offset))
+        if self.pages.reaches(slot) { self.pages[slot].list(offset(slot)) } else { &[] }
     }
 
     /// Returns the old byte.
@@ -26,6 +25,18 @@ impl ByteLists {
             self.splice(slot, start..length.min(position + 1), &new[start..=position]);
         }
         old
+    }
+
+    pub(crate) fn replace(&mut self, slot: Slot, bytes: &[u8]) {
+        self.splice(slot, 0..self.list(slot).len(), bytes);
+    }
+
+    /// The first step of fetching a list: where it is.
+    #[inline]
+    pub(crate) fn prefetch_page(&self, slot: Slot) {
+        if self.pages.reaches(slot) {
+            self.pages[slot].prefetch(offset(slot));
+        }
     }
 
     /// Moves the later bytes down by one.
@@ -42,10 +53,7 @@ impl ByteLists {
     }
 
     fn splice(&mut self, slot: Slot, stretch: std::ops::Range<usize>, new: &[u8]) {
-        while self.pages.len() * PAGE_SLOTS <= slot as usize {
-            self.pages.push(Page::empty());
-        }
-        let (number, offset) = locate(slot);
-        self.pages[number].splice(offset, stretch, new);
+        self.pages.grow(slot + 1);
+        self.pages[slot].splice(offset(slot), stretch, new);
     }
 }

@@ -4,7 +4,7 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::column::ARC_BYTES;
+use crate::pages::ARC_BYTES;
 use crate::prefetch::{prefetch, prefetch_all};
 
 pub(super) const PAGE_SLOTS: usize = 32;
@@ -27,6 +27,11 @@ impl<T: Copy> Page<T> {
 
     pub(super) fn empty() -> Self {
         Self::new(&[], [0; PAGE_SLOTS + 1], 0)
+    }
+
+    /// The same page in a new block.
+    pub(super) fn copied(&self) -> Self {
+        Self { items: join(&[&self.items[..self.start(PAGE_SLOTS)]]), ..*self }
     }
 
     #[inline]

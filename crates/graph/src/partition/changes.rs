@@ -14,19 +14,20 @@ pub struct WeightChange {
     pub after: Weights,
 }
 
-/// One change to the count of neighbours that an owned vertex has in common with another.
+/// Some of an owned vertex's counts of common neighbours have changed.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
-pub struct CommonChange {
+pub struct Recount {
     pub slot: Slot,
-    pub other: Slot,
-    pub before: u16,
+    /// The lowest that any of those counts was or is.
+    pub lowest: u8,
 }
 
 /// What has happened to the owned vertices in this superstep.
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// Those that were created, or whose edges or mark changed. Some may no longer [exist](Graph::exists).
+    /// Those that were created, that gained or lost an edge, or whose mark changed. A change of weight alone does not
+    /// count. Some may no longer [exist](Graph::exists).
     pub touched: SlotSet,
     /// Those that were created.
     pub created: SlotSet,
@@ -35,7 +36,9 @@ pub struct Changes {
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
     /// The same for counts of common neighbours, including those that went with their edge pairs.
-    pub common: Vec<CommonChange>,
+    pub recounts: Vec<Recount>,
+    /// The counts that went with their edge pairs, each after the pair's two ends.
+    pub(super) dropped_common: Vec<(Slot, Slot, u16)>,
     is_everything: bool,
 }
 
@@ -48,28 +51,39 @@ impl Changes {
     pub(super) fn regard_as_created(&mut self, graph: &Graph) {
         self.touched.extend(graph.owned());
         self.created.extend(graph.owned());
-        (self.weights, self.common, self.is_everything) = (Vec::new(), Vec::new(), true);
+        (self.weights, self.recounts, self.dropped_common) = Default::default();
+        self.is_everything = true;
     }
 
     #[inline]
     pub(super) fn note_weights(&mut self, change: WeightChange) {
-        self.touched.insert(change.slot);
+        if change.before.edges() != change.after.edges() {
+            self.touched.insert(change.slot);
+        }
         if !self.is_everything {
             self.weights.push(change);
         }
     }
 
     #[inline]
-    pub(super) fn note_common(&mut self, change: CommonChange) {
+    pub(super) fn note_recount(&mut self, recount: Recount) {
         if !self.is_everything {
-            self.common.push(change);
+            self.recounts.push(recount);
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_dropped_common(&mut self, slot: Slot, other: Slot, count: u16) {
+        if !self.is_everything {
+            self.dropped_common.push((slot, other, count));
+            self.recounts.push(Recount { slot, lowest: 0 });
         }
     }
 
     /// Forgets everything. Returns the vertices that were touched, in order.
     pub(super) fn clear(&mut self) -> Vec<Slot> {
         self.created.take_sorted();
-        (self.reflagged, self.weights, self.common, self.is_everything) = Default::default();
+        (self.reflagged, self.weights, self.recounts, self.dropped_common, self.is_everything) = Default::default();
         self.touched.take_sorted()
     }
 }

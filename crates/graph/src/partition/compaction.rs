@@ -68,6 +68,28 @@ impl PendingChanges {
     }
 }
 
+/// For each slot after a compaction, the one that it had before.
+#[derive(Debug)]
+pub struct Renumbering {
+    old_slots: Vec<Slot>,
+    first_unused: Slot,
+}
+
+impl Renumbering {
+    /// `old_slots` are distinct, and below `first_unused`.
+    pub fn new(old_slots: Vec<Slot>, first_unused: Slot) -> Self {
+        Self { old_slots, first_unused }
+    }
+
+    /// A slot that was free after the compaction, or is newer, gets one that was never in use. So no two get the same,
+    /// and whatever is kept by slot can go on using the old numbers for a while.
+    #[inline]
+    pub fn old_slot(&self, slot: Slot) -> Slot {
+        let beyond = || self.first_unused + (slot - self.old_slots.len() as Slot);
+        self.old_slots.get(slot as usize).copied().unwrap_or_else(beyond)
+    }
+}
+
 /// A compacted copy of a partition, which may be behind. [`Partition::begin_compaction`] has an example.
 #[derive(Debug)]
 pub struct Compacted {
@@ -82,9 +104,14 @@ impl Compacted {
         Self { copy: Partition::with_counts(graph, counts), old_slots }
     }
 
-    /// The copy, and for each of its slots the original's.
-    pub(super) fn finish(self) -> (Partition, Vec<Slot>) {
-        (self.copy, self.old_slots)
+    /// The copy, and how its slots follow from the original's, of which there are so many.
+    pub(super) fn finish(self, old_slot_count: Slot) -> (Partition, Renumbering) {
+        let (Self { copy, mut old_slots }, mut first_unused) = (self, old_slot_count);
+        for slot in copy.index().free_slots() {
+            old_slots[slot as usize] = first_unused;
+            first_unused += 1;
+        }
+        (copy, Renumbering::new(old_slots, first_unused))
     }
 
     fn apply(&mut self, change: MissedChange) {
@@ -99,7 +126,7 @@ impl Compacted {
             }
             MissedChange::Common(vertex, neighbour, count) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));
-                self.copy.set_common(slot, other, count);
+                self.copy.graph.set_common(slot, other, count);
             }
             MissedChange::Place(VertexRef { id, place }) => {
                 self.copy.index().slot(id).into_iter().for_each(|slot| self.copy.set_place(slot, place));
@@ -191,10 +218,12 @@ mod tests {
                 partition.update_copy(&mut copy, 1);
             }
             partition.commit();
-            let (old, old_slots) = partition.adopt(copy).unwrap();
+            let (old, renumbering) = partition.adopt(copy).unwrap();
             for slot in partition.index().slots_from(0) {
-                prop_assert_eq!(describe(&partition, slot), describe(&old, old_slots[slot as usize]));
+                prop_assert_eq!(describe(&partition, slot), describe(&old, renumbering.old_slot(slot)));
             }
+            let old_slots = std::collections::BTreeSet::from_iter((0..20).map(|slot| renumbering.old_slot(slot)));
+            prop_assert_eq!(old_slots.len(), 20, "free and later slots have old ones of their own");
         }
     }
 }

@@ -17,6 +17,8 @@ const EDGE_BITS: u32 = 8;
 const ENTRY_EDGES_MAX: u32 = (1 << EDGE_BITS) - 1;
 /// Vertices beyond this many are left where they are.
 const NODES_MAX: usize = 1 << (Node::BITS - EDGE_BITS);
+/// A sample is made of runs of this many vertices. Neighbours have near slots, so a run holds whole households.
+const SAMPLE_RUN_VERTICES: u64 = 8_192;
 
 #[derive(Debug, Default)]
 pub(super) struct CoarseGraph {
@@ -115,6 +117,9 @@ pub(super) struct FinestLevel {
 pub(super) struct CoarseGraphBuilder {
     rank: Rank,
     workers: usize,
+    /// One run of vertices in this many is copied. The others count as part of their worker.
+    sample_rarity: u64,
+    vertices_seen: u64,
     /// By slot: the number of workers plus the vertex's node or, if it is no node, its worker's rank.
     targets: Vec<u32>,
     is_numbered: bool,
@@ -122,8 +127,9 @@ pub(super) struct CoarseGraphBuilder {
 }
 
 impl CoarseGraphBuilder {
-    pub(super) fn new(rank: Rank, workers: usize) -> Self {
-        Self { rank, workers, targets: Vec::new(), is_numbered: false, level: FinestLevel::default() }
+    pub(super) fn new(rank: Rank, workers: usize, sample_rarity: u64) -> Self {
+        let level = FinestLevel::default();
+        Self { rank, workers, sample_rarity, vertices_seen: 0, targets: Vec::new(), is_numbered: false, level }
     }
 
     /// Builds until the budget is spent. Returns whether the coarse graph is complete.
@@ -165,10 +171,12 @@ impl CoarseGraphBuilder {
         let owner = graph.owner(slot);
         let mut target = owner.unwrap_or(self.rank);
         if owner == Some(self.rank) {
+            let is_sampled = (self.vertices_seen / SAMPLE_RUN_VERTICES).is_multiple_of(self.sample_rarity);
+            self.vertices_seen += 1;
             if graph.is_hub(slot) {
                 self.level.hubs.push(slot);
                 self.level.hub_load += graph.load(slot);
-            } else if self.level.vertices.len() < NODES_MAX {
+            } else if is_sampled && self.level.vertices.len() < NODES_MAX {
                 target = self.workers + self.level.vertices.len();
                 self.level.vertices.push(slot);
             }

@@ -83,17 +83,21 @@ struct Quality {
     cut: f32,
     /// Each worker's effective load over the mean load.
     shares: Vec<f32>,
+    /// The fullest worker's own load over the mean, whatever its mirrors add.
+    fullest_share: f32,
 }
 
 impl Quality {
     fn of(loads: &[LoadReport]) -> Self {
         let total = |figure| LoadReport::total(loads, figure);
         let (load, cut_edges) = (total(|report| report.load), total(|report| report.cut_edges));
+        let fullest = loads.iter().map(|report| report.load).max().unwrap_or(0);
         Self {
             load,
             cut_edges,
             cut: cut_edges as f32 / total(|report| report.edges).max(1) as f32,
             shares: effective_load::shares(loads, MIRROR_TOLERANCE).1,
+            fullest_share: (fullest * loads.len() as u64) as f32 / load.max(1) as f32,
         }
     }
 
@@ -115,9 +119,10 @@ impl Quality {
     }
 
     /// Whether there is no need for an estimate: the placement is hardly better than hashing, or far out of balance.
+    /// A plan knows nothing of mirrors, and a worker that it leaves with too many needs only to be rebalanced.
     fn is_plainly_unbuilt(&self) -> bool {
         let hashed_cut = 1.0 - 1.0 / self.shares.len() as f32;
-        self.cut > 0.9 * hashed_cut || self.shares.iter().any(|share| !(0.5..1.08).contains(share))
+        self.cut > 0.9 * hashed_cut || self.fullest_share >= 1.08 || self.shares.iter().any(|&share| share < 0.5)
     }
 }
 

@@ -155,7 +155,7 @@ impl Executor {
             graph.for_each_neighbour(slot, |neighbour, edges| {
                 let is_inside =
                     self.positions.get(neighbour as usize).is_some_and(|position| cluster.contains(position));
-                if !is_inside && let Some(owner) = graph.owner(neighbour) {
+                if !is_inside && let Some(owner) = graph.owner_of_neighbour(neighbour) {
                     self.edges_to.add(owner, edges * stride);
                 }
             });

@@ -13,8 +13,10 @@ use crate::{LocalGraph, Offer, Request, Slot};
 
 /// One change hardly shifts a vertex of more load than this, so it is looked at only after some changes, at random.
 const ALWAYS_CHECKED_LOAD_MAX: u64 = 32;
-/// The most edges that maintenance looks at in one superstep, and again in one step.
+/// The most edges that maintenance looks at in one superstep,
 const WORK_MAX: u64 = 500_000;
+/// and in one step, where nothing is prefetched.
+const STEP_WORK_MAX: u64 = 50_000;
 /// Enough vertices for prefetching to get ahead.
 const BATCH_VERTICES: usize = 256;
 
@@ -58,7 +60,7 @@ impl Maintenance {
     pub(super) fn offer(&mut self, graph: &impl LocalGraph, costs: &mut CostModel, allowance: u64) -> Vec<Offer> {
         let (mut offers, mut work, mut left) = (Vec::new(), 0, allowance);
         for _ in 0..self.misplaced.len() {
-            if work >= WORK_MAX {
+            if work >= STEP_WORK_MAX {
                 break;
             }
             let Some(slot) = self.misplaced.pop() else { break };

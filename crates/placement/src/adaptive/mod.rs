@@ -31,8 +31,11 @@ use crate::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request, Signa
 
 /// The edges that a worker looks at in a step with an effort of 1: about a tenth of a second.
 const STEP_WORK: u64 = 5_000_000;
-/// The load that a worker sends in such a step, and the load that it takes in. That takes about as long.
-const STEP_LOAD: u64 = 128_000;
+/// The load that a worker sends in a step with an effort of 1, and the load that it takes in.
+pub const STEP_LOAD: u64 = 128_000;
+/// The most effort that a step may have while the placement is only looked after. Nothing is urgent then, so updates
+/// should not wait for more than a few hundredths of a second.
+const UPKEEP_EFFORT_MAX: f32 = 0.1;
 
 /// Whether a placement is looked after once it has been built.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -110,7 +113,7 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
             let stage = self.controller.stage();
             let is_needed = stage != Stage::Rebalancing || self.costs(loads).excess() > 0;
             if is_needed && !self.pass.is_busy() {
-                self.pass.begin(stage == Stage::Estimating);
+                self.pass.begin(stage == Stage::Estimating, loads[self.rank].vertices);
             }
         }
         self.maintenance_costs =
@@ -123,6 +126,9 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
 
     fn offer(&mut self, graph: &Graph, step: MigrationStep<'_>) -> Vec<Offer> {
         let mut costs = self.costs(step.loads);
+        let is_upkeep = self.controller.stage() == Stage::Maintaining || self.pass.is_sampling();
+        let step =
+            MigrationStep { effort: if is_upkeep { step.effort.min(UPKEEP_EFFORT_MAX) } else { step.effort }, ..step };
         let allowance = step.load_allowance.min(scaled(STEP_LOAD, step));
         if self.controller.stage() == Stage::Maintaining {
             return self.maintenance.offer(graph, &mut costs, allowance);

@@ -9,6 +9,9 @@ use super::resumable::{Budget, Resumable};
 use crate::rng::Rng;
 use crate::{LocalGraph, Offer, Slot};
 
+/// A dry run looks at no more than about this many vertices, since a copy of all would take a third more memory.
+const DRY_RUN_VERTICES_MAX: u64 = 65_536;
+
 #[derive(Default)]
 enum Phase {
     #[default]
@@ -27,14 +30,18 @@ pub(super) struct Pass {
     budget: Budget,
     /// A dry run finds its expected gain, and offers nothing.
     is_dry_run: bool,
+    /// It looks at one vertex in this many.
+    sample_rarity: u64,
     expected_gain: u64,
     hubs: Vec<Slot>,
     hub_load: u64,
 }
 
 impl Pass {
-    pub(super) fn begin(&mut self, is_dry_run: bool) {
+    /// Begins a pass over so many vertices.
+    pub(super) fn begin(&mut self, is_dry_run: bool, vertices: u64) {
         (self.phase, self.is_dry_run) = (Phase::Ready, is_dry_run);
+        self.sample_rarity = if is_dry_run { vertices.div_ceil(DRY_RUN_VERTICES_MAX).max(1) } else { 1 };
     }
 
     pub(super) fn forget_slots(&mut self) {
@@ -46,6 +53,11 @@ impl Pass {
 
     pub(super) fn is_busy(&self) -> bool {
         !matches!(self.phase, Phase::Done)
+    }
+
+    /// Whether it is a dry run over only a part of a large partition.
+    pub(super) fn is_sampling(&self) -> bool {
+        self.is_busy() && self.sample_rarity > 1
     }
 
     /// The edges that the last plan might uncut.
@@ -78,7 +90,9 @@ impl Pass {
         while !is_step_over {
             (self.phase, is_step_over) = match std::mem::take(&mut self.phase) {
                 Phase::Done => (Phase::Done, true),
-                Phase::Ready => (Phase::Copying(CoarseGraphBuilder::new(costs.rank(), costs.workers())), false),
+                Phase::Ready => {
+                    (Phase::Copying(CoarseGraphBuilder::new(costs.rank(), costs.workers(), self.sample_rarity)), false)
+                }
                 Phase::Copying(mut builder) => match builder.resume(graph, &self.budget) {
                     false => (Phase::Copying(builder), true),
                     true => (self.start_planning(builder.finish(), costs, rng), false),
@@ -106,7 +120,7 @@ impl Pass {
     }
 
     fn start_executing(&mut self, plan: Plan, vertices: &[Slot]) -> Phase {
-        self.expected_gain = plan.expected_gain;
+        self.expected_gain = plan.expected_gain * self.sample_rarity;
         if self.is_dry_run { Phase::Done } else { Phase::Executing(Executor::new(plan, vertices)) }
     }
 }

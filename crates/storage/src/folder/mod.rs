@@ -5,11 +5,16 @@
 //! only durable records. The first and last steps hold a file lock for some microseconds; the sync holds nothing, so a
 //! writer that is frozen there delays nobody, and the next writer's sync and mark cover its records too.
 //!
+//! A writer can still be frozen while it holds the lock. Whoever has waited a moment for it then *seals* the segment,
+//! which needs no lock, and starts the next one after the last whole record. Every writer looks for the seal after it
+//! has written, and acknowledges only what lies before that end. So a holder that thaws writes where nobody reads.
+//!
 //! The mark also tells accidents from damage. A broken record above it was never acknowledged and is cut off. A broken
 //! record below it was, and the log says that it cannot be trusted.
 
 mod reader;
 mod segment;
+mod segments;
 mod watch;
 mod writer;
 
@@ -24,7 +29,7 @@ use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
 use reader::FolderCursor;
-use segment::Segments;
+use segments::Segments;
 use watch::FolderWatch;
 use writer::Writer;
 
@@ -76,7 +81,7 @@ impl Log for FolderLog {
 
     async fn end(&self) -> Result<Position, LogError> {
         let segments = self.segments.clone();
-        on_thread(&self.runtime, move || Ok(segments.newest()?.settle()?.position)).await
+        on_thread(&self.runtime, move || segments.end()).await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

@@ -1,11 +1,12 @@
-//! Follows a folder log from segment to segment, never past the mark.
+//! Follows a folder log from segment to segment, never past the mark or the end of a sealed segment.
 
 use std::sync::Arc;
 
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
-use super::segment::{Place, Segment, Segments};
+use super::segment::{Commit, Place, Segment};
+use super::segments::Segments;
 use super::watch::FolderWatch;
 use crate::tail::Cursor;
 
@@ -14,7 +15,37 @@ pub(super) struct FolderCursor {
     watch: Arc<FolderWatch>,
     /// The last position that the reader has, or did not want.
     delivered: Position,
-    open: Option<(Segment, Place)>,
+    open: Option<OpenSegment>,
+}
+
+struct OpenSegment {
+    segment: Segment,
+    place: Place,
+    /// Where it ends, if it was sealed when it was opened. The file may have more, which nobody has acknowledged.
+    sealed_end: Option<Position>,
+}
+
+impl OpenSegment {
+    /// Some of the next durable records, perhaps none. `None` if the reader must seek again.
+    fn read(&mut self) -> Result<Option<Vec<Entry>>, LogError> {
+        let header = self.segment.header()?;
+        let (last, limit) = match self.sealed_end {
+            Some(end) if self.place.position >= end => return Ok(None),
+            Some(end) => (end, u64::MAX),
+            None if header.is_sealed => return Ok(None),
+            None if header.mark < self.place => {
+                let last = header.mark.position;
+                return Err(self.segment.untrustworthy(&format!("it has lost the records after {last}")));
+            }
+            None if header.mark == self.place && self.segment.is_full_at(self.place) => return Ok(None),
+            None if header.mark == self.place => return Ok(Some(Vec::new())),
+            None => (header.mark.position, header.mark.offset),
+        };
+        let (mut entries, end) = self.segment.read_durable(self.place, limit)?;
+        entries.retain(|entry| entry.position <= last);
+        self.place = end;
+        Ok(Some(entries))
+    }
 }
 
 impl FolderCursor {
@@ -23,48 +54,45 @@ impl FolderCursor {
     }
 
     /// Opens the segment that holds the next record, or will. There is none while the newest is full.
-    fn seek(&self) -> Result<Option<Segment>, LogError> {
+    fn seek(&self) -> Result<Option<OpenSegment>, LogError> {
         let wanted = self.delivered + 1;
-        let firsts = self.segments.firsts()?;
-        let begun = firsts.partition_point(|&first| first <= wanted);
-        let segment = self.segments.segment(*firsts[..begun].last().ok_or(LogError::Trimmed(wanted))?)?;
-        let end = segment.settle()?;
-        let is_newest = begun == firsts.len();
-        if is_newest && end.position == self.delivered {
-            return Ok((!segment.is_full_at(end)).then_some(segment));
+        let (segment, is_newest) = self.segments.holding(wanted)?;
+        let place = segment.start();
+        let (end, sealed_end) = match segment.settle()? {
+            Commit::Full(end) if is_newest && end.position == self.delivered => return Ok(None),
+            Commit::After(end) | Commit::Full(end) => (end.position, None),
+            Commit::Sealed(_) => match self.segments.end_of_sealed(&segment)? {
+                Some(end) if end >= wanted => (end, Some(end)),
+                // The record is in a segment that has only now been made, or a trim has taken it.
+                _ => return self.seek(),
+            },
+        };
+        if end >= wanted || (is_newest && end == self.delivered) {
+            return Ok(Some(OpenSegment { segment, place, sealed_end }));
         }
-        if end.position >= wanted {
-            return Ok(Some(segment));
-        }
-        if !is_newest && end == segment.start() {
+        if !is_newest && end == place.position {
             // A writer that was frozen for long has started a segment that others had since filled and trimmed.
             return Err(LogError::Trimmed(wanted));
         }
-        Err(segment.untrustworthy(&format!("the records after {} are missing", end.position)))
+        Err(segment.untrustworthy(&format!("the records after {end} are missing")))
     }
 
     /// The next records, or `None` at the end of the log.
     fn advance(&mut self) -> Result<Option<Vec<Entry>>, LogError> {
-        if self.open.as_ref().is_none_or(|(segment, place)| segment.is_full_at(*place) && segment.mark() == Ok(*place))
-        {
-            self.open = self.seek()?.map(|segment| {
-                let start = segment.start();
-                (segment, start)
-            });
+        loop {
+            if self.open.is_none() {
+                self.open = self.seek()?;
+            }
+            let Some(open) = &mut self.open else { return Ok(None) };
+            let Some(mut entries) = open.read()? else {
+                self.open = None;
+                continue;
+            };
+            let Some(last) = entries.last().map(|entry| entry.position) else { return Ok(None) };
+            entries.retain(|entry| entry.position > self.delivered);
+            self.delivered = self.delivered.max(last);
+            return Ok(Some(entries));
         }
-        let Some((segment, place)) = &mut self.open else { return Ok(None) };
-        let mark = segment.mark()?;
-        if mark < *place {
-            return Err(segment.untrustworthy(&format!("it has lost the records after {}", mark.position)));
-        }
-        if mark == *place {
-            return Ok(None);
-        }
-        let (mut entries, end) = segment.read_durable(*place, mark)?;
-        entries.retain(|entry| entry.position > self.delivered);
-        *place = end;
-        self.delivered = self.delivered.max(end.position);
-        Ok(Some(entries))
     }
 }
 

@@ -1,17 +1,19 @@
-//! The files of a folder log, each named for the position of its first record.
+//! One file of a folder log.
 //!
 //! ```text
-//! header:  magic (8)  version (8)  full at (8)  mark's offset (8)  mark's position (8)  checksum (8)
+//! header:  magic (8)  version (8)  position before (8)  full at (8)  mark's offset (8)  mark's position (8)  checksum (8)
 //! record:  length (4)  checksum of the payload, seeded with the position (8)  payload
 //! ```
 //!
 //! Numbers are little-endian. The header lies within one sector, so a power cut leaves the old one or the new one. A
-//! segment whose records reach its *full at* offset takes no more, so all processes agree where the next one starts.
+//! segment whose records reach its *full at* offset takes no more. Sealing changes the last byte of the magic, which
+//! nothing else writes and the checksum does not cover.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 use tidewater_host::{Entry, LogError};
@@ -20,12 +22,16 @@ use tidewater_model::hash::checksum;
 
 use crate::RECORD_BYTES_MAX;
 
-const MAGIC: u64 = u64::from_le_bytes(*b"TIDELOG\n");
-const VERSION: u64 = 1;
-const HEADER_BYTES: usize = 48;
+const MAGIC: [u8; 8] = *b"TIDELOG\n";
+const SEALED_MAGIC: [u8; 8] = *b"TIDELOG!";
+const VERSION: u64 = 2;
+const HEADER_BYTES: usize = 56;
 const FRAME_BYTES: usize = 12;
 /// One read always holds a whole record.
 const READ_BYTES_MAX: u64 = (FRAME_BYTES + RECORD_BYTES_MAX) as u64;
+/// The lock is held for microseconds. Giving up on a holder that was only slow costs a new file, and nothing else.
+const LOCK_PATIENCE: Duration = Duration::from_millis(100);
+const LOCK_PAUSE: Duration = Duration::from_micros(50);
 
 /// A boundary between records: its offset in the file, and the position of the record before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,181 +40,164 @@ pub(super) struct Place {
     pub position: Position,
 }
 
-/// The folder.
-#[derive(Clone)]
-pub(super) struct Segments {
-    folder: PathBuf,
-    segment_bytes: u64,
+/// What became of some records.
+pub(super) enum Commit {
+    /// They are durable and visible, and follow this place.
+    After(Place),
+    /// They were not written, since the segment is full. It ends here.
+    Full(Place),
+    /// The segment is sealed. If they were written, they follow this place, and count if its end turns out to be
+    /// beyond them.
+    Sealed(Option<Place>),
 }
 
-impl Segments {
-    pub fn open(folder: &Path, segment_bytes: u64) -> io::Result<Self> {
-        let folder = std::path::absolute(folder)?;
-        fs::create_dir_all(&folder)?;
-        let segments = Self { folder, segment_bytes };
-        if segments.firsts().map_err(io::Error::other)?.is_empty() {
-            // Any of these folders may be new. One that we may not read is not ours to sync.
-            segments.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
-            segments.create(1)?;
-        }
-        Ok(segments)
-    }
-
-    pub fn folder(&self) -> &Path {
-        &self.folder
-    }
-
-    /// The first position of each segment, in order.
-    pub fn firsts(&self) -> Result<Vec<Position>, LogError> {
-        let list = || fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
-        let names = list().map_err(|error| unavailable(&self.folder, &error))?;
-        let mut firsts: Vec<Position> =
-            names.iter().filter_map(|name| name.to_str()?.strip_suffix(".log")?.parse().ok()).collect();
-        firsts.retain(|&first| first > 0);
-        firsts.sort_unstable();
-        Ok(firsts)
-    }
-
-    pub fn segment(&self, first: Position) -> Result<Segment, LogError> {
-        let path = self.path(first);
-        let file = File::options().read(true).write(true).open(&path).map_err(|error| unavailable(&path, &error))?;
-        let mut segment = Segment { file, path, first, full_at: 0 };
-        segment.full_at = segment.header()?.0;
-        Ok(segment)
-    }
-
-    pub fn newest(&self) -> Result<Segment, LogError> {
-        let gone = || LogError::Untrustworthy(format!("{} has been emptied", self.folder.display()));
-        self.segment(self.firsts()?.pop().ok_or_else(gone)?)
-    }
-
-    /// The newest segment, once its name is as durable as what will be written in it.
-    pub fn newest_for_writing(&self) -> Result<Segment, LogError> {
-        let segment = self.newest()?;
-        File::open(&self.folder).and_then(|folder| folder.sync_all()).map_err(|error| segment.unavailable(&error))?;
-        Ok(segment)
-    }
-
-    /// Starts the segment after the full one that ends at `position`, unless another process has.
-    pub fn continue_after(&self, position: Position) -> Result<(), LogError> {
-        if self.firsts()?.last().is_some_and(|&newest| newest <= position) {
-            self.create(position + 1).map_err(|error| unavailable(&self.folder, &error))?;
-        }
-        Ok(())
-    }
-
-    pub fn trim_before(&self, position: Position) -> Result<(), LogError> {
-        for pair in self.firsts()?.windows(2).take_while(|pair| pair[1] <= position) {
-            match fs::remove_file(self.path(pair[0])) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(unavailable(&self.folder, &error)),
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes a segment appear whole, and never over one that another process made first.
-    fn create(&self, first: Position) -> io::Result<()> {
-        let start = Place { offset: HEADER_BYTES as u64, position: first - 1 };
-        let mut draft = tempfile::Builder::new().make_in(&self.folder, |path| File::create_new(path))?;
-        draft.write_all(&encode_header(start.offset + self.segment_bytes.max(1), start))?;
-        draft.as_file().sync_all()?;
-        match draft.persist_noclobber(self.path(first)) {
-            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
-            _ => Ok(()),
-        }
-    }
-
-    fn path(&self, first: Position) -> PathBuf {
-        self.folder.join(format!("{first:020}.log"))
-    }
+pub(super) struct Header {
+    before: Position,
+    full_at: u64,
+    /// The end of what is known to be durable.
+    pub mark: Place,
+    pub is_sealed: bool,
 }
 
-/// One file. Each has its own descriptor, so its lock excludes other threads as it does other processes.
+/// Each has its own descriptor, so its lock excludes other threads as it does other processes.
 pub(super) struct Segment {
     file: File,
     path: PathBuf,
-    first: Position,
+    number: u64,
+    before: Position,
     full_at: u64,
 }
 
 impl Segment {
+    pub fn open(path: PathBuf, number: u64) -> Result<Self, LogError> {
+        let file = File::options().read(true).write(true).open(&path).map_err(|error| unavailable(&path, &error))?;
+        let segment = Self { file, path, number, before: 0, full_at: 0 };
+        let Header { before, full_at, .. } = segment.header()?;
+        Ok(Self { before, full_at, ..segment })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     pub fn start(&self) -> Place {
-        Place { offset: HEADER_BYTES as u64, position: self.first - 1 }
+        Place { offset: HEADER_BYTES as u64, position: self.before }
     }
 
     pub fn is_full_at(&self, place: Place) -> bool {
         place.offset >= self.full_at
     }
 
-    /// The end of what is known to be durable.
-    pub fn mark(&self) -> Result<Place, LogError> {
-        Ok(self.header()?.1)
+    pub fn is_removed(&self) -> Result<bool, LogError> {
+        Ok(self.file.metadata().map_err(|error| self.unavailable(&error))?.nlink() == 0)
     }
 
-    /// Some of the records between `from` and the mark, at least one, and the place after them.
-    pub fn read_durable(&self, from: Place, mark: Place) -> Result<(Vec<Entry>, Place), LogError> {
-        match self.read(from, mark.offset)? {
-            (_, end) if end == from => Err(self.untrustworthy(&format!("record {} is damaged", from.position + 1))),
+    /// A read without the lock can catch the header half-written. One that fails under the lock is damaged, and so is
+    /// one that fails while the holder is frozen, since a process freezes only between its writes.
+    pub fn header(&self) -> Result<Header, LogError> {
+        self.header_now().or_else(|_| self.locked(|| self.header_now())?.map_or_else(|| self.header_now(), Ok))
+    }
+
+    /// Some of the durable records between `from` and the offset `limit`, at least one, and the place after them.
+    pub fn read_durable(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
+        match self.read(from, limit)? {
+            (_, end) if end == from => {
+                Err(self.untrustworthy(&format!("record {} is damaged or cut short", from.position + 1)))
+            }
             records => Ok(records),
         }
     }
 
-    /// Makes `payloads` durable and visible, and returns the place before them. If the segment is full at that place,
-    /// they were not written.
-    pub fn commit(&self, payloads: &[Bytes]) -> Result<Place, LogError> {
-        let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
-        let (before, after) = self.locked(|| {
-            let before = self.repair_tail()?;
-            if self.is_full_at(before) {
-                return Ok((before, before));
+    /// Makes `payloads` durable and visible, if the segment still takes any.
+    pub fn commit(&self, payloads: &[Bytes]) -> Result<Commit, LogError> {
+        if self.header()?.is_sealed {
+            return Ok(Commit::Sealed(None));
+        }
+        let Some((before, after)) = self.locked(|| self.write(payloads))? else { return self.seal(None) };
+        let written = if self.is_full_at(before) { None } else { Some(before) };
+        self.sync()?;
+        let is_marked = self.locked(|| {
+            // If the seal comes after this look, then whoever makes it finds these records whole, and keeps them.
+            let header = self.header_now()?;
+            if !header.is_sealed {
+                let raised = encode_header(self.before, self.full_at, after.max(header.mark));
+                self.write_at(&raised[MAGIC.len()..], MAGIC.len() as u64)?;
             }
-            for (payload, position) in payloads.iter().zip(before.position + 1..) {
-                frames.put_u32_le(payload.len() as u32);
-                frames.put_u64_le(checksum(position, payload));
-                frames.put_slice(payload);
-            }
-            self.file.write_all_at(&frames, before.offset).map_err(|error| self.unavailable(&error))?;
-            let (bytes, records) = (frames.len() as u64, payloads.len() as u64);
-            Ok((before, Place { offset: before.offset + bytes, position: before.position + records }))
+            Ok(!header.is_sealed)
         })?;
-        // After a failed sync the kernel may drop the pages and call the next sync a success.
-        self.file.sync_data().map_err(|error| self.untrustworthy(&format!("a sync failed: {error}")))?;
-        self.locked(|| {
-            let header = encode_header(self.full_at, after.max(self.header_now()?.1));
-            self.file.write_all_at(&header, 0).map_err(|error| self.unavailable(&error))
-        })?;
-        Ok(before)
+        match is_marked {
+            Some(true) => Ok(written.map_or(Commit::Full(before), Commit::After)),
+            Some(false) | None => self.seal(written),
+        }
     }
 
-    /// The mark, raised over any whole records above it. The mark itself reaches the disk only with the next sync, so
+    /// Raises the mark over any whole records above it. The mark itself reaches the disk only with the next sync, so
     /// after a power cut the last acknowledged records may lie there.
-    pub fn settle(&self) -> Result<Place, LogError> {
-        let mark = self.mark()?;
-        if self.length()? == mark.offset { Ok(mark) } else { self.commit(&[]) }
+    pub fn settle(&self) -> Result<Commit, LogError> {
+        let Header { mark, is_sealed, .. } = self.header()?;
+        if is_sealed || self.length()? != mark.offset {
+            return self.commit(&[]);
+        }
+        Ok(if self.is_full_at(mark) { Commit::Full(mark) } else { Commit::After(mark) })
     }
 
-    /// Finds the end of the whole records, and cuts off what a dead writer left after them. The lock must be held.
-    fn repair_tail(&self) -> Result<Place, LogError> {
-        let (mut end, length) = (self.header_now()?.1, self.length()?);
+    /// Makes all the whole records durable, without the lock, and returns the position of the last.
+    pub fn sync_whole_records(&self) -> Result<Position, LogError> {
+        let (end, _) = self.whole_records(self.header()?.mark)?;
+        self.sync()?;
+        Ok(end.position)
+    }
+
+    fn seal(&self, written: Option<Place>) -> Result<Commit, LogError> {
+        if !self.header()?.is_sealed {
+            tracing::info!("leaving {}, whose lock another process has held for too long", self.path.display());
+            self.write_at(&SEALED_MAGIC, 0)?;
+        }
+        Ok(Commit::Sealed(written))
+    }
+
+    /// Writes after the whole records unless they fill the segment, and returns the places before and after. The lock
+    /// must be held, so nothing that anyone else has written is ever touched, however long this takes.
+    fn write(&self, payloads: &[Bytes]) -> Result<(Place, Place), LogError> {
+        let (before, length) = self.whole_records(self.header_now()?.mark)?;
+        if before.offset < length {
+            // A writer died in the middle of a record.
+            self.file.set_len(before.offset).map_err(|error| self.unavailable(&error))?;
+        }
+        if self.is_full_at(before) {
+            return Ok((before, before));
+        }
+        let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
+        for (payload, position) in payloads.iter().zip(before.position + 1..) {
+            frames.put_u32_le(payload.len() as u32);
+            frames.put_u64_le(checksum(position, payload));
+            frames.put_slice(payload);
+        }
+        self.write_at(&frames, before.offset)?;
+        let (bytes, records) = (frames.len() as u64, payloads.len() as u64);
+        Ok((before, Place { offset: before.offset + bytes, position: before.position + records }))
+    }
+
+    /// The end of the whole records, and the length of the file.
+    fn whole_records(&self, mark: Place) -> Result<(Place, u64), LogError> {
+        let mut end = mark;
+        let length = self.length()?;
         if length < end.offset {
             return Err(self.untrustworthy(&format!("it has been cut short of record {}", end.position)));
         }
         while end.offset < length {
             let next = self.read(end, length)?.1;
             if next == end {
-                self.file.set_len(end.offset).map_err(|error| self.unavailable(&error))?;
                 break;
             }
             end = next;
         }
-        Ok(end)
+        Ok((end, length))
     }
 
     /// The whole, undamaged records that one read finds between `from` and `limit`, and the place after them.
     fn read(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
-        let mut buffer = vec![0; (limit - from.offset).min(READ_BYTES_MAX) as usize];
-        self.read_exactly(&mut buffer, from.offset)?;
+        let buffer = self.read_at(from.offset, (limit - from.offset).min(READ_BYTES_MAX) as usize)?;
         let (mut rest, mut entries, mut end) = (Bytes::from(buffer), Vec::new(), from);
         while let Some(payload) = take_record(&mut rest, end.position + 1) {
             end = Place { offset: end.offset + (FRAME_BYTES + payload.len()) as u64, position: end.position + 1 };
@@ -217,41 +206,65 @@ impl Segment {
         Ok((entries, end))
     }
 
-    /// A read without the lock can catch the header half-written. Only one that fails under the lock is damaged.
-    fn header(&self) -> Result<(u64, Place), LogError> {
-        self.header_now().or_else(|_| self.locked(|| self.header_now()))
-    }
-
-    fn header_now(&self) -> Result<(u64, Place), LogError> {
-        let mut header = [0; HEADER_BYTES];
-        self.read_exactly(&mut header, 0)?;
-        let mut words = &header[..];
-        let [magic, version, full_at, offset, position, sum] = std::array::from_fn(|_| words.get_u64_le());
-        if magic == MAGIC && version != VERSION {
+    fn header_now(&self) -> Result<Header, LogError> {
+        let header = self.read_at(0, HEADER_BYTES)?;
+        if header.len() < HEADER_BYTES {
+            return Err(self.untrustworthy("it has been cut short"));
+        }
+        let (magic, mut words) = header.split_at(MAGIC.len());
+        let is_ours = magic == MAGIC || magic == SEALED_MAGIC;
+        let [version, before, full_at, offset, position, sum] = std::array::from_fn(|_| words.get_u64_le());
+        if is_ours && version != VERSION {
             return Err(self.untrustworthy(&format!("it has format version {version}, and this build reads {VERSION}")));
         }
-        if magic != MAGIC || sum != checksum(0, &header[..HEADER_BYTES - 8]) {
+        if !is_ours || sum != checksum(0, &header[MAGIC.len()..HEADER_BYTES - 8]) {
             return Err(self.untrustworthy("its header is damaged"));
         }
-        Ok((full_at, Place { offset, position }))
+        Ok(Header { before, full_at, mark: Place { offset, position }, is_sealed: magic == SEALED_MAGIC })
     }
 
-    fn read_exactly(&self, buffer: &mut [u8], offset: u64) -> Result<(), LogError> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => self.untrustworthy("it has been cut short"),
-            _ => self.unavailable(&error),
-        })
+    /// So many bytes, or as many as the file has.
+    fn read_at(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, LogError> {
+        let mut buffer = vec![0; bytes];
+        let mut filled = 0;
+        while filled < bytes {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(self.unavailable(&error)),
+            }
+        }
+        buffer.truncate(filled);
+        Ok(buffer)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> Result<(), LogError> {
+        self.file.write_all_at(bytes, offset).map_err(|error| self.unavailable(&error))
+    }
+
+    /// After a failed sync the kernel may drop the pages and call the next sync a success.
+    fn sync(&self) -> Result<(), LogError> {
+        self.file.sync_data().map_err(|error| self.untrustworthy(&format!("a sync failed: {error}")))
     }
 
     fn length(&self) -> Result<u64, LogError> {
         Ok(self.file.metadata().map_err(|error| self.unavailable(&error))?.len())
     }
 
-    fn locked<T>(&self, work: impl FnOnce() -> Result<T, LogError>) -> Result<T, LogError> {
-        self.file.lock().map_err(|error| self.unavailable(&error))?;
+    /// `None` if another has kept the lock for too long.
+    fn locked<T>(&self, work: impl FnOnce() -> Result<T, LogError>) -> Result<Option<T>, LogError> {
+        let began = Instant::now();
+        while let Err(refusal) = self.file.try_lock() {
+            match refusal {
+                TryLockError::Error(error) => return Err(self.unavailable(&error)),
+                TryLockError::WouldBlock if began.elapsed() >= LOCK_PATIENCE => return Ok(None),
+                TryLockError::WouldBlock => std::thread::sleep(LOCK_PAUSE),
+            }
+        }
         let outcome = work();
         self.file.unlock().map_err(|error| self.unavailable(&error))?;
-        outcome
+        outcome.map(Some)
     }
 
     pub fn untrustworthy(&self, why: &str) -> LogError {
@@ -263,14 +276,19 @@ impl Segment {
     }
 }
 
-fn unavailable(path: &Path, error: &io::Error) -> LogError {
+pub(super) fn unavailable(path: &Path, error: &io::Error) -> LogError {
     LogError::Unavailable(format!("{}: {error}", path.display()))
 }
 
-fn encode_header(full_at: u64, mark: Place) -> Vec<u8> {
-    let mut header = [MAGIC, VERSION, full_at, mark.offset, mark.position].map(u64::to_le_bytes).concat();
-    header.put_u64_le(checksum(0, &header));
-    header
+/// The header of an empty segment that follows a position.
+pub(super) fn new_header(before: Position, segment_bytes: u64) -> Vec<u8> {
+    let start = Place { offset: HEADER_BYTES as u64, position: before };
+    encode_header(before, start.offset + segment_bytes.max(1), start)
+}
+
+fn encode_header(before: Position, full_at: u64, mark: Place) -> Vec<u8> {
+    let words = [VERSION, before, full_at, mark.offset, mark.position].map(u64::to_le_bytes).concat();
+    [&MAGIC[..], &words, &checksum(0, &words).to_le_bytes()].concat()
 }
 
 fn take_record(bytes: &mut Bytes, position: Position) -> Option<Bytes> {

@@ -7,7 +7,8 @@ use tidewater_host::LogError;
 use tidewater_model::Position;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::segment::{Segment, Segments};
+use super::segment::{Commit, Segment};
+use super::segments::Segments;
 use crate::QUEUED_BYTES_MAX;
 
 struct Request {
@@ -53,18 +54,27 @@ fn serve(segments: &Segments, requests: &mpsc::Receiver<Request>) {
     }
 }
 
-/// Commits to the newest segment, starting another if that is full. Returns the position before the first payload.
+/// Commits to the newest segment, starting another if that is full or sealed.
+/// Returns the position before the first payload.
 fn commit(segments: &Segments, current: &mut Option<Segment>, payloads: &[Bytes]) -> Result<Position, LogError> {
     loop {
         let segment = match current {
             Some(segment) => segment,
             None => current.insert(segments.newest_for_writing()?),
         };
-        let before = segment.commit(payloads)?;
-        if !segment.is_full_at(before) {
-            return Ok(before.position);
+        match segment.commit(payloads)? {
+            Commit::After(before) => return Ok(before.position),
+            Commit::Full(end) => segments.continue_after(segment, end.position)?,
+            Commit::Sealed(written) => match (written, segments.end_of_sealed(segment)?) {
+                (None, _) => {}
+                (Some(before), Some(end)) if end <= before.position => {}
+                (Some(before), Some(end)) if end >= before.position + payloads.len() as u64 => {
+                    return Ok(before.position);
+                }
+                // Writing them again would put a copy in the log before the position that their writers are told.
+                (Some(_), _) => return Err(LogError::Unavailable("the log moved on while this was written".into())),
+            },
         }
-        segments.continue_after(before.position)?;
         *current = None;
     }
 }

@@ -3,6 +3,7 @@
 //! What is public here is what any other client of Kafka needs too, such as a feed.
 
 mod failover;
+mod markers;
 mod producer;
 mod reader;
 mod spec;

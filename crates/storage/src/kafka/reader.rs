@@ -3,6 +3,9 @@
 //! When a broker says that our place does not exist, the log may have been trimmed or cut short, or the broker may be a
 //! deposed leader with old news.
 //! So the reader hears other brokers, and rereads its last record to see that it is the same.
+//!
+//! An offset without a record is a loss, unless a broker shows it to be a transaction's marker. A marker is handed out
+//! as an empty record, so that positions have no gaps.
 
 use std::time::{Duration, Instant};
 
@@ -14,6 +17,7 @@ use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
 use super::failover::{SILENCE_LIMIT, contact_all_brokers};
+use super::markers::{is_marker, offset_reached};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
 
@@ -26,7 +30,8 @@ pub(super) struct KafkaCursor {
     topic: String,
     /// The last position that the reader has, or did not want.
     delivered: Position,
-    last_payload: Option<Bytes>,
+    /// The last record that a broker has sent. Only markers lie between it and `delivered`.
+    last_record: Option<Entry>,
     consumer: Option<BaseConsumer<Context>>,
     /// When brokers began to say that the log ends before our place, and when one last did.
     denied: Option<(Instant, Instant)>,
@@ -36,7 +41,7 @@ pub(super) struct KafkaCursor {
 
 impl KafkaCursor {
     pub fn new(config: ClientConfig, topic: String, delivered: Position) -> Self {
-        Self { config, topic, delivered, last_payload: None, consumer: None, denied: None, deferred: None }
+        Self { config, topic, delivered, last_record: None, consumer: None, denied: None, deferred: None }
     }
 
     fn connect(&self) -> Result<BaseConsumer<Context>, LogError> {
@@ -46,23 +51,38 @@ impl KafkaCursor {
     }
 
     fn seek(&self, consumer: &BaseConsumer<Context>) -> Result<(), LogError> {
-        let offset = self.delivered - u64::from(self.last_payload.is_some());
+        let offset = self.last_record.as_ref().map_or(self.delivered, |record| record.position - 1);
         let mut place = TopicPartitionList::new();
         place.add_partition_offset(&self.topic, 0, Offset::Offset(offset as i64)).map_err(misconfigured)?;
         consumer.assign(&place).map_err(unavailable)
     }
 
-    /// The entry, unless it is the one reread.
-    fn accept(&mut self, entry: Entry) -> Result<Option<Entry>, LogError> {
+    /// Adds a record to `entries`, after any markers before it, unless it is the one reread.
+    fn accept(&mut self, record: Entry, entries: &mut Vec<Entry>) -> Result<(), LogError> {
         self.denied = None;
-        if entry.position == self.delivered && self.last_payload.as_ref() == Some(&entry.payload) {
-            return Ok(None);
+        if self.last_record.as_ref() == Some(&record) {
+            return Ok(());
         }
-        if entry.position != self.delivered + 1 {
+        if record.position <= self.delivered {
             return Err(self.untrustworthy("has changed at"));
         }
-        (self.delivered, self.last_payload) = (entry.position, Some(entry.payload.clone()));
-        Ok(Some(entry))
+        self.pass_markers(record.position - 1, entries)?;
+        self.delivered = record.position;
+        self.last_record = Some(record.clone());
+        entries.push(record);
+        Ok(())
+    }
+
+    /// Accounts for the positions up to this one, at which the consumer was shown no record.
+    fn pass_markers(&mut self, last: Position, entries: &mut Vec<Entry>) -> Result<(), LogError> {
+        while self.delivered < last {
+            if !is_marker(&self.config, &self.topic, self.delivered as i64)? {
+                return Err(self.untrustworthy("has lost the record after"));
+            }
+            self.delivered += 1;
+            entries.push(Entry { position: self.delivered, payload: Bytes::new() });
+        }
+        Ok(())
     }
 
     /// Works out what it means that our place is not in the log.
@@ -77,9 +97,7 @@ impl KafkaCursor {
         if start > place {
             return Err(LogError::Trimmed(self.delivered + 1));
         }
-        if start == place {
-            self.last_payload = None;
-        }
+        self.last_record.take_if(|record| start >= record.position as i64);
         if end < place {
             let now = Instant::now();
             let since = self.denied.filter(|(_, last)| now - *last < DENIAL_LIMIT).map_or(now, |(since, _)| since);
@@ -96,21 +114,25 @@ impl KafkaCursor {
         LogError::Untrustworthy(format!("the topic {} {what} position {}", self.topic, self.delivered))
     }
 
-    /// Takes what has arrived, waiting only for the first record.
-    fn drain(&mut self, consumer: &BaseConsumer<Context>) -> Result<Vec<Entry>, LogError> {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+    /// Adds what has arrived to `entries`, waiting only for the first record.
+    fn drain(&mut self, consumer: &BaseConsumer<Context>, entries: &mut Vec<Entry>) -> Result<(), LogError> {
+        let mut bytes = 0;
         while bytes < FETCH_BYTES_MAX && self.deferred.is_none() {
             match consumer.poll(if entries.is_empty() { SILENCE_LIMIT } else { Duration::ZERO }) {
-                None => break,
+                None => {
+                    // A marker at the end of the log is a position too, and someone may be waiting for it.
+                    let reached = offset_reached(consumer, &self.topic).unwrap_or(0);
+                    return self.pass_markers(reached as Position, entries);
+                }
                 Some(Err(error)) => self.deferred = Some(error),
                 Some(Ok(message)) => {
                     let payload = Bytes::copy_from_slice(message.payload().unwrap_or_default());
                     bytes += payload.len() + size_of::<Entry>();
-                    entries.extend(self.accept(Entry { position: message.offset() as Position + 1, payload })?);
+                    self.accept(Entry { position: message.offset() as Position + 1, payload }, entries)?;
                 }
             }
         }
-        Ok(entries)
+        Ok(())
     }
 }
 
@@ -129,7 +151,11 @@ impl Cursor for KafkaCursor {
                 _ => return Err(unavailable(error)),
             }
         }
-        let entries = self.drain(&consumer)?;
+        let mut entries = Vec::new();
+        if let Err(error) = self.drain(&consumer, &mut entries) {
+            // What came before the trouble is sound. The next consumer meets the trouble again, if it lasts.
+            return if entries.is_empty() { Err(error) } else { Ok(entries) };
+        }
         if entries.is_empty() {
             contact_all_brokers(consumer.client());
         }

@@ -60,8 +60,13 @@ const CONSUMER: &[(&str, &str)] = &[
     ("check.crcs", "true"),
 ];
 
-/// A reader whose place has gone must hear of it, not be moved quietly to another.
-const CONSUMER_FIXED: &[(&str, &str)] = &[("enable.auto.commit", "false"), ("auto.offset.reset", "error")];
+const CONSUMER_FIXED: &[(&str, &str)] = &[
+    ("enable.auto.commit", "false"),
+    // A reader whose place has gone must hear of it, not be moved quietly to another.
+    ("auto.offset.reset", "error"),
+    // Otherwise a stray transaction would hide every later record while it is open, and its own once it is aborted.
+    ("isolation.level", "read_uncommitted"),
+];
 
 /// A Kafka cluster, written `kafka://HOST:PORT[,HOST:PORT...][/PREFIX][?properties=FILE]`.
 ///
@@ -96,6 +101,8 @@ impl KafkaSpec {
     pub fn producer_config(&self) -> ClientConfig {
         let mut config = self.config(PRODUCER, PRODUCER_FIXED);
         config.set("message.max.bytes", BATCH_BYTES_MAX.to_string());
+        // The log's end is asked through a producer, and must not stop short at an open transaction.
+        config.set("isolation.level", "read_uncommitted");
         config.set("queue.buffering.max.kbytes", (QUEUED_BYTES_MAX >> 10).to_string());
         config
     }

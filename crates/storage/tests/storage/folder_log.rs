@@ -7,13 +7,15 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::process::Signal;
 use tidewater_host::{Entry, Log, LogError};
 use tidewater_storage::FolderLog;
 use tokio::runtime::Handle;
 
 use crate::any_log::{self, assert_holds, insist};
+use crate::servers::signal;
 
-const HEADER_BYTES: usize = 48;
+const HEADER_BYTES: usize = 56;
 
 fn open(folder: &Path, segment_bytes: u64) -> Arc<dyn Log> {
     Arc::new(FolderLog::with_segment_bytes(folder, segment_bytes, &Handle::current()).unwrap())
@@ -135,6 +137,28 @@ async fn a_reader_does_not_see_a_record_before_its_sync() {
     assert_eq!(reader.next().await.unwrap().payload, "another");
 }
 
+/// The holder is played by hand: it writes its record, and even its mark, long after the others have left it behind.
+#[tokio::test]
+async fn a_frozen_holder_of_the_lock_is_left_behind_and_harms_nothing_when_it_thaws() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (log, twin) = (open(folder.path(), 1 << 20), open(copy.path(), 1 << 20));
+    let mut acknowledged = fill(&*log, 2).await;
+    let mut follower = log.read_after(0);
+    let holder = fs::File::options().write(true).open(&segments(folder.path())[0]).unwrap();
+    holder.lock().unwrap();
+    acknowledged.push(Entry { position: log.append("meanwhile".into()).await.unwrap(), payload: "meanwhile".into() });
+
+    fill(&*twin, 4).await;
+    let late = fs::read(&segments(copy.path())[0]).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&holder, &late[8..], 8).unwrap();
+    holder.unlock().unwrap();
+    let entries = assert_holds(&*open(folder.path(), 1 << 20), &acknowledged).await;
+    assert_eq!(entries.len(), 4);
+    for entry in entries {
+        assert_eq!(follower.next().await, Ok(entry));
+    }
+}
+
 fn numbered(writer: u32, number: usize) -> Bytes {
     format!("{writer}/{number} ").repeat(1 + number % 7 * 2_000).into()
 }
@@ -171,6 +195,57 @@ async fn writers_may_be_killed_at_any_moment() {
         let writers = [(); 4].map(|()| scope.spawn(|| (1..=25).flat_map(write_until_killed).collect::<Vec<_>>()));
         writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
     });
+    for entry in assert_holds(&*log, &acknowledged).await {
+        assert!(follower.next().await == Ok(entry));
+    }
+}
+
+/// Large records keep the writers inside the lock for much of the time, so that many freezes catch one there.
+#[tokio::test]
+async fn writers_may_be_frozen_at_any_moment() {
+    const FOLDER: &str = "TIDEWATER_TEST_WRITE_SLOWLY_TO";
+    const SEALS: usize = 12;
+    if let Some(folder) = std::env::var_os(FOLDER) {
+        let log = open(folder.as_ref(), u64::from(u32::MAX));
+        for number in 0.. {
+            println!("\nacknowledged {}", insist(&*log, numbered(std::process::id(), number)).await);
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    }
+    let (folder, outputs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let log = open(folder.path(), u64::from(u32::MAX));
+    let mut follower = log.read_after(0);
+    let output = |number: usize| outputs.path().join(number.to_string());
+    let mut writers = [0, 1, 2].map(|number| {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["writers_may_be_frozen", "--nocapture"]).env(FOLDER, folder.path());
+        command.stdout(fs::File::create(output(number)).unwrap()).spawn().unwrap()
+    });
+    // No segment fills up, so each new one is the work of a seal.
+    let (began, mut acknowledged) = (std::time::Instant::now(), Vec::new());
+    let mut outcome = Ok(());
+    for writer in writers.iter().cycle() {
+        if segments(folder.path()).len() > SEALS || outcome.is_err() || began.elapsed() > crate::servers::PATIENCE {
+            break;
+        }
+        signal(writer.id(), Signal::STOP);
+        // The signal takes a moment to reach every thread.
+        for _ in 0..3 {
+            let appended = log.append("meanwhile".into()).await;
+            outcome = appended.map(|position| acknowledged.push(Entry { position, payload: "meanwhile".into() }));
+        }
+        signal(writer.id(), Signal::CONT);
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    }
+    for (number, writer) in writers.iter_mut().enumerate() {
+        writer.kill().unwrap();
+        assert_eq!(writer.wait().unwrap().code(), None, "a writer stopped by itself");
+        let printed = fs::read_to_string(output(number)).unwrap();
+        let positions = printed.lines().filter_map(|line| line.strip_prefix("acknowledged ")?.parse().ok());
+        let entry = |(number, position)| Entry { position, payload: numbered(writer.id(), number) };
+        acknowledged.extend(positions.enumerate().map(entry));
+    }
+    assert_eq!((outcome, segments(folder.path()).len() > SEALS), (Ok(()), true));
     for entry in assert_holds(&*log, &acknowledged).await {
         assert!(follower.next().await == Ok(entry));
     }

@@ -4,7 +4,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use tidewater_host::LogError;
+use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
+use tidewater_host::{LogError, LogReader};
 use tidewater_kafka::{Jars, Node, Voter};
 use tidewater_storage::{KafkaSpec, LogSpec, open_log};
 use tokio::runtime::Handle;
@@ -18,6 +19,7 @@ async fn conforms_and_refuses_what_it_cannot_trust() {
     let (_kafka, spec) = site.kafka().await;
     let named = |prefix: &str| KafkaSpec { prefix: prefix.into(), ..spec.clone() };
     tokio::join!(any_log::conforms(|| updates(&spec)), notices_a_replaced_topic(named("replaced")));
+    tokio::join!(reads_past_transactions(named("strays")), notices_a_missing_record(named("holed")));
     refuses_weak_topics(named).await;
 }
 
@@ -63,6 +65,72 @@ async fn notices_a_replaced_topic(spec: KafkaSpec) {
     }
     let outcome = reader.next().await;
     assert!(matches!(outcome, Err(LogError::Untrustworthy(_))), "{outcome:?}");
+}
+
+async fn read(reader: &mut dyn LogReader, count: usize) -> Vec<String> {
+    let mut payloads = Vec::new();
+    while payloads.len() < count {
+        let entry = tokio::time::timeout(PATIENCE, reader.next()).await.expect("a position is withheld").unwrap();
+        payloads.push(String::from_utf8(entry.payload.into()).unwrap());
+    }
+    payloads
+}
+
+async fn reads_past_transactions(spec: KafkaSpec) {
+    spec.prepare(PATIENCE).unwrap();
+    let log = updates(&spec);
+    let begin = async |name: &str| {
+        let mut config = rdkafka::ClientConfig::new();
+        config.set("bootstrap.servers", &spec.brokers).set("transactional.id", name);
+        let producer: FutureProducer = config.set("transaction.timeout.ms", "900000").create().unwrap();
+        producer.init_transactions(PATIENCE).unwrap();
+        producer.begin_transaction().unwrap();
+        producer.send(FutureRecord::<(), _>::to("strays-updates").payload(name), PATIENCE).await.unwrap();
+        producer
+    };
+    let (committed, aborted) = (begin("committed").await, begin("aborted").await);
+    let mut reader = log.read_after(0);
+    // Both are still open. Retries may have logged the record more than once.
+    let ours = insist(&*log, "ours".into()).await;
+    until("the end is past them", async || updates(&spec).end().await == Ok(ours)).await;
+    let mut expected = read(&mut *reader, ours as usize).await;
+    assert_eq!(expected[..3], ["committed", "aborted", "ours"]);
+
+    committed.commit_transaction(PATIENCE).unwrap();
+    aborted.abort_transaction(PATIENCE).unwrap();
+    assert_eq!(read(&mut *reader, 2).await, ["", ""], "markers at the end of the log");
+    insist(&*log, "later".into()).await;
+    assert_eq!(read(&mut *reader, 1).await, ["later"]);
+
+    // Whoever comes later sees the same, wherever it starts.
+    expected.extend(["", "", "later"].map(String::from));
+    for after in 0..expected.len() {
+        assert_eq!(read(&mut *log.read_after(after as u64), expected.len() - after).await, expected[after..]);
+    }
+}
+
+/// Compaction takes one record from the middle of a topic, which leaves a gap just as wide as a marker's.
+async fn notices_a_missing_record(spec: KafkaSpec) {
+    let settings = [("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0")];
+    let topic = NewTopic::new("holed-updates", 1, TopicReplication::Fixed(4));
+    let topic = settings.into_iter().fold(topic, |topic, (key, value)| topic.set(key, value));
+    admin(&spec).create_topics([&topic], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    let producer: FutureProducer = spec.producer_config().create().unwrap();
+    for key in ["kept", "twice", "twice", "last", "past the last"] {
+        // Only a record with a later time starts a new segment, and only old segments are compacted.
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        producer.send(FutureRecord::to("holed-updates").key(key).payload(key), PATIENCE).await.unwrap();
+    }
+    until("the loss is noticed", async || {
+        let mut reader = updates(&spec).read_after(0);
+        assert_eq!(read(&mut *reader, 1).await, ["kept"]);
+        match reader.next().await {
+            Ok(entry) => assert_eq!(entry.payload, "twice"),
+            Err(error) => return error.to_string().contains("has lost the record after position 1"),
+        }
+        false
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

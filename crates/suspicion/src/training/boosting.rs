@@ -1,107 +1,148 @@
-//! Gradient boosting of oblivious trees, on the logistic loss.
+//! Gradient boosting of oblivious trees.
 //!
 //! Each tree takes a Newton step, and chooses its splits from histograms. Every sum is made by one thread in a fixed
 //! order, so the same examples give the same trees on any machine.
 
 use rayon::prelude::*;
+use tidewater_model::hash::mix_all;
 
 use crate::features::{FEATURES, Features};
-use crate::forest::{self, DEPTH, LEAVES, Split, Tree};
+use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::network::TASK_MIN;
 use crate::standing::POINTS_PER_LOG_ODDS;
 
-/// How much of its Newton step a tree takes. It is high, because there are few trees.
-const LEARNING_RATE: f64 = 0.4;
 /// Added to each leaf's curvature, so that a leaf with little evidence gives few points.
-const RIDGE: f64 = 10.0;
+const RIDGE: f32 = 20.0;
 /// The most that a Newton step may be, in log odds. Far from the optimum it would overshoot.
-const STEP_MAX: f64 = 4.0;
+const STEP_MAX: f32 = 2.5;
+/// An example that may be fraud counts as having at least so many points. Otherwise a flag on someone whom the model
+/// thinks plainly honest would pass for a mistake, and a new kind of fraud would never be learned.
+const POINTS_FLOOR: i32 = -640;
+/// A split that nobody is above.
+const NO_SPLIT: Split = Split { feature: 0, threshold: u8::MAX };
+
+/// What is known of a subscriber, as the chance of seeing that if they are fraud and if they are honest.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Label {
+    pub if_fraud: f32,
+    pub if_honest: f32,
+    /// How many subscribers it stands for.
+    pub weight: f32,
+}
+
+impl Label {
+    pub fn certain(is_fraud: bool, weight: f32) -> Self {
+        Self { if_fraud: is_fraud.into(), if_honest: (!is_fraud).into(), weight }
+    }
+
+    pub fn suggests_fraud(self) -> bool {
+        self.if_fraud > self.if_honest
+    }
+}
 
 pub(super) struct Example {
     pub features: Features,
-    pub is_fraud: bool,
-    /// How many subscribers it stands for.
-    pub weight: f32,
+    pub label: Label,
+    /// What the trees so far give it.
+    pub points: i32,
+}
+
+/// How bold the trees are.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pace {
+    /// How much of its Newton step a tree takes.
+    pub rate: f32,
+    /// How many of its splits a tree uses.
+    pub depth: usize,
 }
 
 /// The loss's slope and curvature, summed over some examples.
 #[derive(Clone, Copy, Default)]
 struct Derivatives {
-    slope: f64,
-    curvature: f64,
+    slope: f32,
+    curvature: f32,
 }
 
 impl Derivatives {
+    fn of(Example { label, points, .. }: &Example) -> Self {
+        let before = chance(if label.suggests_fraud() { POINTS_FLOOR.max(*points) } else { *points });
+        let after = label.if_fraud * before / (label.if_fraud * before + label.if_honest * (1.0 - before));
+        Self { slope: label.weight * (before - after), curvature: label.weight * before * (1.0 - before) }
+    }
+
     fn add(&mut self, other: Self) {
         self.slope += other.slope;
         self.curvature += other.curvature;
     }
 
-    fn step(self) -> f64 {
+    fn step(self) -> f32 {
         (-self.slope / (self.curvature + RIDGE)).clamp(-STEP_MAX, STEP_MAX)
     }
 
     /// How much the step lowers the loss.
-    fn gain(self) -> f64 {
+    fn gain(self) -> f32 {
         -self.step() * (self.slope + self.step() * (self.curvature + RIDGE) / 2.0)
     }
 }
 
-/// Adds trees to `trees` until there are `count`, and calls `progress` after each.
-pub(super) fn boost(examples: &[Example], trees: &mut Vec<Tree>, count: usize, progress: &mut dyn FnMut()) {
-    let column = |feature| examples.iter().map(|example| example.features[feature]).collect();
-    let columns: Vec<Vec<u8>> = (0..FEATURES).into_par_iter().map(column).collect();
-    // The first tree's leaves all carry the odds of fraud among the examples.
-    let mut prior = if trees.is_empty() { prior_points(examples) } else { 0 };
-    let mut points: Vec<_> = examples.iter().map(|it| i32::from(prior) + forest::points(trees, &it.features)).collect();
+/// The chance of fraud that so many points stand for. It is never quite certain.
+pub(super) fn chance(points: i32) -> f32 {
+    (1.0 / (1.0 + libm::expf(-points as f32 / POINTS_PER_LOG_ODDS))).clamp(1e-7, 1.0 - 1e-6)
+}
+
+/// One feature of every example.
+struct Column {
+    values: Vec<u8>,
+    highest: u8,
+}
+
+/// Adds trees to `trees` until there are `count`.
+pub(super) fn boost(mut examples: Vec<Example>, trees: &mut Vec<Tree>, count: usize, pace: Pace) {
+    let column = |feature: usize| {
+        let values = Vec::from_iter(examples.iter().map(|example| example.features[feature]));
+        Column { highest: values.iter().copied().max().unwrap_or(0), values }
+    };
+    let columns: Vec<_> = (0..FEATURES).into_par_iter().map(column).collect();
     while trees.len() < count {
-        let derivatives: Vec<_> = examples.par_iter().zip(&points).map(|(it, &points)| derive(it, points)).collect();
-        let mut tree = grow(&columns, &derivatives);
-        points.iter_mut().zip(examples).for_each(|(points, example)| *points += tree.points(&example.features));
-        tree.leaves = tree.leaves.map(|leaf| leaf + prior);
-        prior = 0;
+        let derivatives: Vec<_> = examples.par_iter().with_min_len(TASK_MIN).map(Derivatives::of).collect();
+        let (tree, leaf_of) = grow(&columns, &derivatives, pace, mix_all([trees.len() as u64, examples.len() as u64]));
+        examples.iter_mut().zip(leaf_of).for_each(|(it, leaf)| it.points += i32::from(tree.leaves[usize::from(leaf)]));
         trees.push(tree);
-        progress();
     }
 }
 
-fn prior_points(examples: &[Example]) -> i16 {
-    let weight =
-        |is_fraud| examples.iter().filter(|it| it.is_fraud == is_fraud).map(|it| f64::from(it.weight)).sum::<f64>();
-    (POINTS_PER_LOG_ODDS * libm::log((weight(true) + 1.0) / (weight(false) + 1.0))) as i16
-}
-
-fn derive(example: &Example, points: i32) -> Derivatives {
-    let (chance, weight) =
-        (1.0 / (1.0 + libm::exp(-f64::from(points) / POINTS_PER_LOG_ODDS)), f64::from(example.weight));
-    Derivatives { slope: weight * (chance - f64::from(example.is_fraud)), curvature: weight * chance * (1.0 - chance) }
-}
-
-fn grow(columns: &[Vec<u8>], derivatives: &[Derivatives]) -> Tree {
-    let (mut splits, mut leaf_of) = ([Split::default(); DEPTH], vec![0_u8; derivatives.len()]);
-    for (depth, split) in splits.iter_mut().enumerate() {
-        let best: Vec<_> = columns.par_iter().map(|it| best_threshold(it, &leaf_of, 1 << depth, derivatives)).collect();
-        let feature = (0..FEATURES).max_by(|&a, &b| best[a].0.total_cmp(&best[b].0)).expect("there are features");
-        *split = Split { feature: feature as u8, threshold: best[feature].1 };
-        for (leaf, &value) in leaf_of.iter_mut().zip(&columns[feature]) {
+/// Also returns each example's leaf. Each split is chosen among half of the features, which `seed` draws.
+fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) -> (Tree, Vec<u8>) {
+    let (mut splits, mut leaf_of) = ([NO_SPLIT; DEPTH], vec![0_u8; derivatives.len()]);
+    for (depth, split) in splits[DEPTH - pace.depth..].iter_mut().enumerate() {
+        let is_drawn = |feature: usize| mix_all([seed, depth as u64, feature as u64]).is_multiple_of(2);
+        let features = Vec::from_iter((0..FEATURES).filter(|&it| columns[it].highest > 0 && is_drawn(it)));
+        let best_of = |&feature: &usize| {
+            let (gain, threshold) = best_threshold(&columns[feature], &leaf_of, 1 << depth, derivatives);
+            (gain, Split { feature: feature as u8, threshold })
+        };
+        let candidates: Vec<_> = features.par_iter().map(best_of).collect();
+        *split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
+        for (leaf, &value) in leaf_of.iter_mut().zip(&columns[usize::from(split.feature)].values) {
             *leaf = 2 * *leaf + u8::from(value > split.threshold);
         }
     }
     let mut sums = [Derivatives::default(); LEAVES];
     leaf_of.iter().zip(derivatives).for_each(|(&leaf, &example)| sums[usize::from(leaf)].add(example));
-    Tree { splits, leaves: sums.map(|sum| (LEARNING_RATE * POINTS_PER_LOG_ODDS * sum.step()).round() as i16) }
+    (Tree { splits, leaves: sums.map(|sum| (pace.rate * POINTS_PER_LOG_ODDS * sum.step()).round() as i16) }, leaf_of)
 }
 
 /// The most that splitting every leaf by one feature can gain, and the threshold that gains it.
-fn best_threshold(column: &[u8], leaf_of: &[u8], leaves: usize, derivatives: &[Derivatives]) -> (f64, u8) {
+fn best_threshold(column: &Column, leaf_of: &[u8], leaves: usize, derivatives: &[Derivatives]) -> (f32, u8) {
     let mut histograms = vec![[Derivatives::default(); 256]; leaves];
-    for ((&value, &leaf), &example) in column.iter().zip(leaf_of).zip(derivatives) {
+    for ((&value, &leaf), &example) in column.values.iter().zip(leaf_of).zip(derivatives) {
         histograms[usize::from(leaf)][usize::from(value)].add(example);
     }
     let mut gains = [0.0; 256];
-    for histogram in histograms {
+    for histogram in histograms.iter().map(|it| &it[..=usize::from(column.highest)]) {
         let (mut total, mut below) = (Derivatives::default(), Derivatives::default());
         histogram.iter().for_each(|&bin| total.add(bin));
-        for (gain, bin) in gains.iter_mut().zip(histogram) {
+        for (gain, &bin) in gains.iter_mut().zip(histogram) {
             below.add(bin);
             let above = Derivatives { slope: total.slope - below.slope, curvature: total.curvature - below.curvature };
             *gain += below.gain() + above.gain();
@@ -114,17 +155,19 @@ fn best_threshold(column: &[u8], leaf_of: &[u8], leaves: usize, derivatives: &[D
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::forest;
 
     #[test]
     fn it_learns_a_rule_that_needs_two_features() {
         let example = |number: u64| {
-            let features: Features =
-                std::array::from_fn(|feature| tidewater_model::hash::mix(number << 8 | feature as u64) as u8);
-            Example { features, is_fraud: features[3] > 200 && features[40] <= 90, weight: 1.0 }
+            let features: Features = std::array::from_fn(|feature| mix_all([number, feature as u64]) as u8);
+            Example { features, label: Label::certain(features[3] > 200 && features[40] <= 90, 1.0), points: 0 }
         };
         let mut trees = Vec::new();
-        boost(&(0..4_000).map(example).collect::<Vec<_>>(), &mut trees, 10, &mut || {});
+        boost((0..4_000).map(example).collect(), &mut trees, 10, Pace { rate: 0.4, depth: DEPTH });
         let unseen = (4_000..5_000).map(example);
-        assert!(unseen.filter(|it| (forest::points(&trees, &it.features) > 0) != it.is_fraud).count() < 5);
+        assert!(
+            unseen.filter(|it| (forest::points(&trees, &it.features) > 0) != it.label.suggests_fraud()).count() < 5
+        );
     }
 }

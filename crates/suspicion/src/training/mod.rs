@@ -1,89 +1,146 @@
-//! Fitting a model to networks whose fraud is known.
+//! Making models: from nothing, from one network's outcomes, or from its flags alone.
 //!
-//! Rounds are fitted in order, each to the levels that the rounds before it really give.
+//! ```
+//! use tidewater_suspicion::{Evidence, Labelled, Model, Network, Passes};
+//! use tidewater_workload::{Model as Workload, Share, World};
+//!
+//! let world = World::new(Workload::new(40_000, 1))?;
+//! let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
+//! let evidence = Evidence::from(network);
+//! let model = evidence.tune(&Model::built_in(), Passes::Both, &|| {})?;
+//!
+//! let truth = Labelled::new(evidence, |id| world.ring_of(id).is_some());
+//! assert!(truth.quality(&model).with_flag.found > Some(0.8));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod blocks;
 mod boosting;
-mod labelled;
+mod cases;
+mod fitting;
+mod flags;
+mod outcomes;
 mod quality;
+mod sample;
 
-use rayon::prelude::*;
-use tidewater_model::hash::mix;
+use tidewater_model::hash::Map;
+use tidewater_model::{Edge, VertexId};
 
-use self::boosting::Example;
-pub use self::labelled::Labelled;
+pub use self::flags::{Passes, Signs};
+pub use self::outcomes::{Labelled, train_anew};
 pub use self::quality::{Quality, Recall};
-use crate::features::Features;
-use crate::standing::Standing;
-use crate::{Model, ModelError};
+use crate::{ALERT_SCORE, Model, Network};
 
-/// Of the honest subscribers that look ordinary, about so many stand for the rest in each round.
-const ORDINARY_EXAMPLES: usize = 200_000;
+/// A trial divides a network into so many folds, and trains a model without each.
+pub const FOLDS: u8 = 3;
+/// To drop or to add more than this share of the alerts that there were is worth a warning.
+const CHANGED_ALERTS_MAX: f64 = 0.2;
 
-/// How much to train.
-#[derive(Clone, Copy, Debug)]
-pub struct Size<'a> {
-    /// How many trees each round has.
-    pub trees: &'a [usize],
-    /// A model whose trees begin each round, as far as they go.
-    pub base: Option<&'a Model>,
-    /// Whether to leave out the outcomes that [`Labelled::held_out_quality`] judges by.
-    pub holds_out: bool,
+/// A network to learn from, or a [sample](Evidence::sample) of one.
+pub struct Evidence {
+    network: Network,
+    /// For a sample, how many subscribers each stands for. Those at 0 are there only as others' contacts.
+    weights: Option<Vec<f32>>,
 }
 
-/// Fits a model, and calls `progress` after each new tree. The same arguments give the same model on any machine.
-///
-/// ```
-/// use tidewater_suspicion::{Labelled, Network, Size, train};
-/// use tidewater_workload::{Model, Share, World};
-///
-/// let world = World::new(Model::new(60_000, 1))?;
-/// let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
-/// let networks = [Labelled::new(network, |id| world.ring_of(id).is_some())];
-/// let model = train(&networks, Size { trees: &[12, 12], base: None, holds_out: true }, || {})?;
-/// assert!(networks[0].held_out_quality(&model).with_flag.found > Some(0.5));
-/// # Ok::<(), Box<dyn std::error::Error>>(())
-/// ```
-pub fn train(networks: &[Labelled], size: Size, mut progress: impl FnMut()) -> Result<Model, ModelError> {
-    // Each network is seen twice, once without its true flags, so that every ring is an example of an unflagged one.
-    let both =
-        |labelled: &Labelled| [labelled.network.first_standings().to_vec(), labelled.standings_without_true_flags()];
-    let mut views: Vec<_> =
-        networks.iter().flat_map(|labelled| both(labelled).map(|standings| (labelled, standings))).collect();
-    let mut rounds = Vec::new();
-    for (round, &count) in (1..).zip(size.trees) {
-        let examples = examples(&views, round, size.holds_out);
-        let mut trees =
-            size.base.filter(|base| round <= base.rounds()).map_or(Vec::new(), |it| it.trees(round).to_vec());
-        boosting::boost(&examples, &mut trees, count, &mut progress);
-        views.par_iter_mut().for_each(|(labelled, standings)| drop(labelled.network.advance(round, &trees, standings)));
-        rounds.push(trees);
+/// A subscriber who is an alert only since training.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewAlert {
+    /// Who it is.
+    pub subscriber: VertexId,
+    /// By the trained model.
+    pub score: u16,
+    /// By the model before training.
+    pub score_before: u16,
+    /// How many suspects are close to it, itself included.
+    pub group_size: usize,
+}
+
+/// What training did to the alerts on unflagged subscribers.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct AlertChanges {
+    /// Alerts by both models.
+    pub kept: f64,
+    /// Alerts only before training.
+    pub dropped: f64,
+    /// Alerts only since.
+    pub added: f64,
+}
+
+impl AlertChanges {
+    /// Whether so many have changed that the model may be much worse. Flags cannot tell that from much better.
+    pub fn are_many(&self) -> bool {
+        self.dropped.max(self.added) > CHANGED_ALERTS_MAX * (self.kept + self.dropped)
     }
-    Model::new(rounds)
 }
 
-/// All the fraud that a round scores, and a sample of the rest in which the unusual are more likely to be.
-fn examples(views: &[(&Labelled, Vec<Standing>)], round: usize, holds_out: bool) -> Vec<Example> {
-    let subscribers: usize = views.iter().map(|(_, standings)| standings.len()).sum();
-    let sparsest = subscribers.div_ceil(ORDINARY_EXAMPLES) as u64;
-    let of_view = |(view, (labelled, standings)): (usize, &(&Labelled, Vec<Standing>))| {
-        let example = |subscriber: usize| {
-            let truth = labelled.truths[subscriber];
-            let features = labelled
-                .network
-                .features(round, subscriber, standings)
-                .filter(|_| !(holds_out && truth.is_held_out))?;
-            let one_in = if truth.is_fraud { 1 } else { sparsest.div_ceil(interest(standings[subscriber], &features)) };
-            let is_drawn = mix(mix((view << 8 | round) as u64) ^ subscriber as u64).is_multiple_of(one_in);
-            is_drawn.then_some(Example { features, is_fraud: truth.is_fraud, weight: one_in as f32 })
+impl From<Network> for Evidence {
+    fn from(network: Network) -> Self {
+        Self { network, weights: None }
+    }
+}
+
+impl Evidence {
+    /// A whole network, without the flagged numbers that have no calls, as blocked ones have not. They would be its
+    /// only subscribers without contacts, so a model would find every one of them, and learn that callers are honest.
+    pub fn new(edges: Vec<Edge>, flagged: &[VertexId], cleared: &[VertexId]) -> Self {
+        let mut has_calls = Map::from_iter(flagged.iter().map(|&id| (id, false)));
+        for edge in edges.iter().filter(|edge| edge.src != edge.dst && edge.weight > 0) {
+            [edge.src, edge.dst].into_iter().for_each(|id| _ = has_calls.entry(id).and_modify(|has| *has = true));
+        }
+        let flagged = Vec::from_iter(flagged.iter().copied().filter(|id| has_calls[id]));
+        Network::new(edges, &flagged, cleared).into()
+    }
+
+    /// How many subscribers it has, and how many of them are flagged and are cleared.
+    pub fn counts(&self) -> [usize; 3] {
+        let count = |test: &dyn Fn(usize) -> bool| {
+            (0..self.network.ids().len()).filter(|&it| self.weight(it).is_some() && test(it)).count()
         };
-        (0..standings.len()).into_par_iter().filter_map(example).collect::<Vec<_>>()
-    };
-    views.par_iter().enumerate().flat_map(of_view).collect()
-}
+        [count(&|_| true), count(&|it| self.network.is_flagged(it)), count(&|it| self.network.is_cleared(it))]
+    }
 
-/// How many times more often than the ordinary an honest subscriber is drawn. Most false alarms are already under
-/// suspicion, or have many contacts, or many in common with those.
-fn interest(own: Standing, features: &Features) -> u64 {
-    let [contacts, _, _, tight] = std::array::from_fn(|kind| u64::from(features[kind]));
-    (4 * u64::from(own.level()).pow(2)).max(contacts / 8 + tight / 2).max(16 * u64::from(own.is_flagged())).max(1)
+    /// How the alerts of two models differ.
+    pub fn alert_changes(&self, before: &Model, trained: &Model) -> AlertChanges {
+        let [scores_before, scores] = [before, trained].map(|model| self.network.scores(model));
+        let mut changes = AlertChanges::default();
+        for subscriber in (0..scores.len()).filter(|&it| !self.network.is_flagged(it)) {
+            let weight = f64::from(self.weight(subscriber).unwrap_or(0.0));
+            match (scores_before[subscriber] >= ALERT_SCORE, scores[subscriber] >= ALERT_SCORE) {
+                (true, true) => changes.kept += weight,
+                (true, false) => changes.dropped += weight,
+                (false, true) => changes.added += weight,
+                (false, false) => {}
+            }
+        }
+        changes
+    }
+
+    /// One from each group of suspects that training has made into alerts, the least sure group first. It is the
+    /// group's surest new alert, so that an analyst's verdict on it speaks for the rest.
+    pub fn new_alerts(&self, before: &Model, trained: &Model) -> Vec<NewAlert> {
+        let network = &self.network;
+        let [scores_before, scores] = [before, trained].map(|model| network.scores(model));
+        let is_new = |it: usize| scores[it] >= ALERT_SCORE && scores_before[it] < ALERT_SCORE;
+        let unknown = (0..scores.len()).filter(|&it| self.weight(it).is_some() && !network.is_flagged(it));
+        let mut candidates = Vec::from_iter(unknown.filter(|&it| is_new(it)));
+        candidates.sort_by_key(|&it| scores[it]);
+        let (mut is_covered, mut alerts) = (vec![false; scores.len()], Vec::new());
+        for it in candidates.into_iter().rev() {
+            if !is_covered[it] {
+                let group = cases::group_of(network, &scores, it);
+                group.iter().for_each(|&member| is_covered[member] = true);
+                let (subscriber, group_size) = (network.ids()[it], group.len());
+                alerts.push(NewAlert { subscriber, score: scores[it], score_before: scores_before[it], group_size });
+            }
+        }
+        alerts.reverse();
+        alerts
+    }
+
+    /// How many subscribers one stands for, unless it is not to be learned from.
+    fn weight(&self, subscriber: usize) -> Option<f32> {
+        let weight = self.weights.as_ref().map_or(1.0, |weights| weights[subscriber]);
+        (weight > 0.0).then_some(weight)
+    }
 }

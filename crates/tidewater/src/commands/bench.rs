@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tidewater_bench::{Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session};
+use tidewater_bench::{
+    Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session, Start, can_sample, check_agreement,
+};
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
+use tidewater_engine::Catalog;
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
@@ -62,7 +65,8 @@ pub struct Arguments {
     /// Download every edge, starting at this second
     #[arg(long, value_name = "SECOND")]
     export_at: Option<u32>,
-    /// Harm a node on this machine, by role or name: kill:worker@20, freeze:gateway-0@30+8
+    /// Harm nodes on this machine, as in kill:worker@20,freeze:gateway-0@30+8,slow:leader@healed+10,wipe:replica@healed.
+    /// `worker`, `leader` and `replica` are of the replica that answers, and `healed` waits out the fault before
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Set a greedy reader on the cluster during the stream. A cluster that is started for this has tokens
@@ -74,13 +78,14 @@ pub struct Arguments {
     /// How to check the answers at the end
     #[arg(long, value_name = "HOW", default_value = "full")]
     verify: Verification,
-    /// How many subscribers --verify sampled checks. Each has up to half a million others around it
+    /// How many subscribers --verify sampled works out from scratch. Each may depend on millions of contacts
     #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=1024))]
     samples: u32,
-    /// Print the graph's fingerprint, for --fingerprint, and stop. This needs no cluster
+    /// Print the graph's fingerprint, for --fingerprint, and stop. This needs no cluster. With the --url of one that has
+    /// a window, it is that of the graph after the stream, so give all the options that the run will have
     #[arg(long, conflicts_with_all = ["loaded", "load_only", "fingerprint"])]
     fingerprint_only: bool,
-    /// The graph's fingerprint before any stream. It saves verification a pass over the whole graph
+    /// What --fingerprint-only printed. It saves verification a pass over the whole graph
     #[arg(long, value_name = "EDGES:CHECKSUM")]
     fingerprint: Option<Fingerprint>,
     /// Also write the report here as JSON, with a line of figures for every second
@@ -100,7 +105,7 @@ pub struct Arguments {
 enum Verification {
     /// Recompute everything from the log, and compare the graph's checksum with the generator's
     Full,
-    /// For graphs too big for one machine: the checksum, and some subscribers' communities and risks
+    /// For graphs too big for one machine: the checksum, and some subscribers' results of `fraud` or `suspicion`
     Sampled,
     /// Not at all
     None,
@@ -113,18 +118,19 @@ struct Outcome {
     settled_s: Option<f64>,
     /// What was checked and found right.
     verified: Vec<String>,
+    /// What was not checked.
+    unverified: Vec<String>,
     /// Why the run does not count.
     failure: Option<String>,
     #[serde(flatten)]
     report: Report,
 }
 
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     // Made before any cluster is started, to refuse bad options early.
     let plan = arguments.plan(None)?;
     if arguments.fingerprint_only {
-        println!("{}", Fingerprint::of_base(&plan.world));
-        return Ok(());
+        return print_fingerprint(&arguments, &plan).await;
     }
     let stop = stop_requested()?;
     let mut scratch = None;
@@ -137,16 +143,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             let listing = arguments.cluster.dir.as_ref().map(|dir| dir.join(up::REPORT_FILE));
             let connection = &arguments.connection;
             let greedy = Credentials { token: arguments.greedy_token.clone(), ..connection.credentials()? };
-            return measure(&arguments, connection.client()?, listing, (connection.urls(), &greedy)).await;
+            return measure(&arguments, catalog, connection.client()?, listing, (connection.urls(), &greedy)).await;
         }
+        // The targets and the earlier figures are for `fraud`.
+        let cluster = arguments.cluster.with_programs_unless_chosen("fraud");
         let (started, greedy) = if arguments.greedy.is_empty() {
-            (Scratch::start(&arguments.cluster)?, Credentials::default())
+            (Scratch::start(&cluster)?, Credentials::default())
         } else {
-            Scratch::start_with_tokens(&arguments.cluster)?
+            Scratch::start_with_tokens(&cluster)?
         };
         let scratch = scratch.insert(started);
         let ((urls, client), listing) = (scratch.ready().await?, scratch.listing());
-        scratch.during(measure(&arguments, client, Some(listing), (&urls, &greedy))).await
+        scratch.during(measure(&arguments, catalog, client, Some(listing), (&urls, &greedy))).await
     };
     let outcome = tokio::select! {
         biased;
@@ -157,6 +165,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         scratch.stop().await;
     }
     outcome
+}
+
+async fn print_fingerprint(arguments: &Arguments, plan: &Plan) -> Result<()> {
+    if arguments.connection.has_url()
+        && let Some(window) = arguments.connection.client()?.status(Wanted::LATEST).await?.value.window_s
+    {
+        let expected = Expected::after(&arguments.plan(Some(window))?, None)?;
+        eprintln!("The stream will leave {expected}.");
+        println!("{}", expected.fingerprint());
+    } else {
+        println!("{}", Fingerprint::of_base(&plan.world));
+    }
+    Ok(())
 }
 
 impl Arguments {
@@ -173,7 +194,8 @@ impl Arguments {
             export_at: self.export_at.map(seconds),
             faults: self.faults.clone(),
         };
-        let mut starts = plan.faults.iter().map(|fault| fault.at).chain(plan.export_at);
+        let fixed_start = |fault: &Fault| if let Start::At(at) = fault.start { Some(at) } else { None };
+        let mut starts = plan.faults.iter().filter_map(fixed_start).chain(plan.export_at);
         ensure!(starts.all(|at| at < plan.duration), "faults and exports must start within --duration");
         Ok(plan)
     }
@@ -181,6 +203,7 @@ impl Arguments {
 
 async fn measure(
     arguments: &Arguments,
+    catalog: &Catalog,
     client: Client,
     listing: Option<PathBuf>,
     (urls, greedy): (&[String], &Credentials),
@@ -193,12 +216,12 @@ async fn measure(
     let status = client.status(Wanted::LATEST).await?.value;
     let plan = &arguments.plan(status.window_s)?;
     ensure!(
-        status.window_s.is_none() || arguments.fingerprint.is_none(),
-        "what a window leaves of the graph depends on the stream, so --fingerprint needs a cluster without one"
-    );
-    ensure!(
         status.vertices == 0 || arguments.loaded || arguments.load_only.is_some(),
         "the cluster is not empty; if it holds this very graph, give --loaded"
+    );
+    ensure!(
+        arguments.verify != Verification::Sampled || status.programs.iter().any(can_sample),
+        "--verify sampled can check none of this cluster's programs; give --verify full, or none"
     );
     let (session, began) = (Session::new(client.clone(), listing), Instant::now());
     if !arguments.loaded {
@@ -223,10 +246,14 @@ async fn measure(
     let report = Report { greedy_reader: greed.map(Greed::stop).unwrap_or_default(), ..report };
     drop(session);
 
-    let mut outcome = Outcome { load_s, settled_s, verified: Vec::new(), failure: None, report };
-    let checked = check(arguments, plan, &client, &mut outcome).await;
+    let mut outcome =
+        Outcome { load_s, settled_s, verified: Vec::new(), unverified: Vec::new(), failure: None, report };
+    let checked = check(arguments, catalog, plan, &client, &mut outcome).await;
     outcome.failure = checked.as_ref().err().map(|error| format!("{error:#}"));
-    arguments.output.print(&outcome, |it| format!("{}\n{}", it.report, it.verified.join("\n")).trim_end().into())?;
+    arguments.output.print(&outcome, |it| {
+        let unverified = it.unverified.iter().map(|what| format!("NOT VERIFIED: {what}"));
+        Vec::from_iter([it.report.to_string()].into_iter().chain(it.verified.clone()).chain(unverified)).join("\n")
+    })?;
     if let Some(path) = &arguments.out {
         std::fs::write(path, serde_json::to_vec(&outcome)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -234,10 +261,22 @@ async fn measure(
     checked
 }
 
-async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mut Outcome) -> Result<()> {
+async fn check(
+    arguments: &Arguments,
+    catalog: &Catalog,
+    plan: &Plan,
+    client: &Client,
+    outcome: &mut Outcome,
+) -> Result<()> {
     let Arguments { verify: how, samples, fingerprint, .. } = *arguments;
     ensure!(outcome.report.is_complete(), "the cluster never caught up with the stream");
+    let (tried, planned) = (outcome.report.faults.len(), plan.faults.len());
+    ensure!(
+        tried == planned,
+        "the cluster healed so slowly that only {tried} of {planned} faults fell within the stream"
+    );
     if how == Verification::None {
+        outcome.unverified.push("The graph, or any result.".into());
         return Ok(());
     }
     eprintln!("Verifying.");
@@ -251,15 +290,18 @@ async fn check(arguments: &Arguments, plan: &Plan, client: &Client, outcome: &mu
     let expected = spawn_blocking(move || Expected::after(&plan, fingerprint)).await??;
     expected.check_graph(&status)?;
     passed(format!("The graph's checksum is the generator's, over {expected}."));
-    if how == Verification::Sampled && status.programs.iter().any(|program| program.name == "fraud") {
-        passed(expected.check_sample(client, cutoff, samples).await?.to_string());
+    if how == Verification::Sampled {
+        let checked = expected.check_sample(client, cutoff, samples).await?;
+        checked.verified.into_iter().for_each(&mut passed);
+        outcome.unverified = checked.unverified;
     }
     if how == Verification::Full {
-        let verdict = verify::verify(client, Wanted::LATEST).await?;
+        let verdict = verify::verify(client, catalog, Wanted::LATEST).await?;
         if verdict.is_wrong() {
             bail!("{verdict}");
         }
         passed(verdict.to_string());
     }
+    check_agreement(client, cutoff).await?.into_iter().for_each(passed);
     Ok(())
 }

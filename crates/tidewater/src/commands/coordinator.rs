@@ -5,9 +5,10 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_engine::{Catalog, Coordinator, CoordinatorConfig, REPLICAS_MAX};
+use tidewater_engine::{Catalog, Coordinator, CoordinatorConfig, CoordinatorVitals, REPLICAS_MAX};
 
 use crate::fatal::fatal;
+use crate::monitoring::{self, gauge};
 use crate::node;
 use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
@@ -36,17 +37,38 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
     let config = CoordinatorConfig {
         address,
+        machine: own.machine.clone().unwrap_or_else(node::host_name),
         replicas: own.replicas.map_or(1, usize::from),
         expected_workers: own.workers.map_or(1, NonZero::get),
         failure_timeout: own.failure_timeout.as_ref().map_or(FAILURE_TIMEOUT, |timeout| timeout.0),
-        settings: settings.engine.resolve(catalog).map_err(fatal)?,
+        settings: tidewater_engine::Settings {
+            trim_after: settings.trim_after(),
+            ..settings.engine.resolve(catalog).map_err(fatal)?
+        },
+        programs_as_written: settings.engine.programs_as_written().map_err(fatal)?,
         seed: getrandom::u64()?,
     };
-    let coordinator = Coordinator::new(node::host(&settings, None)?, config);
+    settings.announce_trimming();
+    let host = node::host(&settings, None)?;
+    let coordinator = Coordinator::new(host.clone(), config);
+    let service = coordinator.service();
+    let vitals = coordinator.vitals();
+    let coordinating = async {
+        node::ensure_own_topics(&settings, &host).await?;
+        coordinator.run().await.map_err(fatal)
+    };
     tracing::info!("listening on {}", server.address());
+    let metrics = monitoring::serve(own.metrics, |registry| {
+        let CoordinatorVitals { is_active, workers_heard, control_position, readiness } = vitals();
+        gauge(registry, "coordinator_active", "1 while it is the one that decides", is_active.into());
+        gauge(registry, "coordinator_workers_heard", "The workers whose heartbeats reach it", workers_heard as u64);
+        gauge(registry, "coordinator_control_position", "How far it has read the control log", control_position);
+        readiness
+    });
     tokio::select! {
-        never = server.serve(coordinator.service()) => match never {},
-        Err(error) = coordinator.run() => Err(fatal(error)),
+        Err(error) = metrics => Err(error),
+        never = server.serve(service) => match never {},
+        Err(error) = coordinating => Err(error),
         () = stop => Ok(()),
     }
 }

@@ -1,11 +1,17 @@
 //! `tidewater feed`: between a cluster and the user's own Kafka topics.
 
-use anyhow::Result;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
 use tidewater_client::Subscription;
-use tidewater_feed::{AlertFeed, CallFeed, Encoding, Kafka, Mapping, TimeUnit};
+use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
 use tidewater_storage::KafkaSpec;
 
 use crate::connection::Connection;
+use crate::fatal::fatal;
+use crate::fields::Fields;
+use crate::monitoring;
 use crate::supervisor::stop_requested;
 
 #[derive(Debug, clap::Subcommand)]
@@ -26,27 +32,15 @@ pub struct Calls {
     /// The name in the records' ids. Give a new one for a topic that was made anew under an old name [default: TOPIC]
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
-    /// The topic holds another feed's dead letters. Count each once, however often it was set aside
-    #[arg(long)]
+    /// Give up a partition's dead letters whenever they leave more gaps than this in its ids, instead of stopping once
+    /// the cluster's budget of gaps is used up
+    #[arg(long, value_name = "GAPS")]
+    give_up_after: Option<u64>,
+    /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
+    #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after"])]
     recover: bool,
-    /// Each record is a line of CSV with these columns, and not a JSON object
-    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', help_heading = "Fields")]
-    csv: Option<Vec<String>>,
-    /// The caller. In JSON, a dot leads into a nested object
-    #[arg(long, value_name = "FIELD", default_value = "src", help_heading = "Fields")]
-    src: String,
-    /// The one called
-    #[arg(long, value_name = "FIELD", default_value = "dst", help_heading = "Fields")]
-    dst: String,
-    /// The number of calls [default: `weight` if it is there, or else 1]
-    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
-    weight: Option<String>,
-    /// Unix seconds or an RFC 3339 time [default: `time` if it is there, or else the record's timestamp]
-    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
-    time: Option<String>,
-    /// That field counts milliseconds
-    #[arg(long, help_heading = "Fields")]
-    milliseconds: bool,
+    #[command(flatten)]
+    fields: Fields,
 }
 
 #[derive(Debug, clap::Args)]
@@ -75,6 +69,9 @@ struct Ends {
     /// The consumer group in which the feed keeps its place [default: tidewater-feed-TOPIC]
     #[arg(long)]
     group: Option<String>,
+    /// Serve /metrics, /healthz and /readyz here, over plain HTTP and to anyone
+    #[arg(long, env = "TIDEWATER_METRICS", value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -91,35 +88,71 @@ impl Ends {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let stop = stop_requested()?;
+    let figures = Arc::new(Figures::default());
+    let (address, describe): (_, fn(&Figures, &mut _)) = match &arguments {
+        Arguments::Calls(calls) => (calls.ends.metrics, Figures::describe_calls),
+        Arguments::Alerts(alerts) => (alerts.ends.metrics, Figures::describe_alerts),
+    };
+    // A feed blocks its own task while it asks Kafka something, and that is just when its health is of interest.
+    let watched = Arc::clone(&figures);
+    let runtime = tokio::runtime::Handle::current();
+    let (failed, failure) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        let Err(error) = runtime.block_on(monitoring::serve(address, |registry| {
+            describe(&watched, registry);
+            watched.health()
+        }));
+        drop(failed.send(error));
+    });
     let feed = async {
         match arguments {
-            Arguments::Calls(calls) => follow_calls(calls).await,
-            Arguments::Alerts(alerts) => send_alerts(alerts).await,
+            Arguments::Calls(calls) => follow_calls(calls, &figures).await,
+            Arguments::Alerts(alerts) => send_alerts(alerts, &figures).await,
         }
     };
     tokio::select! {
-        outcome = feed => outcome,
+        outcome = feed => outcome.map_err(|error| match error.downcast_ref() {
+            Some(tidewater_feed::Error::Stuck(_)) => fatal(error),
+            _ => error,
+        }),
+        Ok(error) = failure => Err(error),
         () = stop => Ok(()),
     }
 }
 
-async fn follow_calls(calls: Calls) -> Result<()> {
-    let Calls { ends, dead_letters, source, recover, csv, src, dst, weight, time, milliseconds } = calls;
-    let time_unit = if milliseconds { TimeUnit::Milliseconds } else { TimeUnit::Seconds };
+async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
+    let Calls { ends, dead_letters, source, give_up_after, recover, fields } = calls;
+    let mapping = Mapping(fields.decoder()?);
+    if recover {
+        return recover_letters(&ends, &mapping).await;
+    }
     let feed = CallFeed {
         kafka: ends.kafka(),
         group: ends.group(),
         source: source.unwrap_or_else(|| ends.topic.clone()),
         dead_letters: dead_letters.unwrap_or_else(|| format!("{}-dead-letters", ends.topic)),
-        mapping: Mapping { encoding: csv.map_or(Encoding::Json, Encoding::Csv), src, dst, weight, time, time_unit },
+        mapping,
         topic: ends.topic,
-        is_recovery: recover,
+        give_up_after,
     };
-    match feed.run(&ends.connection.client()?).await? {}
+    match feed.run(&ends.connection.client()?, figures).await? {}
 }
 
-async fn send_alerts(Alerts { threshold, program, column, ends }: Alerts) -> Result<()> {
+async fn recover_letters(ends: &Ends, mapping: &Mapping) -> Result<()> {
+    let Recovered { calls, doubtful, unreadable, foreign } =
+        tidewater_feed::recover(&ends.kafka(), &ends.topic, mapping, &ends.connection.client()?).await?;
+    println!("{calls} letters are calls, and the cluster has each of them once.");
+    ensure!(
+        doubtful == 0,
+        "{doubtful} more are calls that a feed may have given up. The cluster lacks any that it had not applied by then"
+    );
+    ensure!(unreadable == 0, "{unreadable} letters are not calls by this mapping. Another may still read them");
+    ensure!(foreign == 0, "{foreign} records are not dead letters of a topic that this cluster is fed from");
+    Ok(())
+}
+
+async fn send_alerts(Alerts { threshold, program, column, ends }: Alerts, figures: &Figures) -> Result<()> {
     let subscription = Subscription { program, column, threshold };
     let feed = AlertFeed { kafka: ends.kafka(), group: ends.group(), topic: ends.topic, subscription };
-    match feed.run(&ends.connection.client()?).await? {}
+    match feed.run(&ends.connection.client()?, figures).await? {}
 }

@@ -1,29 +1,52 @@
 //! `tidewater flag`, `clear` and `unflag`: marking subscribers as fraud or as honest, and taking the mark away.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
-use tidewater_client::{Acknowledgement, ReservedIds, Wanted};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, VertexId};
+use tidewater_client::{Acknowledgement, MarkReason, ReservedIds, Wanted};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, RESERVED_IDS_MAX, VertexId};
 
 use crate::connection::Connection;
+use crate::fields::Region;
 use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The subscribers' numbers
-    #[arg(required = true)]
-    ids: Vec<VertexId>,
+    #[arg(required_unless_present = "file")]
+    numbers: Vec<String>,
+    /// A file with more of them, one a line
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    /// Why, in one line. The audit log keeps it with each number
+    #[arg(long, value_name = "TEXT", value_parser = MarkReason::checked)]
+    reason: Option<String>,
+    #[command(flatten)]
+    region: Region,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Arguments { ids, output, connection }: Arguments, change: fn(VertexId) -> Change) -> Result<()> {
-    ensure!(ids.len() <= BATCH_UPDATES_MAX, "give at most {BATCH_UPDATES_MAX} subscribers at a time");
+pub async fn run(
+    Arguments { numbers, file, reason, region, output, connection }: Arguments,
+    change: fn(VertexId) -> Change,
+) -> Result<()> {
+    let mut ids = numbers.iter().map(|number| region.parse(number)).collect::<Result<Vec<_>>>()?;
+    ids.extend(file.map_or(Ok(Vec::new()), |path| region.read_numbers(&path))?);
+    ensure!(
+        (1..=RESERVED_IDS_MAX as usize).contains(&ids.len()),
+        "give from 1 to {RESERVED_IDS_MAX} subscribers at a time"
+    );
     let client = connection.client()?;
     // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
     let ReservedIds { source, first_seq } = client.reserve(ids.len() as u32).await?;
-    let position = client.write(&Batch::numbered(source, first_seq, ids.into_iter().map(change))).await?;
+    let mut position = 0;
+    for (ids, seq) in ids.chunks(BATCH_UPDATES_MAX).zip((first_seq..).step_by(BATCH_UPDATES_MAX)) {
+        let batch = Batch::numbered(source.clone(), seq, ids.iter().copied().map(change));
+        position = client.mark(&batch, reason.as_deref().unwrap_or_default()).await?;
+    }
     // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
     let effect = match client.status(Wanted::including(position)).await {
         Ok(status) => format!("scores include it from superstep {}", status.superstep),

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow};
+use tidewater_engine::Catalog;
 use tidewater_engine::ControlError;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
@@ -24,7 +25,7 @@ pub struct Arguments {
     gateway: settings::Gateway,
 }
 
-pub async fn run(Arguments { common, gateway }: Arguments, scorers: Scorers) -> Result<()> {
+pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, scorers: Scorers) -> Result<()> {
     let stop = stop_requested()?;
     let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
@@ -32,7 +33,8 @@ pub async fn run(Arguments { common, gateway }: Arguments, scorers: Scorers) -> 
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
 
-    let gateway = Gateway::new(node::host(&settings, None)?, &config, scorers).map_err(fatal)?;
+    let host = node::host(&settings, None)?;
+    let gateway = Gateway::new(host.clone(), &config, catalog, scorers).map_err(fatal)?;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     tokio::select! {
@@ -41,6 +43,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, scorers: Scorers) -> 
             ControlError::Log(LogError::Trimmed(_)) => Err(error.into()),
             _ => Err(fatal(error)),
         },
+        Err(error) = node::ensure_own_topics(&settings, &host) => Err(error),
         () = stop => Ok(()),
     }
 }
@@ -66,5 +69,6 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         token_request_rate: settings.token_request_rate,
         audit_file,
         insecure,
+        numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

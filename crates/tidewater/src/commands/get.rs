@@ -3,15 +3,17 @@
 use anyhow::{Result, ensure};
 use serde_json::{Map, Value};
 use tidewater_client::Wanted;
-use tidewater_model::VertexId;
 
 use crate::connection::Connection;
+use crate::fields::Region;
 use crate::output::{Output, listing};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The subscriber's number
-    id: VertexId,
+    number: String,
+    #[command(flatten)]
+    region: Region,
     /// Whose results to show. By default those of the cluster's first program
     #[arg(long)]
     program: Option<String>,
@@ -21,7 +23,8 @@ pub struct Arguments {
     connection: Connection,
 }
 
-pub async fn run(Arguments { id, program, output, connection }: Arguments) -> Result<()> {
+pub async fn run(Arguments { number, region, program, output, connection }: Arguments) -> Result<()> {
+    let id = region.parse(&number)?;
     let answer = connection.client()?.results::<Map<String, Value>>(id, program.as_deref(), Wanted::LATEST).await?;
     ensure!(answer.value.is_some(), "the graph has no subscriber {id} in superstep {}", answer.superstep);
     output.print(&answer, |answer| {

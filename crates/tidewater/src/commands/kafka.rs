@@ -1,15 +1,18 @@
 //! `tidewater kafka`: a Kafka cluster on several machines, one node at a time, with the settings that `up` uses.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tidewater_kafka::{Jars, Node, Voter};
+use tidewater_kafka::{Jars, Node, Process, Voter};
 
 use crate::node::refuse_exposure;
 use crate::settings::Security;
+use crate::supervisor::stop_requested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A broker cannot hand over while the controllers are down, and is then killed.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -63,14 +66,14 @@ fn setting(text: &str) -> Result<String, &'static str> {
     if is_sound { Ok(text.into()) } else { Err("a setting is written KEY=VALUE, on one line") }
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Jars => Jars::fetch().map(|jars| println!("{}", jars.folder().display())).map_err(Into::into),
-        Arguments::Node(arguments) => run_node(*arguments),
+        Arguments::Node(arguments) => run_node(*arguments).await,
     }
 }
 
-fn run_node(arguments: NodeArguments) -> Result<()> {
+async fn run_node(arguments: NodeArguments) -> Result<()> {
     let NodeArguments { id, host, port, controllers, dir, cluster, jars, new, mut replaces, set, insecure } = arguments;
     let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings: set };
     if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
@@ -87,6 +90,7 @@ fn run_node(arguments: NodeArguments) -> Result<()> {
     if new {
         node.format(&jars, replaces.is_none())?;
     }
+    let mut stop = std::pin::pin!(stop_requested()?);
     let mut process = node.start(&jars)?;
     let log = node.folder.join("kafka.log");
     tracing::info!("{} {id} is starting on {}, and logs to {}", node.role().name(), node.address(), log.display());
@@ -104,6 +108,19 @@ fn run_node(arguments: NodeArguments) -> Result<()> {
                 Err(error) => tracing::debug!("{error}"),
             }
         }
-        std::thread::sleep(POLL_INTERVAL);
+        if tokio::time::timeout(POLL_INTERVAL, &mut stop).await.is_ok() {
+            return hand_over(process).await;
+        }
     }
+}
+
+/// A broker that is killed stalls writes until the controllers miss it, which takes seconds.
+async fn hand_over(mut process: Process) -> Result<()> {
+    tracing::info!("handing over to the other nodes");
+    process.ask_to_stop()?;
+    let began = Instant::now();
+    while process.ended()?.is_none() && began.elapsed() < HANDOVER_LIMIT {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }

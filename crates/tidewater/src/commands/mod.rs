@@ -6,6 +6,8 @@ mod certificates;
 mod completions;
 mod coordinator;
 mod demo;
+mod evidence;
+mod explain;
 mod export;
 mod feed;
 mod flag;
@@ -14,16 +16,19 @@ mod get;
 mod import;
 mod kafka;
 mod migration;
+mod program;
 mod restore;
 mod retire;
 mod rings;
 mod run;
+mod shadow;
 mod simulate;
 mod skip;
 mod sources;
 mod status;
 mod token;
 mod train;
+mod trust;
 mod up;
 mod verify;
 mod worker;
@@ -33,15 +38,15 @@ use tidewater_engine::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 
-pub(crate) use self::import::read_calls;
+pub(crate) use self::import::RowsLeftOut;
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Watch a cluster score a simulated stream of calls
     Demo(Box<demo::Arguments>),
-    /// Load calls from CSV or Parquet files, each row once
-    Import(import::Arguments),
+    /// Load calls from files of CSV, JSON lines or Parquet, each row once
+    Import(Box<import::Arguments>),
     /// Take calls from a Kafka topic, or send alerts to one
     #[command(subcommand)]
     Feed(Box<feed::Arguments>),
@@ -49,8 +54,12 @@ pub enum Command {
     Status(status::Arguments),
     /// Show a subscriber's community and score
     Get(get::Arguments),
+    /// Say why a subscriber has its score
+    Explain(explain::Arguments),
     /// Show the most suspicious communities
     Rings(rings::Arguments),
+    /// Print a ring as evidence: its members, their calls and the reasons for their scores, as JSON
+    Evidence(evidence::Arguments),
     /// Mark subscribers as known fraud
     Flag(flag::Arguments),
     /// Mark subscribers as known to be honest
@@ -61,9 +70,9 @@ pub enum Command {
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
     Verify(verify::Arguments),
-    /// Copy every update of a cluster, running or halted, to a file
+    /// Copy a cluster, running or halted, to a folder or S3: a checkpoint, the log since, and the settings
     Backup(backup::Arguments),
-    /// Put a backup into a new cluster, straight into its log and store
+    /// Make a new cluster from a backup, before its nodes start. On one machine, use `up --restore`
     Restore(Box<restore::Arguments>),
     /// Have a halted cluster go on without the record that it cannot read
     ///
@@ -75,6 +84,17 @@ pub enum Command {
     Sources(sources::Arguments),
     /// Take a worker out of a cluster
     Retire(retire::Arguments),
+    /// Try programs, a model or a release on one replica, compare it with the others, and promote it
+    #[command(subcommand)]
+    Shadow(shadow::Arguments),
+    /// Have a replica served again although its results have differed from another's
+    ///
+    /// Nothing says which of two is right, so check it with `tidewater verify` at once. The other stays halted, with its
+    /// own checkpoints, until one of its workers is restarted. It then starts from this one's.
+    Trust(trust::Arguments),
+    /// Switch one of a cluster's programs off, or on again after it has failed
+    #[command(subcommand)]
+    Program(program::Arguments),
     /// Pause, cap or resume the movement of vertices
     Migration(migration::Arguments),
     /// Measure a cluster under a simulated load, and verify its answers
@@ -108,32 +128,37 @@ impl Command {
     /// Carries the command out.
     pub fn run(self, catalog: Catalog, scorers: Scorers) -> Result<()> {
         match self {
-            Self::Import(arguments) => block_on(import::run(arguments)),
+            Self::Import(arguments) => block_on(import::run(*arguments)),
             Self::Feed(arguments) => block_on(feed::run(*arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),
+            Self::Explain(arguments) => block_on(explain::run(arguments)),
             Self::Rings(arguments) => block_on(rings::run(arguments)),
+            Self::Evidence(arguments) => block_on(evidence::run(arguments)),
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
             Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Export(arguments) => block_on(export::run(arguments)),
-            Self::Verify(arguments) => block_on(verify::run(arguments)),
+            Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),
             Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
             Self::Skip(arguments) => block_on(skip::run(arguments)),
             Self::Sources(arguments) => block_on(sources::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
+            Self::Shadow(arguments) => block_on(shadow::run(arguments)),
+            Self::Trust(arguments) => block_on(trust::run(arguments)),
+            Self::Program(arguments) => block_on(program::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),
-            Self::Bench(arguments) => block_on(bench::run(*arguments)),
+            Self::Bench(arguments) => block_on(bench::run(*arguments, &catalog)),
             Self::Simulate(arguments) => simulate::run(*arguments),
-            Self::Run(arguments) => run::run(arguments),
+            Self::Run(arguments) => run::run(arguments, &catalog, &scorers),
             Self::Train(arguments) => train::run(arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
-            Self::Gateway(arguments) => block_on(gateway::run(*arguments, scorers)),
-            Self::Kafka(arguments) => kafka::run(arguments),
+            Self::Gateway(arguments) => block_on(gateway::run(*arguments, catalog, scorers)),
+            Self::Kafka(arguments) => block_on_this_thread(kafka::run(arguments)),
             Self::Certificates(arguments) => certificates::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

@@ -1,60 +1,186 @@
-//! `tidewater restore`: a backup's records into a new cluster's log, each at the position that it had.
+//! `tidewater restore`, and the same for `tidewater up --restore`: a new cluster from a backup, before any node runs.
+//!
+//! One control record says that a restore has begun, and no epoch can be claimed after it. All of the backup is then put
+//! into the store under the new identity, and a second record adopts it. The update log gets one record, which
+//! says that it is not a whole history.
 
-use std::path::PathBuf;
-use std::time::Duration;
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, checkpoint};
+use tidewater_host::{LogError, Store};
+use tidewater_model::{ClusterId, Position, Record, Time};
+use tidewater_storage::StoreSpec;
 
-use anyhow::{Context, Result, ensure};
-use indicatif::HumanCount;
-use tidewater_engine::Control;
-use tidewater_host::Host;
-use tidewater_model::export::LogEntry;
-use tidewater_model::{Record, Time};
-
-use super::backup::file::{Backup, Heading};
+use super::backup::archive::{
+    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, checkpoint_name, chunk_name, persist, segment_name,
+};
 use crate::node;
-use crate::settings::{self, Settings};
+use crate::settings::{self, Settings, Written};
 
-const START_LIMIT: Duration = Duration::from_secs(60);
+const USED: &str = "this cluster has been used, and a restore never replaces data; \
+                    give it empty logs (a new --dir, or new topics), or start the cluster as it is";
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// What `tidewater backup` wrote
-    file: PathBuf,
+    /// What `tidewater backup` wrote: a folder, or s3://BUCKET/PREFIX
+    backup: Written<StoreSpec>,
+    /// End once the backup is in the store, without waiting to see that the workers find it there
+    #[arg(long)]
+    no_wait: bool,
     #[command(flatten)]
     common: settings::CommonFlags,
 }
 
-pub async fn run(Arguments { file, common }: Arguments) -> Result<()> {
-    let Heading { window, cutoff } = Backup::check(&file).with_context(|| format!("cannot use {}", file.display()))?;
-    let host = node::host(&common.resolve(Settings::default())?, None)?;
-    let wanted = window.map_or("no --window".into(), |seconds| format!("--window {seconds}s"));
-    let found = tokio::time::timeout(START_LIMIT, window_of(&host)).await.context("start the new cluster first")??;
-    ensure!(found == window, "this backup needs a new cluster with {wanted}");
+pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Result<()> {
+    let settings = common.resolve(Settings::default())?;
+    let backup = Archive::open(place.clone())?.read().await?;
+    ensure_window(&backup, settings.engine.window.as_ref().map(|window| window.0))?;
+    let control = Control::connect(&node::host(&settings, None)?).await?;
+    ensure_unused(&control, &backup).await?;
+    let earlier_epoch = control.read(ControlState::epoch_number);
+    let cluster = restore(&control, &backup).await?;
 
-    // A restore that was interrupted has left the start of the backup, and any other cluster something else.
-    let (present, mut reader) = (host.updates.end().await?, host.updates.read_after(0));
-    let mut backup = Backup::open(&file)?.1;
-    for position in 1..=cutoff {
-        let LogEntry { record, bytes, object } = backup.next()?;
-        if let Record::Omitted(omission) = &record {
-            println!("Position {position} was left out of this backup: {}.", omission.reason);
-        }
-        if position <= present {
-            ensure!(reader.next().await?.payload == bytes, "this cluster holds other updates; restore to a new one");
-            continue;
-        }
-        let interrupted = "the restore stopped part way; run it again";
-        if let (Record::Bulk(chunk), Some(object)) = (record, object) {
-            host.store.put(&chunk.key(), object).await.context(interrupted)?;
-        }
-        let appended = host.updates.append(bytes).await.context(interrupted)?;
-        ensure!(appended == position, "something else is writing to this cluster; stop it, and restore to a new one");
+    let old_settings = backup.get(SETTINGS).await?;
+    println!("The backup is in the store, as cluster {cluster}. The old cluster had these settings:\n");
+    println!("{}", String::from_utf8_lossy(&old_settings));
+    if backup.manifest.objects.contains_key(MODEL) {
+        println!("Its model is {}/{MODEL} in {place}.", backup.manifest.run);
     }
-    println!("Restored {} records. Reads with min_cutoff={cutoff} show them.", HumanCount(cutoff));
+    println!(
+        "The coordinators' settings decide what is served. If a shadow was ever promoted, theirs may be out of date: \
+         give them these programs and this model, or scores will differ from the old cluster's."
+    );
+    if no_wait {
+        println!("Start the nodes now. If they have another store than this command had, they will halt.");
+        return Ok(());
+    }
+    println!("Start the nodes now. Waiting for the workers to load it...");
+    let outcome = |state: &ControlState| match state.halt_in_force() {
+        _ if has_loaded(state) => Some(Ok(())),
+        // An earlier attempt may have left a halt, which lasts until the nodes are started again.
+        Some(halt) if state.epoch_number() > earlier_epoch => Some(Err(halt.reason.clone())),
+        _ => None,
+    };
+    if let Err(reason) = control.until(outcome).await? {
+        bail!(
+            "the cluster has halted: {reason}. If its nodes have another store than this command had, \
+             stop them, and run this again with theirs"
+        );
+    }
+    println!("Restored cluster {cluster} to position {}.", backup.manifest.cutoff);
     Ok(())
 }
 
-async fn window_of(host: &Host) -> Result<Option<Time>> {
-    let control = Control::connect(host).await?;
-    Ok(control.until(|state| state.newest_epoch().map(|epoch| epoch.settings.window)).await?)
+/// Refuses a window that was given and is not the backup's.
+pub fn ensure_window(backup: &Backup, given: Option<Time>) -> Result<()> {
+    let wanted = backup.manifest.window.map_or("no --window".into(), |seconds| format!("--window {seconds}s"));
+    ensure!(given.is_none() || given == backup.manifest.window, "this backup needs a cluster with {wanted}");
+    Ok(())
+}
+
+/// Passes logs on which nothing has run, and those that hold this very backup and no update since.
+pub async fn ensure_unused(control: &Control, backup: &Backup) -> Result<()> {
+    let (term, begun) = control.read(|state| (state.term, state.restoration.clone()));
+    let is_same = begun.as_ref().is_some_and(|begun| begun.backup == backup.digest);
+    ensure!(is_same || (term == 0 && begun.as_ref().is_none_or(|begun| !begun.is_complete)), USED);
+    let restored = begun.map_or(0, |begun| begun.declared.cutoff);
+    ensure!(!has_updates_after(control, restored).await?, USED);
+    Ok(())
+}
+
+/// The records that a cluster logs by itself do not count.
+async fn has_updates_after(control: &Control, position: Position) -> Result<bool> {
+    let log = &control.host().updates;
+    let mut reader = log.read_after(position);
+    for _ in position..log.end().await? {
+        match reader.next().await.map(|entry| Record::decode(&entry.payload)) {
+            Ok(Ok(Record::Advance(0) | Record::Meeting | Record::Restored)) => {}
+            Ok(_) | Err(LogError::Trimmed(_)) => return Ok(true),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(false)
+}
+
+/// Whether workers have saved a checkpoint of their own, which they can only have made from the backup.
+fn has_loaded(state: &ControlState) -> bool {
+    state.checkpoints().any(|checkpoint| checkpoint.epoch.number > 0)
+}
+
+/// Puts a backup in place, or whatever of it an earlier attempt has left undone. Returns the new cluster's identity.
+pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
+    let manifest = &backup.manifest;
+    for (position, omission) in &manifest.skipped {
+        tracing::warn!("position {position} was left out of this backup: {}", omission.reason);
+    }
+    let earlier = control.read(|state| state.restoration.clone());
+    let cluster = match &earlier {
+        Some(earlier) if earlier.backup == backup.digest => earlier.cluster,
+        _ => ClusterId::from_seed(getrandom::u64()?),
+    };
+    let mut restoration = Restoration {
+        cluster,
+        backup: backup.digest,
+        window: manifest.window,
+        checkpoint: manifest.saved.as_ref().map(|saved| saved.in_cluster(cluster)),
+        saved: manifest.saved_cutoff(),
+        declared: Declaration {
+            superstep: manifest.superstep,
+            cutoff: manifest.cutoff,
+            log_checksum: backup.log.checksum,
+        },
+        skipped: manifest.skipped.clone(),
+        switched_off: manifest.switched_off.iter().map(Into::into).collect(),
+        generation: backup.log.chunks.iter().map(|chunk| chunk.generation).max().unwrap_or(0),
+        is_complete: false,
+    };
+    let overtaken = "a coordinator, or another restore, has taken these logs meanwhile";
+    ensure!(control.restore(&restoration).await?, overtaken);
+    let store = &*control.host().store;
+    if let Some(abandoned) = earlier.filter(|earlier| earlier.cluster != cluster) {
+        discard(store, abandoned.cluster).await?;
+    }
+    if !control.read(has_loaded) {
+        copy(backup, &restoration, store).await.context("the restore stopped part way; run it again")?;
+    }
+    let log = &control.host().updates;
+    if log.end().await? == manifest.cutoff {
+        log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
+    }
+    restoration.is_complete = true;
+    ensure!(control.restore(&restoration).await?, overtaken);
+    Ok(cluster)
+}
+
+async fn copy(backup: &Backup, restoration: &Restoration, store: &dyn Store) -> Result<()> {
+    let cluster = restoration.cluster;
+    let put = async |key: String, object: Bytes| {
+        persist(async || store.put(&key, object.clone()).await).await?;
+        ensure!(persist(async || store.get(&key).await).await? == object, "{key} did not read back as it was written");
+        Ok(())
+    };
+    if let Some(checkpoint) = &restoration.checkpoint {
+        let copy = async |name: &str| {
+            put(checkpoint.key_of(name), checkpoint.take_in(name, &backup.get(&checkpoint_name(name)).await?)?).await
+        };
+        stream::iter(backup.manifest.checkpoint_names()).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await?;
+    }
+    for chunk in &backup.log.chunks {
+        put(chunk.marker_key(cluster), Bytes::new()).await?;
+    }
+    let segments = backup.log.segments.iter().map(|&first| (segment_name(first), Segment::key(cluster, first)));
+    let chunks = backup.log.chunks.iter().map(|chunk| (chunk_name(chunk), chunk.key(cluster)));
+    let copy = async |(name, key): (String, String)| put(key, backup.get(&name).await?).await;
+    stream::iter(segments.chain(chunks)).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await
+}
+
+/// Deletes what an unfinished restore of another backup has left. Nothing can have run under that identity.
+async fn discard(store: &dyn Store, abandoned: ClusterId) -> Result<()> {
+    let mut keys = store.list(checkpoint::FOLDER).await?;
+    keys.retain(|key| checkpoint::is_key_of(abandoned, key));
+    for key in keys.into_iter().chain(store.list(&format!("log/{abandoned}")).await?) {
+        store.delete(&key).await?;
+    }
+    Ok(())
 }

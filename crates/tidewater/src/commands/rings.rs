@@ -22,7 +22,7 @@ pub async fn run(Arguments { limit, output, connection }: Arguments) -> Result<(
     output.print(&answer, |Stamped { superstep, value, .. }| {
         let row = |ring: &Ring| [ring.label, ring.score, ring.size, ring.flagged].map(|number| number.to_string());
         match value.rings.as_slice() {
-            [] => format!("No rings in superstep {superstep}. They form around known fraud: see `tidewater flag`."),
+            [] => format!("No rings in superstep {superstep}. Flags help to find them: see `tidewater flag`."),
             rings => {
                 let rings = table(["label", "score", "size", "flagged"], rings.iter().map(row));
                 format!("Rings in superstep {superstep}\n{rings}")

@@ -4,20 +4,25 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
+use itertools::Itertools;
+use tidewater_engine::Catalog;
+use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
-use tidewater_reference::{Graph, Program, RANK_ONE, Results, Trees};
+use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
+use tidewater_reference::Graph;
 
-use crate::files::{GraphFiles, MarkedGraph, read_model};
+use crate::files::{GraphFiles, MarkedGraph, read_model_file};
+use crate::one_machine::{Computed, OneMachine};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     graph: GraphFiles,
-    /// What to compute: suspicion, fraud, cdlp[:ROUNDS] or pagerank[:ROUNDS]
-    #[arg(long, value_name = "NAME", default_value = "suspicion")]
-    programs: Program,
+    /// What to compute: any one program of this binary's with its parameters, such as fraud, wcc or bfs:source=7
+    #[arg(long, value_name = "NAME", default_value = tidewater_builtin::DEFAULT_PROGRAM)]
+    programs: ProgramSpec,
     /// A model that `train` made, in place of the built-in one
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
@@ -26,37 +31,42 @@ pub struct Arguments {
     out: PathBuf,
 }
 
-pub fn run(Arguments { graph, programs: program, model, out }: Arguments) -> Result<()> {
-    ensure!(model.is_none() || program == Program::Suspicion, "only `suspicion` takes a model");
-    let trees = model.map(|path| anyhow::Ok(Trees::parse(&read_model(&path)?.encode())?)).transpose()?;
+pub fn run(Arguments { graph, programs, model, out }: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
+    let program = match model {
+        Some(path) => OneMachine::new(catalog, ProgramSpec { model: Some(read_model_file(&path)?), ..programs })
+            .with_context(|| format!("with the model in {}", path.display()))?,
+        None => OneMachine::new(catalog, programs)?,
+    };
     let MarkedGraph { edges, flagged, cleared } = graph.read()?;
     let marks = flagged.into_iter().map(Change::Flag).chain(cleared.into_iter().map(Change::Clear));
     let mut graph = Graph::new(None);
     edges.into_iter().map(Change::Insert).chain(marks).for_each(|change| graph.change(change));
-    let graph = graph.snapshot();
-    let results = trees.map_or_else(|| program.run(&graph), |trees| Results::of_suspicion(&graph, &trees));
+    let results = program.run(&graph.snapshot())?;
 
-    let written = File::create(&out).and_then(|file| write(program, &results, BufWriter::new(file)));
+    let mut columns = program.schema.columns;
+    columns.truncate(scorers.schema(&program.schema.name).map_or(usize::MAX, |score| score.plain_columns));
+    let written = File::create(&out).and_then(|file| write(&columns, &results, BufWriter::new(file)));
     written.with_context(|| format!("cannot write {}", out.display()))?;
     eprintln!("Wrote {} subscribers to {}.", HumanCount(results.rows().len() as u64), out.display());
     Ok(())
 }
 
-/// The columns are those of a cluster's export.
-fn write(program: Program, results: &Results, mut file: impl Write) -> std::io::Result<()> {
-    let columns = program.columns().strip_suffix(&["flagged"]).filter(|_| program == Program::Fraud);
-    let columns = columns.unwrap_or(program.columns());
-    let whole_rank = RANK_ONE as f64 * results.rows().len() as f64;
-    writeln!(file, "id,{}", columns.join(","))?;
+/// As in a cluster's export.
+fn write(columns: &[Column], results: &Computed, mut file: impl Write) -> std::io::Result<()> {
+    let vertices = results.rows().len() as f64;
+    let (warning_name, warning) = if results.has_converged() { ("", "") } else { (",converged", ",0") };
+    writeln!(file, "id,{}{warning_name}", columns.iter().map(|column| &column.name).format(","))?;
     for (id, values) in results.rows() {
         write!(file, "{id}")?;
-        for &value in &values[..columns.len()] {
-            match program {
-                Program::PageRank { .. } => write!(file, ",{}", value as f64 / whole_rank),
-                _ => write!(file, ",{value}"),
+        for (column, &value) in columns.iter().zip(values) {
+            match column.meaning {
+                Meaning::Share { one } => write!(file, ",{}", value as f64 / (one as f64 * vertices)),
+                Meaning::Fraction { one } => write!(file, ",{}", value as f64 / one as f64),
+                Meaning::Optional if value == ABSENT => write!(file, ","),
+                Meaning::Optional | Meaning::Id | Meaning::Number | Meaning::Boolean => write!(file, ",{value}"),
             }?;
         }
-        writeln!(file)?;
+        writeln!(file, "{warning}")?;
     }
     file.flush()
 }

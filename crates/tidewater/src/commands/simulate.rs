@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidewater_workload::{Share, Written, write_folder};
+use tidewater_workload::{Background, Share, Society, Written, write_folder};
 
 use crate::workload;
 
@@ -19,11 +19,24 @@ pub struct Arguments {
     /// How long the stream lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     duration: u32,
+    /// Write one week of a society, with no stream: the seed draws its people, its fraud and its honest look-alikes from
+    /// far more kinds than --varied does. BACKGROUND is towns, communities, clans, villages, campus, suburbs, cities,
+    /// growth, gatherings, firms, market or scattered, or else the seed chooses
+    #[arg(long, value_name = "BACKGROUND", conflicts_with_all = ["duration", "varied", "sparse", "rate"])]
+    society: Option<Option<Background>>,
     #[command(flatten)]
     workload: workload::Options,
 }
 
-pub fn run(Arguments { out, duration, workload }: Arguments) -> Result<()> {
+pub fn run(Arguments { out, duration, society, workload }: Arguments) -> Result<()> {
+    if let Some(background) = society {
+        let society = workload.society(background)?;
+        society.write_folder(&out).with_context(|| format!("cannot write to {}", out.display()))?;
+        let Society { background, edges, flags, rings } = &society;
+        let [edges, flags, rings] = [edges.len(), flags.len(), rings.len()];
+        eprintln!("Wrote {edges} edges of {background}, {flags} flags and {rings} rings to {}", out.display());
+        return Ok(());
+    }
     let (world, traffic) = (workload.world(None)?, workload.traffic()?);
     let substreams =
         Share::WHOLE.split(SWITCHES).map(|substream| world.stream(traffic, substream)).collect::<Result<_, _>>()?;

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
-use tidewater_client::{Stamped, State, Status, Wanted, WorkerStatus};
+use tidewater_client::{ProgramInfo, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
 
 use super::migration::describe_cap;
 use crate::connection::Connection;
@@ -26,9 +26,17 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
     let client = connection.client()?;
     let answer =
         if workers { client.status_by_worker(Wanted::LATEST).await } else { client.status(Wanted::LATEST).await };
-    output.print(&answer?, |answer| match answer.value.workers.as_slice() {
-        [] => overview(answer),
-        workers => format!("{}\n\n{}", overview(answer), by_worker(workers)),
+    output.print(&answer?, |answer| {
+        let mut parts = vec![overview(answer)];
+        match &answer.value.replicas[..] {
+            [] | [_] => parts.extend(workers.then(|| by_worker(&answer.value.workers))),
+            replicas => {
+                parts.push(by_replica(replicas));
+                let listed = replicas.iter().filter(|replica| !replica.workers.is_empty());
+                parts.extend(listed.map(|it| format!("Replica {}:\n{}", it.replica, by_worker(&it.workers))));
+            }
+        }
+        parts.join("\n\n")
     })
 }
 
@@ -37,9 +45,12 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         state if state != State::Running => format!("{}: {}", state.name().to_uppercase(), status.health.detail),
         _ if status.memory_full => "refusing inserts, because memory is full".into(),
         _ if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
-        _ if status.replicas.iter().any(|it| !it.in_step) && status.replicas.len() > 1 => replicas_out_of_step(status),
         _ => "running".into(),
     };
+    let off = status.programs.iter().filter_map(|program| {
+        program.switched_off.as_ref().map(|off| format!("{} is OFF, since it {}", program.name, off.reason))
+    });
+    let state = [state].into_iter().chain(status.replicas_warning.clone()).chain(off).join("; ");
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired"));
     let left_out = status.left_out.iter().filter(|(name, _)| !status.orders.retired.contains(name));
     let left_out = left_out.map(|(name, why)| format!("; {name} is left out ({why})"));
@@ -62,7 +73,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("sources", sources(status)),
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),
-        ("programs", status.programs.iter().map(|program| &program.name).join(", ")),
+        ("programs", status.programs.iter().map(describe_program).join(", ")),
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
@@ -71,10 +82,28 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
     ])
 }
 
-fn replicas_out_of_step(status: &Status) -> String {
-    let (sound, others): (Vec<_>, Vec<_>) = status.replicas.iter().partition(|it| it.in_step);
-    let others = others.iter().map(|it| format!("; in replica {}, {}", it.replica, it.health.detail)).format("");
-    format!("running, with ONLY {} OF {} REPLICAS IN STEP{others}", sound.len(), status.replicas.len())
+fn by_replica(replicas: &[ReplicaStatus]) -> String {
+    let rows = replicas.iter().map(|replica| {
+        let standing = match (replica.shadow, replica.in_step) {
+            _ if replica.disputed => "DISPUTED",
+            (true, true) => "SHADOW, in step",
+            (true, false) => "SHADOW, catching up",
+            (false, true) => "in step",
+            (false, false) => "OUT OF STEP",
+        };
+        [
+            replica.replica.to_string(),
+            standing.into(),
+            replica.health.state.name().into(),
+            replica.epoch.to_string(),
+            replica.worker_count.to_string(),
+            replica.cutoff.to_string(),
+            replica.agreed_cutoff.map_or("-".into(), |cutoff| cutoff.to_string()),
+            format!("{:.1}%", 100.0 * replica.cut),
+            BinaryBytes(replica.resident_bytes).to_string(),
+        ]
+    });
+    table(["replica", "standing", "state", "epoch", "workers", "cutoff", "agreed at", "cut", "memory"], rows)
 }
 
 fn stream_time(status: &Status) -> String {
@@ -113,4 +142,8 @@ fn by_worker(workers: &[WorkerStatus]) -> String {
         ]
     });
     table(["worker", "name", "machine", "vertices", "edges", "cut", "mirrors", "memory"], rows)
+}
+
+fn describe_program(program: &ProgramInfo) -> String {
+    if program.converged { program.to_string() } else { format!("{program} (NOT converged)") }
 }

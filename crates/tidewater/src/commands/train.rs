@@ -1,82 +1,212 @@
 //! `tidewater train`: a model for `suspicion`, from a team's calls, flags and outcomes.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use indicatif::HumanCount;
-use tidewater_suspicion::{ALERT_SCORE, Labelled, Model, Network, Quality, Size, train};
+use indicatif::{HumanCount, ProgressBar};
+use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, Labelled, Model, Passes, Quality, Signs};
 
 use super::import::progress_bar;
-use crate::files::{GraphFiles, MarkedGraph, read_ids};
+use crate::files::{GraphFiles, MarkedGraph};
 use crate::output::table;
 
-/// How many trees training adds to each round of the built-in model.
-const TREES_ADDED: usize = 16;
+/// So many new alerts are about a day's work for an analyst.
+const REVIEW_ROWS_MAX: usize = 200;
+/// So many dropped alerts are enough to show whether they were true.
+const DROPPED_ROWS_MAX: usize = 50;
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("flags", |flags| flags.required(true)))]
 pub struct Arguments {
     #[command(flatten)]
     graph: GraphFiles,
-    /// All the numbers that turned out to be fraud: a header, and then one a line. Without it, the rings that the
-    /// built-in model finds around flags are taken for fraud
+    /// All the numbers that turned out to be fraud, in the same form. Without it, the flags alone are learned from
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
+    /// Make so many passes over the flags, whatever the trial shows. One is the cautious choice
+    #[arg(long, value_name = "1|2", value_parser = 1..=2, conflicts_with = "outcomes")]
+    passes: Option<i64>,
+    /// For a network that is too large to hold: learn from so many subscribers at random, and from some of the flagged
+    /// and cleared. The calls are read three times
+    #[arg(long, value_name = "SUBSCRIBERS", value_parser = 1_000..)]
+    sample: Option<i64>,
     /// The file to write
     #[arg(long, value_name = "MODEL")]
     out: PathBuf,
+    /// Where to list the new alerts that are least sure, and some dropped ones [default: MODEL with .review.csv for its extension]
+    #[arg(long, value_name = "FILE")]
+    review: Option<PathBuf>,
 }
 
-pub fn run(Arguments { graph, outcomes, out }: Arguments) -> Result<()> {
-    let built_in = Model::built_in();
-    let outcomes: Option<HashSet<_>> = outcomes.as_deref().map(read_ids).transpose()?.map(HashSet::from_iter);
-    let MarkedGraph { edges, flagged, cleared } = graph.read()?;
-    let network = Network::new(edges, &flagged, &cleared);
-    let subscribers = HumanCount(network.ids().len() as u64);
-    let networks = [match &outcomes {
-        Some(fraud) => Labelled::new(network, |id| fraud.contains(&id)),
-        None => Labelled::guessed(network, &built_in),
-    }];
-    ensure!(networks[0].fraud() > 0, "there is no fraud among these calls to learn from; see --outcomes");
-    eprintln!("Learning from {subscribers} subscribers, of whom {} are fraud.", HumanCount(networks[0].fraud() as u64));
-
-    let trees: Vec<_> = built_in.trees_by_round().map(|trees| trees + TREES_ADDED).collect();
-    let fit = |holds_out, what| {
-        eprintln!("Training {what}.");
-        let progress = progress_bar((TREES_ADDED * trees.len()) as u64, "{wide_bar} {pos} of {len} trees, {eta} left")?;
-        anyhow::Ok(train(&networks, Size { trees: &trees, base: Some(&built_in), holds_out }, || progress.inc(1))?)
-    };
-    let trial = fit(true, "with a quarter of the rings held out")?;
-    println!("{}", report([&built_in, &trial].map(|model| networks[0].held_out_quality(model))));
-    if outcomes.is_none() {
-        println!("These figures count the built-in model's own guesses as the truth. Have analysts review a sample.");
+pub fn run(Arguments { graph, outcomes, passes, sample, out, review }: Arguments) -> Result<()> {
+    let review = review.unwrap_or_else(|| out.with_extension("review.csv"));
+    // An analyst's verdicts may well be in the last review's file, and nothing could bring them back.
+    let inputs = Vec::from_iter(graph.paths().chain(&outcomes).filter_map(|path| path.canonicalize().ok()));
+    for output in [&out, &review] {
+        let is_input = output.canonicalize().is_ok_and(|path| inputs.contains(&path));
+        ensure!(!is_input, "{} would be read and then overwritten; see --out and --review", output.display());
     }
-    let model = fit(false, "on all of them")?;
-    std::fs::write(&out, model.encode()).with_context(|| format!("cannot write {}", out.display()))?;
+    let fraud: Option<HashSet<_>> = outcomes.map(|path| graph.read_ids(&path)).transpose()?.map(HashSet::from_iter);
+    let evidence = read(&graph, sample)?;
+    let [subscribers, flagged, cleared] = evidence.counts().map(|count| HumanCount(count as u64));
+    eprintln!("Learning from {subscribers} subscribers, of whom {flagged} are flagged and {cleared} cleared.");
+
+    if let Some(fraud) = fraud {
+        let labelled = Labelled::new(evidence, |id| fraud.contains(&id));
+        write(labelled.evidence(), &from_outcomes(&labelled)?, &out, &review)
+    } else {
+        write(&evidence, &from_flags(&evidence, passes.map(|count| Passes::ALL[count as usize]))?, &out, &review)
+    }
+}
+
+fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<Evidence> {
+    let Some(people) = sample else {
+        let MarkedGraph { edges, flagged, cleared } = graph.read()?;
+        return Ok(Evidence::new(edges, &flagged, &cleared));
+    };
+    let [flagged, cleared] = graph.read_marks()?;
+    Evidence::sample(people as usize, [&flagged, &cleared], |visit| {
+        eprintln!("Reading the calls.");
+        graph.for_each_call(visit)
+    })
+}
+
+fn from_outcomes(labelled: &Labelled) -> Result<Model> {
+    ensure!(labelled.fraud() > 0, "none of the outcomes is among these calls, so there is no fraud to learn from");
+    let built_in = Model::built_in();
+    let progress = rounds_bar(&built_in, usize::from(FOLDS) + 1)?;
+    let qualities = [labelled.quality(&built_in), labelled.trial(&built_in, &|| progress.inc(1))?];
+    let model = labelled.tune(&built_in, &|| progress.inc(1))?;
+    progress.finish_and_clear();
+    println!("{}", outcomes_report(qualities));
+    Ok(model)
+}
+
+fn from_flags(evidence: &Evidence, wanted: Option<Passes>) -> Result<Model> {
+    ensure!(evidence.counts()[1] > 0, "no flagged number is among these calls; see --region and --outcomes");
+    let built_in = Model::built_in();
+    let progress = rounds_bar(&built_in, 2 * (usize::from(FOLDS) + 1))?;
+    let signs = evidence.trial(&built_in, &|| progress.inc(1))?;
+    let chosen = Signs::choose(&signs);
+    let model = evidence.tune(&built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
+    progress.finish_and_clear();
+    println!("{}\n{}", flags_report(&signs), verdict(&signs, wanted.unwrap_or(chosen)));
+    Ok(model)
+}
+
+fn rounds_bar(base: &Model, fits: usize) -> Result<ProgressBar> {
+    progress_bar((fits * base.rounds()) as u64, "Training  {wide_bar} {pos} of {len} rounds, {eta} left")
+}
+
+fn write(evidence: &Evidence, model: &Model, out: &Path, review: &Path) -> Result<()> {
+    let write =
+        |path: &Path, text| std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
+    write(out, model.encode())?;
     println!("Wrote the model {} to {}.", model.digest(), out.display());
+
+    println!("{}", changes_report(evidence.alert_changes(&Model::built_in(), model)));
+    let alerts = evidence.new_alerts(&Model::built_in(), model);
+    let mut text = String::from("subscriber,score,built_in_score,group_size\n");
+    for alert in alerts.iter().take(REVIEW_ROWS_MAX) {
+        writeln!(text, "{},{},{},{}", alert.subscriber, alert.score, alert.score_before, alert.group_size)?;
+    }
+    // An alert that was dropped is a new one if the models change places.
+    let dropped = evidence.new_alerts(model, &Model::built_in());
+    for alert in dropped.iter().rev().take(DROPPED_ROWS_MAX) {
+        writeln!(text, "{},{},{},{}", alert.subscriber, alert.score_before, alert.score, alert.group_size)?;
+    }
+    write(review, text)?;
+    let (groups, listed) = (HumanCount(alerts.len() as u64), alerts.len().min(REVIEW_ROWS_MAX));
+    println!(
+        "It has new alerts in {groups} groups. {} names one in each of the {listed} least sure.",
+        review.display()
+    );
+    if !dropped.is_empty() {
+        println!(
+            "After those, it names one in each of {} groups that lost alerts.",
+            dropped.len().min(DROPPED_ROWS_MAX)
+        );
+    }
+    if listed + dropped.len() > 0 {
+        println!("Have an analyst flag or clear those, clear any flags in the honest groups too, and train again.");
+    }
     Ok(())
 }
 
-fn report(qualities: [Quality; 2]) -> String {
-    let line = |name: String, figure: fn(&Quality) -> Option<f64>| {
-        let [built_in, trained] =
-            qualities.each_ref().map(|it| figure(it).map_or("-".into(), |share| format!("{share:.2}")));
-        [name, built_in, trained]
-    };
-    let [built_in, trained] = &qualities;
+fn changes_report(changes: AlertChanges) -> String {
+    let AlertChanges { kept, dropped, added } = changes;
+    let counts = format!(
+        "Of the built-in model's alerts on unflagged numbers, it keeps {kept:.0} and drops {dropped:.0}. It adds {added:.0}."
+    );
+    if !changes.are_many() {
+        return counts;
+    }
+    format!(
+        "{counts}\nWarning: so large a change may be a gain or a loss. Honest groups with mistaken flags add false \
+         alerts, and rings unlike the flagged ones lose true alerts. Have some of each reviewed before you use it."
+    )
+}
+
+fn figure(share: Option<f64>, digits: usize) -> String {
+    share.map_or("-".into(), |share| format!("{share:.digits$}"))
+}
+
+fn outcomes_report([built_in, trained]: [Quality; 2]) -> String {
+    let line =
+        |name: String, of: fn(&Quality) -> Option<f64>| [name, figure(of(&built_in), 2), figure(of(&trained), 2)];
+    let recall = |members: f64, rings| format!("Recall at precision 0.9 of the {members:.0} in rings {rings}");
     let lines = [
-        line(format!("Recall at precision 0.9 of the {} in rings with a flag", built_in.with_flag.members), |it| {
-            it.with_flag.found
-        }),
-        line(format!("Recall at precision 0.9 of the {} in rings without", built_in.without_flag.members), |it| {
-            it.without_flag.found
-        }),
+        line(recall(built_in.with_flag.members, "with a flag"), |it| it.with_flag.found),
+        line(recall(built_in.without_flag.members, "without"), |it| it.without_flag.found),
         line(format!("Precision at a score of {ALERT_SCORE}"), |it| it.alert_precision),
         line(format!("Recall at a score of {ALERT_SCORE}"), |it| it.alert_recall),
     ];
     let is_worse =
         trained.with_flag.found < built_in.with_flag.found || trained.without_flag.found < built_in.without_flag.found;
     let warning = if is_worse { "\nTraining lowered a recall. The built-in model may serve you better." } else { "" };
-    table(["Unflagged subscribers that were held out", "Built in", "Trained"], lines) + warning
+    table(["Unflagged subscribers, in groups that were held out", "Built in", "Trained"], lines) + warning
+}
+
+fn flags_report(signs: &[Signs; 3]) -> String {
+    let line = |name: &str, digits, of: fn(&Signs) -> Option<f64>| {
+        let [built_in, first, both] = signs.each_ref().map(|it| figure(of(it), digits));
+        [name.to_owned(), built_in, first, both]
+    };
+    let lines = [
+        line("Average precision in finding hidden flags", 3, |it| it.finds_flags),
+        line("The same by guessing", 3, |it| it.chance),
+        line("The same among contacts of flags", 3, |it| it.finds_flags_near_flags),
+        line("The same with no flag in sight", 3, |it| it.finds_flags_by_shape),
+        line(&format!("Alerts, at a score of {ALERT_SCORE}"), 0, |it| Some(it.alerts)),
+        line("Share of alerts that had a flag", 3, |it| it.flagged_alerts),
+        line("Share of cleared numbers that are alerts", 3, |it| it.cleared_alerts),
+    ];
+    table(["In groups that were held out", "Built in", "One pass", "Two passes"], lines)
+}
+
+fn verdict(signs: &[Signs; 3], made: Passes) -> String {
+    let finding = match Signs::choose(signs) {
+        Passes::None if !Signs::beat_chance(signs) => {
+            "No model finds these flags much better than a guess, so they teach nothing. They may be too few, or mistaken."
+        }
+        Passes::None => {
+            "Training did worse than the built-in model. More flags may help, or clearing the mistaken ones."
+        }
+        Passes::First => {
+            "The second pass did worse than the first. It may have taken honest groups with mistaken flags for rings."
+        }
+        Passes::Both if Signs::doubt_second_pass(signs) => {
+            "Warning: the second pass did a little worse near flags. It may have taken some honest groups for rings, so \
+             review its new alerts before you use it, or train with --passes 1."
+        }
+        Passes::Both => "Neither pass did harm that flags can show, though they cannot show how many alerts are right.",
+    };
+    let outcome = match made {
+        Passes::None => "The model is the built-in one, unchanged.",
+        Passes::First => "The model has had one pass.",
+        Passes::Both => "The model has had both passes.",
+    };
+    format!("{finding}\n{outcome}")
 }

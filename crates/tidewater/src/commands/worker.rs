@@ -4,16 +4,14 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use tidewater_engine::{Catalog, Member, Worker, WorkerConfig};
+use tidewater_engine::{Catalog, Member, Worker, WorkerConfig, WorkerVitals};
 use tidewater_model::hash::checksum;
 use tokio::sync::oneshot;
 
+use crate::monitoring::{self, gauge};
 use crate::node;
 use crate::settings::{self, Settings, required};
 use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
-
-/// A worker with no edges at all takes up to 40 MiB, and the window cannot free any of that.
-const MEMORY_LIMIT_MIN: u64 = 128 << 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -59,15 +57,16 @@ async fn supervise(count: u16, dir: &Path) -> Result<()> {
 async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Result<()> {
     let stop = stop_requested()?;
     let own = &settings.worker;
-    let machine = own.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into());
+    let machine = own.machine.clone().unwrap_or_else(node::host_name);
     let mut dir = std::path::absolute(required(&own.dir, "worker", "dir")?)?;
     let mut name = own.name.clone().unwrap_or_else(|| default_name(&machine, &dir));
     let mut listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 0)));
+    let mut metrics = own.metrics;
     if let Some(ordinal) = ordinal {
         dir.push(ordinal.to_string());
         name = format!("{name}-{ordinal}");
-        if listen.port() != 0 {
-            listen.set_port(listen.port().checked_add(ordinal).context("there are not enough ports")?);
+        for address in [&mut listen].into_iter().chain(&mut metrics).filter(|address| address.port() != 0) {
+            address.set_port(address.port().checked_add(ordinal).context("there are not enough ports")?);
         }
     }
 
@@ -82,22 +81,36 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         catalog,
         policy: None,
     };
-    if config.memory_limit.is_some_and(|limit| limit < MEMORY_LIMIT_MIN) {
-        tracing::warn!("with a memory limit under 128MiB, even an empty graph may leave no room for inserts");
+    let host = node::host(settings, Some(&dir))?;
+    crate::allocator::return_large_blocks_at_once();
+    if let Some(limit) = config.memory_limit {
+        crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
     }
-    let worker = Worker::new(node::host(settings, Some(&dir))?, config);
+    #[cfg(target_os = "linux")]
+    crate::huge_pages::collapse_in_background(host.runtime.clone(), config.memory_limit)?;
+    let worker = Worker::new(host, config);
     tracing::info!("{name} is listening on {}", server.address());
 
     let service = worker.service();
+    let vitals = worker.vitals();
+    let metrics = monitoring::serve(metrics, |registry| {
+        let WorkerVitals { epoch, is_at_work, resident_bytes, readiness } = vitals();
+        gauge(registry, "worker_epoch", "The newest epoch that it has been told of", epoch);
+        gauge(registry, "worker_at_work", "1 while it holds a part of the graph", is_at_work.into());
+        gauge(registry, "worker_resident_bytes", "Its memory", resident_bytes);
+        readiness
+    });
     let (alive, died) = oneshot::channel::<()>();
     std::thread::Builder::new().name("computing".into()).spawn(move || {
         let _alive = alive;
+        crate::allocator::use_first_arena();
         futures::executor::block_on(worker.run());
     })?;
     tokio::select! {
         never = server.serve(service) => match never {},
-        // Where panics unwind, this thread would otherwise go on vouching for a worker that no longer computes.
+        // This thread must never go on vouching for a worker that no longer computes.
         _ = died => bail!("the computing thread has panicked"),
+        Err(error) = metrics => Err(error),
         () = stop => Ok(()),
     }
 }

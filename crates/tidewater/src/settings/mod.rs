@@ -4,14 +4,16 @@
 //! Defaults apply where a value is used.
 
 mod sections;
+mod trimming;
 mod values;
 mod written;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker};
 use serde::{Deserialize, Serialize};
+use tidewater_engine::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
 pub use values::Endpoint;
 pub use written::Written;
@@ -53,9 +55,16 @@ impl CommonFlags {
 impl Settings {
     /// These settings, with the gaps filled from a file.
     pub fn over_file(self, file: Option<&Path>) -> Result<Self> {
-        let Some(file) = file else { return Ok(self) };
-        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-        self.over(&Self::parse(&text).with_context(|| file.display().to_string())?)
+        let mut settings = self;
+        if let Some(file) = file {
+            let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+            settings = settings.over(&Self::parse(&text).with_context(|| file.display().to_string())?)?;
+        }
+        if settings.worker.memory_limit.as_ref().is_some_and(|limit| limit.as_u64() < LIMIT_BYTES_MIN) {
+            let least = LIMIT_BYTES_MIN >> 20;
+            bail!("memory_limit must be at least {least}MiB, or even an empty worker might have no room for inserts");
+        }
+        Ok(settings)
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -104,7 +113,7 @@ mod tests {
     #[test]
     fn a_mistake_is_named_in_one_line() {
         for (text, expected) in [
-            ("[engine]\nwindwo = '7d'", "line 2: unknown field `windwo`, expected one of `programs`, `window`"),
+            ("[engine]\nwindwo = '7d'", "line 2: unknown field `windwo`, expected one of `programs`, `model`"),
             ("[engin]", "line 1: unknown field `engin`"),
             ("\n[engine]\nwindow = '0s'", "line 3: \"0s\" is not a window"),
             ("[engine]\nplacement = 'metis'", "line 2: there is no placement called \"metis\""),

@@ -6,12 +6,16 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tidewater_engine::{Catalog, CatalogError, Route, Settings, SourceBudgets};
+use tidewater_engine::{Catalog, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
+use tidewater_programs::ProgramSpec;
+use tidewater_records::Numbering;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::Written;
+use super::trimming::{DEFAULT_TRIM_AFTER, TrimAfter};
 use super::values::{Endpoint, Name, Period, Window, by_name};
+use crate::files::read_model_file;
 
 /// `[cluster]`: how a node finds the rest.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -37,9 +41,12 @@ pub struct Cluster {
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
 pub struct Engine {
-    /// What to compute: fraud, suspicion, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: fraud]
+    /// What to compute: suspicion, fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: suspicion]
     #[arg(long, env = "TIDEWATER_PROGRAMS", value_name = "NAME,...", value_delimiter = ',')]
     pub programs: Option<Vec<String>>,
+    /// A model that `train` made, in place of the built-in one. Only coordinators read the file
+    #[arg(long, env = "TIDEWATER_MODEL", value_name = "FILE")]
+    pub model: Option<PathBuf>,
     /// Forget calls older than this, as in 7d or 600s. It is fixed for the life of a cluster
     #[arg(long, env = "TIDEWATER_WINDOW", value_name = "DURATION")]
     pub window: Option<Written<Window>>,
@@ -53,9 +60,10 @@ pub struct Engine {
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]
     #[arg(long, env = "TIDEWATER_CHECKPOINT_INTERVAL", value_name = "DURATION")]
     pub checkpoint_interval: Option<Written<Period>>,
-    /// Delete updates once a checkpoint this old holds them. The store then has the only copy [default: never]
+    /// Delete updates once a checkpoint this old holds them, or never. The store then has the only copy
+    /// [default: 1h with the local log or with Amazon S3, and otherwise never]
     #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
-    pub trim_after: Option<Written<Period>>,
+    pub trim_after: Option<Written<TrimAfter>>,
     /// The gaps in its ids from which a source may open no more. Under 20000 counts as that [default: 100000]
     #[arg(long, env = "TIDEWATER_GAPS_PER_SOURCE", value_name = "N")]
     pub gaps_per_source: Option<u64>,
@@ -66,23 +74,63 @@ pub struct Engine {
 
 impl Engine {
     /// These settings over the engine's defaults, provided that `catalog` has their programs.
-    pub fn resolve(&self, catalog: &Catalog) -> Result<Settings, CatalogError> {
+    pub fn resolve(&self, catalog: &Catalog) -> anyhow::Result<Settings> {
         let default = Settings::default();
         let gaps_per_source = self.gaps_per_source.unwrap_or(default.source_budgets.gaps_per_source);
-        let settings = Settings {
+        Ok(Settings {
             window: self.window.as_ref().map(|window| window.0),
-            programs: self.programs.clone().unwrap_or_else(|| vec![tidewater_builtin::DEFAULT_PROGRAM.into()]),
+            programs: self.programs(catalog)?,
             placement: self.placement.as_deref().copied().unwrap_or(default.placement),
             route: self.route.unwrap_or(default.route),
             checkpoint_interval: self.checkpoint_interval.as_ref().map_or(default.checkpoint_interval, |time| time.0),
-            trim_after: self.trim_after.as_ref().map(|time| time.0),
+            trim_after: self.trim_after.as_ref().and_then(|time| time.0),
             source_budgets: SourceBudgets {
                 gaps_per_source: gaps_per_source.max(SourceBudgets::GAPS_MIN),
                 sources_per_token: self.sources_per_token.unwrap_or(default.source_budgets.sources_per_token),
             },
             limits: default.limits,
+        })
+    }
+
+    /// The inverse of [`Engine::resolve`], without the model, which is a file of its own.
+    pub fn of(settings: &Settings) -> anyhow::Result<Self> {
+        Ok(Self {
+            programs: Some(settings.programs.iter().map(ToString::to_string).collect()),
+            model: None,
+            window: settings.window.map(|seconds| Written::of(format!("{seconds}s"))).transpose()?,
+            placement: Some(Written::of(settings.placement)?),
+            route: Some(settings.route),
+            checkpoint_interval: Some(Written::of(humantime::format_duration(settings.checkpoint_interval))?),
+            trim_after: match settings.trim_after {
+                // The default depends on the store, and a restored cluster may have another.
+                Some(DEFAULT_TRIM_AFTER) => None,
+                Some(time) => Some(Written::of(humantime::format_duration(time))?),
+                None => Some(Written::of("never")?),
+            },
+            gaps_per_source: Some(settings.source_budgets.gaps_per_source),
+            sources_per_token: Some(settings.source_budgets.sources_per_token),
+        })
+    }
+
+    /// A settings file that has this section alone.
+    pub fn to_file(&self) -> anyhow::Result<String> {
+        Ok(format!("[engine]\n{}", toml::to_string(self)?))
+    }
+
+    /// The programs, with the model and every default written out.
+    pub fn programs(&self, catalog: &Catalog) -> anyhow::Result<Vec<ProgramSpec>> {
+        let named = match &self.programs {
+            Some(names) => names.iter().map(|name| name.as_str().into()).collect(),
+            None => vec![tidewater_builtin::DEFAULT_PROGRAM.into()],
         };
-        catalog.schemas(&settings.programs).map(|_| settings)
+        Ok(catalog.resolve(&named, self.model.as_deref().map(read_model_file).transpose()?)?)
+    }
+
+    /// The programs and the model that were named, without any of this release's defaults.
+    pub fn programs_as_written(&self) -> anyhow::Result<String> {
+        let model = self.model.as_deref().map(read_model_file).transpose()?;
+        let names = self.programs.iter().flatten().cloned();
+        Ok(Vec::from_iter(names.chain(model.map(|model| model.digest().to_string()))).join(","))
     }
 }
 
@@ -119,6 +167,9 @@ pub struct Worker {
     /// Where other nodes reach this one, if not where it listens
     #[arg(long, env = "TIDEWATER_ADVERTISE", value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
+    /// Serve /metrics, /healthz and /readyz here, over plain HTTP and to anyone
+    #[arg(long, env = "TIDEWATER_METRICS", value_name = "IP:PORT")]
+    pub metrics: Option<SocketAddr>,
     /// Workers with the same machine name may fail together, so they keep no copies for each other [default: host name]
     #[arg(long, env = "TIDEWATER_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
@@ -135,7 +186,7 @@ pub struct Worker {
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
     /// Run this many workers, one for each core, and restart any that dies.
-    /// Each takes the next port and a folder of its own
+    /// Each takes the next port, for metrics too, and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
     pub processes: Option<NonZero<u16>>,
 }
@@ -151,6 +202,12 @@ pub struct Coordinator {
     /// Where other nodes reach this one, if not where it listens
     #[arg(long, env = "TIDEWATER_ADVERTISE", value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
+    /// Serve /metrics, /healthz and /readyz here, over plain HTTP and to anyone
+    #[arg(long, env = "TIDEWATER_METRICS", value_name = "IP:PORT")]
+    pub metrics: Option<SocketAddr>,
+    /// Nodes with the same machine name have one vote between them on what the store holds [default: host name]
+    #[arg(long, env = "TIDEWATER_MACHINE", value_name = "NAME")]
+    pub machine: Option<String>,
     /// How many whole sets of workers the cluster has, from 1 to 10 [default: 1]
     #[arg(long, env = "TIDEWATER_REPLICAS", value_name = "N")]
     pub replicas: Option<u8>,
@@ -185,4 +242,7 @@ pub struct Gateway {
     /// Where reads, flags and administration are recorded [default: tidewater-audit.log]
     #[arg(long, env = "TIDEWATER_AUDIT", value_name = "FILE")]
     pub audit: Option<PathBuf>,
+    /// The country whose national numbers the console shows and finds, such as GB, or `none` if ids are no phone numbers
+    #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
+    pub region: Option<Written<Numbering>>,
 }

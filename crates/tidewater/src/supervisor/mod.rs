@@ -1,6 +1,5 @@
 //! Keeps a set of processes running: restarts those that die, and takes them all along when it goes itself.
 
-mod fence;
 mod monitor;
 mod process;
 mod rotation;
@@ -12,7 +11,6 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
-pub use fence::watch_for_frozen_lock_holders;
 pub use process::{OwnBinary, spawn, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;

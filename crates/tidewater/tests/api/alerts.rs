@@ -7,6 +7,7 @@ use tidewater_client::{Alert, AlertEvent, Alerts, Profile, Subscription};
 use tokio::time::timeout;
 
 use super::inquiries::{expected, town};
+use super::replicas::await_in_step;
 use super::*;
 
 const THRESHOLD: u64 = 150;
@@ -37,6 +38,18 @@ async fn news(feed: &mut Alerts) -> AlertEvent {
 
 async fn superstep(cluster: &Cluster) -> u64 {
     cluster.client().status(Wanted::LATEST).await.unwrap().superstep
+}
+
+async fn superstep_at_a_shared_cutoff(cluster: &Cluster) -> u64 {
+    let level = async {
+        loop {
+            let status = cluster.client().status(Wanted::LATEST).await.unwrap();
+            if status.value.replicas.iter().all(|replica| replica.cutoff == status.cutoff) {
+                return status.superstep;
+            }
+        }
+    };
+    timeout(PATIENCE, level).await.unwrap()
 }
 
 #[tokio::test]
@@ -76,8 +89,36 @@ async fn every_crossing_is_told_once_whether_live_resumed_or_through_another_gat
         text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
     }
     let (_, first_alerts) = text.split_once("event: alerts\n").unwrap();
-    assert!(first_alerts.starts_with(&format!("id: {}\n", told[11].superstep())), "{text}");
+    let own = late.place().cluster.unwrap();
+    assert!(first_alerts.starts_with(&format!("id: {own}:{}\n", told[11].superstep())), "{text}");
     get(&cluster, "/v1/alerts?threshold=0").await.assert_refused(400, "from 1 to 1000");
+}
+
+#[tokio::test]
+async fn a_feed_has_no_gap_when_its_replica_is_lost_whether_it_is_open_or_is_resumed_afterwards() {
+    let cluster = start(&["--workers", "1", "--replicas", "2"]).await;
+    let mut graph = town();
+    apply(&cluster, "town", &graph).await;
+    for step in 0..4 {
+        await_in_step(&cluster, [true, true]).await;
+        let told = superstep_at_a_shared_cutoff(&cluster).await;
+        let gateway = Client::new([&cluster.gateways()[step as usize / 2]]).unwrap().with_patience(PATIENCE);
+        let mut feed = gateway.alerts(THRESHOLD, told);
+        if step % 2 == 0 {
+            feed.next().await.unwrap();
+        }
+        // With its only worker frozen, the replica that the feed is with cannot recover.
+        let worker = cluster.node(&format!("worker-{}", told % 10));
+        worker.freeze();
+        let before = graph.clone();
+        graph.extend([0, 1, 2].map(|member| Change::Flag(600 + 12 * step + member)));
+        apply(&cluster, &format!("step-{step}"), &graph[before.len()..]).await;
+        let event = news(&mut feed).await;
+        let AlertEvent::Alerts { superstep, alerts, .. } = event else { panic!("{event:?}") };
+        assert_eq!(alerts, crossings(&before, &graph));
+        assert_ne!(superstep % 10, told % 10);
+        worker.thaw();
+    }
 }
 
 #[tokio::test]
@@ -109,6 +150,31 @@ async fn the_first_program_answers_plain_reads_and_alerts_watch_any_program_and_
     get(&cluster, "/v1/alerts?threshold=1&column=rank").await.assert_refused(400, "fraud has no column");
     get(&cluster, "/v1/alerts?threshold=2&column=flagged").await.assert_refused(400, "from 1 to 1");
     get(&cluster, "/v1/suspects?program=pagerank").await.assert_refused(400, "gives no scores");
+}
+
+#[tokio::test]
+async fn a_place_in_another_cluster_gets_a_gap_and_then_the_present() {
+    let mut cluster = start(&["--workers", "1"]).await;
+    for id in 0..20 {
+        apply(&cluster, &format!("flag-{id}"), &[Change::Flag(id)]).await;
+    }
+    let client = cluster.client();
+    let mut running = client.alerts(1000, superstep(&cluster).await);
+    running.next().await.unwrap();
+    let saved = running.place();
+
+    assert!(cluster.supervisor().stop().success());
+    std::fs::remove_dir_all(cluster.dir().join("data")).unwrap();
+    cluster.resume(&["--workers", "1"]);
+    let mut feeds = [running, cluster.client().resume_alerts(Subscription::at(1000), saved)];
+    for feed in &mut feeds {
+        assert!(matches!(news(feed).await, AlertEvent::Gap { after: 0, superstep } if superstep < saved.superstep));
+    }
+    apply(&cluster, "new", &[Change::Flag(77)]).await;
+    for feed in &mut feeds {
+        assert!(matches!(news(feed).await, AlertEvent::Alerts { alerts, .. } if alerts[0].profile.id == 77));
+        assert_ne!(feed.place().cluster, saved.cluster);
+    }
 }
 
 #[tokio::test]

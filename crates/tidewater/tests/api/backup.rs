@@ -1,52 +1,57 @@
-//! Both ways of backing up that docs/operations.md describes.
+//! Both ways of backing up that docs/backups.md describes.
 
 use std::fs;
 
-use tidewater_model::Record;
 use tidewater_model::export::Decoder;
+use tidewater_model::{BulkChunk, Record};
 
+use super::restore::{await_checkpoint, files};
 use super::*;
 
 const OPTIONS: [&str; 4] = ["--workers", "3", "--window", "100s"];
 
-fn restore(cluster: &Cluster, file: &std::path::Path) -> Result<String, String> {
-    run(cluster, &["restore", file.to_str().unwrap(), "--config", "tidewater.toml"])
+#[tokio::test]
+async fn a_backup_is_replaced_only_when_that_is_asked_for_and_only_by_a_whole_one() {
+    let (cluster, empty) = (start(&OPTIONS).await, start(&["--workers", "1"]).await);
+    let position = apply(&cluster, "a", &test_vector()).await;
+    let last_backup = async || cluster.client().status(Wanted::LATEST).await.unwrap().value.last_backup;
+    assert_eq!(last_backup().await, None);
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    eventually("the status to tell", async || last_backup().await.is_some_and(|it| it.cutoff >= position)).await;
+    assert!(!get(&cluster, "/metrics").await.text().contains("last_backup_timestamp_seconds 0"));
+
+    let backup = cluster.dir().join("backup");
+    let (out, good) = (backup.to_str().unwrap(), files(&backup));
+    assert!(run(&cluster, &["backup", "--out", out]).unwrap_err().contains("--overwrite"));
+    apply(&empty, "a", &[Change::Flag(1)]).await;
+    for (lacking, options) in [(&empty, &[][..]), (&cluster, &["--up-to", "0"])] {
+        let said = run(lacking, &[&["backup", "--out", out, "--overwrite"], options].concat()).unwrap_err();
+        assert!(said.contains("would lack"), "{said}");
+    }
+
+    let heir = start_restored(&cluster, "backup", &["--workers", "1"]).await;
+    let (lost, _) = BulkChunk::pack(Source::new("lost").unwrap(), 0, &[]);
+    super::halts::log(&heir, "updates").append(Record::Bulk(lost).encode()).await.unwrap();
+    assert!(run(&heir, &["backup", "--out", out, "--overwrite"]).unwrap_err().contains("--accept-loss"));
+    assert_eq!(files(&backup), good);
+    assert_eq!(edges(&start_restored(&cluster, "backup", &["--workers", "1"]).await).await, edges(&cluster).await);
+
+    run(&heir, &["backup", "--out", out, "--overwrite", "--accept-loss"]).unwrap();
+    assert_eq!(
+        Vec::from_iter(files(&backup).into_iter().filter(|file| good.contains(file))),
+        [backup.join("manifest")]
+    );
 }
 
 #[tokio::test]
-async fn a_backup_of_a_running_cluster_restores_its_graph_and_the_ids_that_it_has_seen() {
-    let (old, new) = (start(&OPTIONS).await, start(&["--workers", "2", "--window", "100s"]).await);
-    let back_up = async |name: &str| {
-        let position = apply(&old, name, &[insert(30, 31, 1, 60)]).await;
-        run(&old, &["backup", "--out", name, "--min-cutoff", &position.to_string()]).unwrap();
-        old.dir().join(name)
-    };
-    apply(&old, "a", &test_vector()).await;
-    let early = back_up("early").await;
-    fs::write(old.dir().join("calls"), "src,dst,weight,time\n20,21,3,70\n").unwrap();
-    run(&old, &["import", "--bulk", "calls"]).unwrap();
-    let (whole, damaged) = (back_up("whole").await, old.dir().join("damaged"));
-
-    let mut bytes = fs::read(&whole).unwrap();
-    fs::write(&damaged, &bytes[..bytes.len() - 1]).unwrap();
-    assert!(restore(&new, &damaged).unwrap_err().contains("cut short"));
-    *bytes.last_mut().unwrap() ^= 1;
-    fs::write(&damaged, &bytes).unwrap();
-    assert!(restore(&new, &damaged).unwrap_err().contains("checksum"));
-    assert!(restore(&start(&["--workers", "1"]).await, &whole).unwrap_err().contains("--window 100s"));
-    let used = start(&OPTIONS).await;
-    apply(&used, "other", &[Change::Flag(1)]).await;
-    assert!(restore(&used, &whole).unwrap_err().contains("other updates"));
-
-    // The earlier backup leaves what an interrupted restore of the later one would.
-    for file in [&early, &whole, &whole] {
-        restore(&new, file).unwrap();
-    }
-    apply(&new, "a", &test_vector()).await;
-    run(&new, &["import", old.dir().join("calls").to_str().unwrap()]).unwrap();
-    assert_eq!(edges(&new).await, edges(&old).await);
-    assert_eq!(get(&new, "/v1/subscribers/2").await.json()["score"], 217);
-    run(&new, &["verify"]).unwrap();
+async fn a_backup_passes_over_a_damaged_checkpoint() {
+    let cluster = start(&["--workers", "2", "--checkpoint-interval", "50ms"]).await;
+    await_checkpoint(&cluster, apply(&cluster, "a", &test_vector()).await).await;
+    let mut bases = files(&cluster.dir().join("data/store"));
+    bases.retain(|file| file.extension().is_some_and(|kind| kind == "base-1"));
+    bases.iter().for_each(|base| fs::write(base, "rot").unwrap());
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    assert_eq!(edges(&start_restored(&cluster, "backup", &["--workers", "1"]).await).await, edges(&cluster).await);
 }
 
 /// Both clusters have the same log up to here, and so give the next reservation the same position.
@@ -65,10 +70,10 @@ async fn assert_reservations_do_not_collide(old: Cluster, new: &Cluster) {
 
 #[tokio::test]
 async fn ids_reserved_after_a_backup_are_not_given_out_again() {
-    let (old, new) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    let old = start(&["--workers", "1"]).await;
     apply(&old, "a", &test_vector()).await;
     run(&old, &["backup", "--out", "backup"]).unwrap();
-    restore(&new, &old.dir().join("backup")).unwrap();
+    let new = start_restored(&old, "backup", &["--workers", "1"]).await;
     assert_reservations_do_not_collide(old, &new).await;
 }
 

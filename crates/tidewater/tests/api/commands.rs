@@ -55,8 +55,12 @@ async fn an_interrupted_import_may_be_finished_the_other_way() {
 
         // An interrupted import has sent the first of the records that a whole one sends.
         import(&whole, first);
-        let (client, mut log) = (cluster.client(), whole.client().log(1).await.unwrap());
-        match log.next_record().await.unwrap().unwrap() {
+        let (client, mut log) = (cluster.client(), whole.client().log(3).await.unwrap());
+        let mut first_rows = log.next_record().await.unwrap().unwrap();
+        while first_rows.0.updates() == 0 {
+            first_rows = log.next_record().await.unwrap().unwrap();
+        }
+        match first_rows {
             (Record::Batch(batch), _) => client.write(&batch).await.unwrap(),
             (Record::Bulk(chunk), rows) => {
                 let (chunk, object) = BulkChunk::pack(chunk.source, chunk.seq, &rows);
@@ -187,10 +191,18 @@ fn a_model_is_trained_and_used_without_a_cluster() {
     let report = tidewater(&format!("train {graph} --outcomes outcomes.csv --out model")).unwrap();
     assert!(report.contains("Recall at precision 0.9"), "{report}");
 
+    assert!(report.contains("Of the built-in model's alerts"), "{report}");
+    let verdicts = "subscriber\n7\n";
+    fs::write(folder.path().join("next.review.csv"), verdicts).unwrap();
+    let refusal = tidewater(&format!("train {graph} --cleared ./next.review.csv --out next")).unwrap_err();
+    assert!(refusal.contains("overwritten") && read("next.review.csv") == verdicts, "{refusal}");
+    let refusal = tidewater("train --edges base.csv --flags next.review.csv --out none").unwrap_err();
+    assert!(refusal.contains("no flagged number is among these calls"), "{refusal}");
+
     tidewater(&format!("run {graph} --out built-in.csv")).unwrap();
     tidewater(&format!("run {graph} --model model --out trained.csv")).unwrap();
     let (scores, outcomes) = (read("trained.csv"), read("outcomes.csv"));
-    assert!(scores.starts_with("id,community,score,flagged\n") && scores != read("built-in.csv"));
+    assert!(scores.starts_with("id,community,score,flagged,cleared,level\n") && scores != read("built-in.csv"));
     let rows = scores.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
     let alerts: Vec<_> = rows.filter(|row| row[2].parse::<u16>().unwrap() >= 500).map(|row| row[0]).collect();
     let hits = alerts.iter().filter(|id| outcomes.contains(**id)).count();

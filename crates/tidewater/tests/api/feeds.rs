@@ -1,5 +1,8 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
+mod histories;
+mod stops;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
@@ -8,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Headers, OwnedMessage};
@@ -17,7 +21,7 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
-use tidewater_harness::{Ports, Process, wait_for};
+use tidewater_harness::{Ports, Process, await_page, wait_for};
 use tidewater_kafka::{Jars, Node, Voter};
 
 use super::*;
@@ -43,6 +47,8 @@ impl Kafka {
             "default.replication.factor=1",
             "min.insync.replicas=1",
             "offsets.topic.replication.factor=1",
+            "transaction.state.log.replication.factor=1",
+            "transaction.state.log.min.isr=1",
             "group.initial.rebalance.delay.ms=0",
             "initial.broker.registration.timeout.ms=300000",
             "broker.session.timeout.ms=300000",
@@ -70,12 +76,15 @@ impl Kafka {
         ClientConfig::from_iter([("bootstrap.servers".into(), self.address.clone())])
     }
 
+    fn admin(&self) -> AdminClient<DefaultClientContext> {
+        self.config().create().unwrap()
+    }
+
     async fn create(&self, topic: &str, partitions: i32) {
-        let admin: AdminClient<_> = self.config().create().unwrap();
         let options = AdminOptions::new().request_timeout(Some(PATIENCE));
         let new = NewTopic::new(topic, partitions, TopicReplication::Fixed(1));
         // A starved Kafka can time out, try again, and find what it made the first time.
-        let made = admin.create_topics([&new], &options).await.unwrap().remove(0);
+        let made = self.admin().create_topics([&new], &options).await.unwrap().remove(0);
         assert!(matches!(made, Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists))), "{made:?}");
     }
 
@@ -102,7 +111,7 @@ impl Kafka {
     fn progress(&self, group: &str, topic: &str) -> impl Fn() -> u64 + use<> {
         let consumer: StreamConsumer = self.config().set("group.id", group).create().unwrap();
         let mut partitions = TopicPartitionList::new();
-        partitions.add_partition_range(topic, 0, if topic.ends_with("-dead-letters") { 0 } else { PARTITIONS - 1 });
+        partitions.add_partition_range(topic, 0, PARTITIONS - 1);
         move || {
             let committed = consumer.committed_offsets(partitions.clone(), PATIENCE).unwrap();
             let offsets = committed.elements().into_iter().filter_map(|partition| partition.offset().to_raw());
@@ -139,8 +148,27 @@ fn guard(folder: &Path, open: &str, guarded: &str) -> (Vec<String>, PathBuf) {
     (settings, properties)
 }
 
+/// Plays each scene on a thread of its own, since the harness blocks.
+fn in_parallel(scenes: Range<u64>, play: impl AsyncFn(u64) + Sync) {
+    let (runtime, play) = (&tokio::runtime::Handle::current(), &play);
+    std::thread::scope(|threads| scenes.for_each(|scene| _ = threads.spawn(move || runtime.block_on(play(scene)))));
+}
+
+/// Puts a cluster back to a backup, behind the same gateways, while these feeds go on running.
+fn restore_under(feeds: &[Process], cluster: &mut Cluster, backup: &str) {
+    // The feeds are frozen, so that they meet the new cluster without having seen the old one go.
+    feeds.iter().for_each(|feed| kill_process(feed.pid(), Signal::STOP).unwrap());
+    assert!(cluster.supervisor().stop().success());
+    fs::remove_dir_all(cluster.dir().join("data")).unwrap();
+    let backup = cluster.dir().join(backup);
+    cluster.resume(&["--workers", "1", "--restore", backup.to_str().unwrap()]);
+    feeds.iter().for_each(|feed| kill_process(feed.pid(), Signal::CONT).unwrap());
+}
+
 fn calls(numbers: Range<u64>) -> impl Iterator<Item = String> {
-    numbers.map(|number| json!({"from": {"number": format!("+{}", number % CALLERS)}, "to": 5_000}).to_string())
+    numbers.map(|number| {
+        json!({"from": {"number": format!("+447700900{:03}", number % CALLERS)}, "to": 5_000}).to_string()
+    })
 }
 
 async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
@@ -158,7 +186,7 @@ async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn feeds_carry_calls_in_and_alerts_out() {
     let kafka = Kafka::start();
-    for topic in ["calls", "lines", "gappy", "restored", "misread"] {
+    for topic in ["calls", "lines", "gappy", "restored", "misread", "watched"] {
         kafka.create(topic, PARTITIONS).await;
     }
     kafka.create("alerts", 1).await;
@@ -167,6 +195,7 @@ async fn feeds_carry_calls_in_and_alerts_out() {
         bad_records_are_set_aside(&kafka),
         recovered_letters_count_once(&kafka),
         gaps_are_closed(&kafka),
+        monitors_are_told(&kafka),
         what_a_backup_lacks_is_read_again(&kafka),
         no_alert_is_missed(&kafka)
     );
@@ -219,7 +248,7 @@ async fn each_call_applies_once(kafka: &Kafka) {
 async fn bad_records_are_set_aside(kafka: &Kafka) {
     // A window this short keeps times to the second.
     let cluster = start(&["--workers", "1", "--window", "7s"]).await;
-    for (arguments, words) in [("--topic absent", "no topic absent"), ("--topic lines --csv a,b", "`src` is not")] {
+    for (arguments, words) in [("--topic absent", "no topic absent"), ("--topic lines --csv a,b", "no column `src`")] {
         let mut feed = kafka.feed(&cluster, &format!("calls {arguments}"));
         wait_for("a refusal", || feed.output().contains(words).then_some(()));
         assert!(!feed.wait().success());
@@ -236,14 +265,16 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
     let (next, mut letters) = (kafka.reader("lines-dead-letters"), BTreeSet::new());
     while letters.len() < bad.len() {
         let letter = next().await;
-        let headers = letter.headers().unwrap().iter().map(|header| header.value);
+        let headers = letter.headers().unwrap().iter().take(5).map(|header| header.value);
         let fields = headers.chain([letter.payload()]).map(|bytes| str::from_utf8(bytes.unwrap_or_default()).unwrap());
         letters.insert(Vec::from_iter(fields).join("|"));
     }
+    let no_number =
+        "`dst` is not a whole number from 0 to 2^64-1, or a phone number with its + (give --region for national ones)";
     let early = "its time is too far ahead of the cluster's clock";
     let expected = [
-        format!("lines|1|0|kafka:lines:1|`dst` is not a whole number from 0 to 2^64-1|{}", bad[0]),
-        "lines|2|0|kafka:lines:2|it is not one line of CSV|".into(),
+        format!("lines|1|0|kafka:lines:1|{no_number}|{}", bad[0]),
+        "lines|2|0|kafka:lines:2|it has 1 columns, not 4|".into(),
         format!("lines|0|1|kafka:lines:0|{early}|{}", bad[2]),
         format!("lines|1|1|kafka:lines:1|{early}|{}", bad[3]),
     ];
@@ -266,23 +297,48 @@ async fn recovered_letters_count_once(kafka: &Kafka) {
 
     let cluster = start(&["--workers", "1"]).await;
     let mended = |topic| kafka.feed(&cluster, &format!("calls --topic {topic} --src from.number --dst to"));
-    let _recovery = mended("misread-dead-letters --recover");
-    await_calls(&cluster, 30).await;
+    assert!(mended("misread-dead-letters --recover").wait().success());
+    assert_eq!(await_calls(&cluster, 30).await, 30);
     let _feed = mended("misread");
-    let has_read = ["misread-dead-letters", "misread"].map(|it| kafka.progress(&format!("tidewater-feed-{it}"), it));
+    let has_read = kafka.progress("tidewater-feed-misread", "misread");
     kafka.send("misread", "none", calls(30..60)).await;
     let began = Instant::now();
-    while has_read.iter().any(|offsets| offsets() < 60) {
-        assert!(began.elapsed() < PATIENCE, "the feeds have not read every record");
+    while has_read() < 60 {
+        assert!(began.elapsed() < PATIENCE, "the feed has not read every record");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert_eq!(await_calls(&cluster, 60).await, 60);
 }
 
+async fn monitors_are_told(kafka: &Kafka) {
+    let (cluster, ports) = (start(&["--workers", "1"]).await, Ports::reserve());
+    let [calls_at, alerts_at] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.at(offset)));
+    let _calls = kafka.feed(&cluster, &format!("calls --topic watched --metrics {calls_at}"));
+    let _alerts = kafka.feed(&cluster, &format!("alerts --topic told --threshold 900 --metrics {alerts_at}"));
+    let old_call = || json!({"src": 1, "dst": 2, "time": 1}).to_string();
+    kafka.send("watched", "none", ["not a call".into(), old_call(), old_call(), old_call()]).await;
+    for words in ["records_total 4", "dead_letters_total 1", "open_letters{partition=\"0\"} 1", "tidewater_ready 1"] {
+        await_page(&calls_at, "/metrics", words);
+    }
+    for name in super::monitoring::named_metrics().0 {
+        tidewater_harness::await_metric_named(&calls_at, name);
+    }
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs().to_string();
+    await_page(&calls_at, "/metrics", &format!("newest_call_age_seconds {}", &now[..3]));
+    await_page(&alerts_at, "/readyz", "200 OK");
+    apply(&cluster, "a", &[Change::Flag(7)]).await;
+    await_page(&alerts_at, "/metrics", "feed_alerts_total 1");
+
+    // The lag is measured even while the feed waits for the cluster.
+    ["gateway-0", "gateway-1"].iter().for_each(|name| cluster.node(name).freeze());
+    kafka.send("watched", "none", [old_call()]).await;
+    await_page(&calls_at, "/metrics", "lag_records{partition=\"0\"} 1");
+}
+
 /// Each round leaves 1,100 gaps in every partition, and the last finds those of a feed that was killed.
 async fn gaps_are_closed(kafka: &Kafka) {
     let cluster = start(&["--workers", "1"]).await;
-    let feed = || kafka.feed(&cluster, "calls --topic gappy --src from.number --dst to");
+    let feed = || kafka.feed(&cluster, "calls --topic gappy --src from.number --dst to --give-up-after 1000");
     let (mut running, each_round) = (feed(), 1_100 * PARTITIONS as u64);
     for round in 1..=3 {
         if round == 3 {
@@ -297,12 +353,12 @@ async fn gaps_are_closed(kafka: &Kafka) {
 }
 
 async fn what_a_backup_lacks_is_read_again(kafka: &Kafka) {
-    let (old, new) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    let old = start(&["--workers", "1"]).await;
     let feed = |cluster| kafka.feed(cluster, "calls --topic restored --src from.number --dst to");
     let mut first = feed(&old);
     kafka.send("restored", "none", calls(0..1)).await;
     await_calls(&old, 1).await;
-    let claimed = old.client().sources(None, 0).await.unwrap().len();
+    let claimed = old.client().sources(None, 0).await.unwrap();
     run(&old, &["backup", "--out", "backup"]).unwrap();
     for total in [301, 601] {
         kafka.send("restored", "none", calls(total - 300..total)).await;
@@ -310,10 +366,11 @@ async fn what_a_backup_lacks_is_read_again(kafka: &Kafka) {
     }
     assert!(first.stop().success());
 
-    run(&new, &["restore", old.dir().join("backup").to_str().unwrap(), "--config", "tidewater.toml"]).unwrap();
+    let new = start_restored(&old, "backup", &["--workers", "1"]).await;
     // The group is at the end of the topic, and nothing more comes.
     let _second = feed(&new);
     assert_eq!(await_calls(&new, 601).await, 601);
+    let claimed = claimed.iter().filter(|status| status.source.as_str().ends_with(['0', '1', '2'])).count();
     assert_eq!(claimed, PARTITIONS as usize, "even partitions without records are claimed");
 }
 
@@ -336,19 +393,15 @@ async fn a_feed_that_runs_across_a_restore_closes_nothing_that_the_backup_lacks(
     kafka.send("outlived", "none", calls(0..each)).await;
     await_calls(&cluster, 4 * each).await;
 
-    // A restore needs the log to itself.
-    kill_process(feed.pid(), Signal::STOP).unwrap();
-    assert!(cluster.supervisor().stop().success());
-    fs::remove_dir_all(cluster.dir().join("data")).unwrap();
-    cluster.resume(&["--workers", "1"]);
-    run(&cluster, &["restore", "backup", "--config", "tidewater.toml"]).unwrap();
-    kill_process(feed.pid(), Signal::CONT).unwrap();
+    restore_under(std::slice::from_ref(&feed), &mut cluster, "backup");
     assert_eq!(await_calls(&cluster, 4 * each).await, 4 * each);
 }
 
 async fn no_alert_is_missed(kafka: &Kafka) {
-    let cluster = start(&["--workers", "2"]).await;
-    let (feed, reader) = (|| kafka.feed(&cluster, "alerts --topic alerts --threshold 900"), kafka.reader("alerts"));
+    let mut cluster = start(&["--workers", "2"]).await;
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    let feed = |cluster: &Cluster| kafka.feed(cluster, "alerts --topic alerts --threshold 900");
+    let reader = kafka.reader("alerts");
     let mut seen = BTreeSet::new();
     let mut next = async || loop {
         let record = String::from_utf8(reader().await.payload().unwrap().into()).unwrap();
@@ -357,7 +410,7 @@ async fn no_alert_is_missed(kafka: &Kafka) {
             return json!([record["type"], record["id"], record["previous_score"], record["score"]]);
         }
     };
-    let mut first = feed();
+    let mut first = feed(&cluster);
     wait_for("the feed to begin", || {
         assert_eq!(first.ended(), None);
         first.output().contains("sending the alerts").then_some(())
@@ -367,9 +420,28 @@ async fn no_alert_is_missed(kafka: &Kafka) {
 
     first.crash();
     apply(&cluster, "b", &[Change::Unflag(u64::MAX)]).await;
-    let _second = feed();
+    let mut second = feed(&cluster);
     assert_eq!(next().await, json!(["alert", u64::MAX, 1000, 0]));
 
     cluster.node("worker-1").kill();
     assert_eq!(next().await[0], "gap");
+
+    // The place that Kafka keeps is another cluster's after each restore, and is ahead of the new one's supersteps.
+    for (id, is_restarted) in [(1, false), (2, true)] {
+        for number in 0..20 {
+            apply(&cluster, &format!("idle-{number}"), &[Change::Unflag(9)]).await;
+        }
+        apply(&cluster, "last", &[Change::Flag(9)]).await;
+        while next().await[1] != 9 {}
+        if is_restarted {
+            second.crash();
+            restore_under(&[], &mut cluster, "backup");
+            second = feed(&cluster);
+        } else {
+            restore_under(std::slice::from_ref(&second), &mut cluster, "backup");
+        }
+        assert_eq!(next().await[0], "gap");
+        apply(&cluster, "c", &[Change::Flag(id)]).await;
+        assert_eq!(next().await, json!(["alert", id, 0, 1000]));
+    }
 }

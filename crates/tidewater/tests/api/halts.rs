@@ -12,7 +12,7 @@ use super::*;
 
 const OPTIONS: [&str; 2] = ["--workers", "2"];
 
-fn log(cluster: &Cluster, name: &str) -> Arc<dyn Log> {
+pub fn log(cluster: &Cluster, name: &str) -> Arc<dyn Log> {
     open_log(&LogSpec::Folder(cluster.dir().join("data/log")), name, &tokio::runtime::Handle::current()).unwrap()
 }
 
@@ -34,8 +34,8 @@ async fn callers_up_to(cluster: &Cluster, position: Position) -> Vec<u64> {
 }
 
 async fn restored(cluster: &Cluster) -> Cluster {
-    let (new, file) = (start(&["--workers", "1"]).await, cluster.dir().join("backup"));
-    let said = run(&new, &["restore", file.to_str().unwrap(), "--config", "tidewater.toml"]).unwrap();
+    let mut new = start_restored(cluster, "backup", &["--workers", "1"]).await;
+    let said = new.supervisor().output();
     assert!(said.contains("was left out"), "{said}");
     new
 }
@@ -46,7 +46,10 @@ async fn a_stray_record_halts_a_cluster_that_stays_up_is_backed_up_and_skips_it(
     apply(&cluster, "a", &[insert(1, 2, 1, 50)]).await;
     log(&cluster, "control").append("hello".into()).await.unwrap();
     let stray = log(&cluster, "updates").append("hello".into()).await.unwrap();
-    let last = log(&cluster, "updates").append(call("b", 3).encode()).await.unwrap();
+    // One skip covers a whole transaction: its other records, and the empty position that its marker leaves.
+    log(&cluster, "updates").append(call("b", 3).encode()).await.unwrap();
+    log(&cluster, "updates").append("hello again".into()).await.unwrap();
+    let last = log(&cluster, "updates").append("".into()).await.unwrap();
     await_halt(&cluster, stray).await;
     assert!(cluster.supervisor().stop().success());
     cluster.resume(&OPTIONS);
@@ -63,6 +66,7 @@ async fn a_stray_record_halts_a_cluster_that_stays_up_is_backed_up_and_skips_it(
         let verdict = run(cluster, &["verify"]).unwrap();
         assert!(verdict.contains(&format!("position {stray}")) && !verdict.contains("exact"), "{verdict}");
     }
+    await_halt(&cluster, log(&cluster, "updates").append("a later stray".into()).await.unwrap()).await;
 }
 
 #[tokio::test]
@@ -73,10 +77,10 @@ async fn a_lost_import_is_left_out_only_on_an_operators_word_and_can_be_sent_aga
     let last = log(&cluster, "updates").append(call("b", 3).encode()).await.unwrap();
     await_halt(&cluster, lost).await;
 
-    assert!(run(&cluster, &["backup", "--out", "backup"]).unwrap_err().contains(&chunk.key()));
-    assert!(!fs::exists(cluster.dir().join("backup")).unwrap());
+    assert!(run(&cluster, &["backup", "--out", "backup"]).unwrap_err().contains(&chunk.digest.to_string()));
+    assert_eq!(fs::read_dir(cluster.dir().join("backup")).unwrap().count(), 0);
     run(&cluster, &["backup", "--out", "backup", "--up-to", &(lost - 1).to_string()]).unwrap();
-    run(&cluster, &["backup", "--out", "backup", "--accept-loss"]).unwrap();
+    run(&cluster, &["backup", "--out", "backup", "--accept-loss", "--overwrite"]).unwrap();
     assert_eq!(callers_up_to(&restored(&cluster).await, last).await, [3]);
 
     assert!(run(&cluster, &["skip", &lost.to_string()]).unwrap_err().contains("acknowledged updates"));

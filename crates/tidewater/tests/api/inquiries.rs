@@ -1,11 +1,12 @@
 //! The analysts' reads, against the reference.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use serde_json::json;
-use tidewater_client::{Neighbourhood, Profile};
+use tidewater_client::{Evidence, Neighbourhood, Profile, Stamped};
 use tidewater_model::Record;
 use tidewater_model::hash::{below, mix};
 use tidewater_reference::{Fraud, Graph, fraud};
@@ -124,7 +125,10 @@ async fn paging_through_a_hub_that_changes_meanwhile_skips_and_repeats_nobody() 
     let cluster = start(&["--workers", "3"]).await;
     apply(&cluster, "a", &town()).await;
     let heads = cluster.client().neighbourhoods(&[PEOPLE, HUB], 2, Wanted::LATEST).await.unwrap().value.subscribers;
-    assert_eq!(heads, [Neighbourhood { id: HUB, degree: PEOPLE, contacts: vec![0, 1], calls: vec![5, 5] }]);
+    assert_eq!(
+        heads,
+        [Neighbourhood { id: HUB, degree: PEOPLE, contacts: vec![0, 1], calls: vec![5, 5], calls_made: vec![5, 5] }]
+    );
     let too_many = json!({"ids": vec![HUB; 1025]}).to_string();
     post(&cluster, "/v1/neighbourhoods?limit=1024", "application/json", too_many)
         .await
@@ -140,4 +144,61 @@ async fn paging_through_a_hub_that_changes_meanwhile_skips_and_repeats_nobody() 
         next = page.next;
     }
     assert_eq!(listed, Vec::from_iter(0..PEOPLE));
+}
+
+#[tokio::test]
+async fn evidence_is_all_of_one_superstep_while_its_ring_changes() {
+    let cluster = start(&["--workers", "3", "--programs", "fraud"]).await;
+    let calls = (0..40).flat_map(|src| (0..src).map(move |dst| insert(src, dst, 2, 60)));
+    let mut history = vec![(0, Vec::from_iter(calls.chain([Change::Flag(0)])))];
+    history[0].0 = apply(&cluster, "a", &history[0].1).await;
+    let client = cluster.client();
+    let is_done = Cell::new(false);
+    let changing = async {
+        for seq in (0..).step_by(2).take_while(|_| !is_done.get()) {
+            let mark = if seq / 60 % 2 == 0 { Change::Flag } else { Change::Unflag };
+            let changes = vec![mark(1 + seq / 2 % 30), insert(39, 0, 1, 60)];
+            let batch = Batch::numbered(Source::new("b").unwrap(), seq, changes.clone());
+            history.push((client.write(&batch).await.unwrap(), changes));
+        }
+    };
+    let exporting = async {
+        let mut exports: Vec<Stamped<Option<Evidence>>> = Vec::new();
+        while exports.len() < 5 {
+            let later = Wanted::including(exports.last().map_or(0, |last| last.cutoff + 1));
+            exports.push(client.evidence_of(39, None, later).await.unwrap());
+        }
+        is_done.set(true);
+        exports
+    };
+    let ((), exports) = tokio::join!(changing, exporting);
+
+    for Stamped { cutoff, value, .. } in exports {
+        let applied = history.iter().filter(|(position, _)| *position <= cutoff);
+        let changes = Vec::from_iter(applied.clone().flat_map(|(_, changes)| changes.iter().copied()));
+        let Evidence { members, edges, program, .. } = value.unwrap();
+        assert_eq!(Vec::from_iter(members.iter().map(|member| member.profile)), expected(&changes).1);
+        for member in &members {
+            let explanation = member.explanation.as_ref().unwrap();
+            assert!(explanation.score == member.profile.score && !explanation.reasons.is_empty());
+        }
+        let growing = edges.iter().find(|edge| (edge.src, edge.dst) == (39, 0)).unwrap();
+        assert_eq!((edges.len(), growing.weight as usize, &*program), (780, 1 + applied.count(), "fraud"));
+    }
+    let label = client.subscriber(39, Wanted::LATEST).await.unwrap().value.unwrap().community.to_string();
+    let printed: Value = run(&cluster, &["evidence", "--label", &label]).unwrap().parse().unwrap();
+    assert!(printed["superstep"].is_u64() && printed["members"][39]["explanation"]["ring_share"].is_u64());
+}
+
+#[tokio::test]
+async fn a_gateway_reads_numbers_as_an_import_does() {
+    let cluster = start(&["--workers", "1", "--region", "gb"]).await;
+    let client = cluster.client();
+    for text in ["07400 123456", " +44 (0)7400-123456", "447400123456", "0044 7400 123456"] {
+        assert_eq!(client.number(text).await.unwrap(), 447_400_123_456, "{text}");
+    }
+    assert_eq!(client.status(Wanted::LATEST).await.unwrap().value.region.as_deref(), Some("GB"));
+    assert_eq!(get(&cluster, "/v1/numbers?text=(202)+555-0143&region=US").await.json()["id"], 12_025_550_143_u64);
+    get(&cluster, "/v1/numbers?text=0740").await.assert_refused(422, "whole phone number");
+    get(&cluster, "/v1/numbers?text=1&region=Mars").await.assert_refused(400, "two-letter");
 }

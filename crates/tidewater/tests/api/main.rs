@@ -1,28 +1,40 @@
 //! The HTTP API and the commands that use it, against real clusters.
 #![cfg(test)]
 
+mod admission;
 mod alerts;
+mod algorithms;
 mod backup;
 mod budgets;
+mod clocks;
 mod commands;
+mod every_route;
 mod feeds;
 mod halts;
+mod identity;
+mod imports;
 mod inquiries;
+mod memory;
+mod models;
 mod monitoring;
 mod pressure;
 mod reads;
 mod replicas;
+mod restore;
 mod security;
+mod shadows;
 mod sources;
+mod trimming;
 mod writes;
 
 use std::process::Command;
+use std::time::Duration;
 
 use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tidewater_client::{Client, Export, ExportOptions, Wanted};
-use tidewater_harness::{Cluster, PATIENCE};
+use tidewater_harness::{Cluster, PATIENCE, S3_CREDENTIALS};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Position, Source};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -35,10 +47,36 @@ async fn start(options: &[&str]) -> Cluster {
     cluster
 }
 
+/// The same, from the backup that `old` has made under this name.
+async fn start_restored(old: &Cluster, backup: &str, options: &[&str]) -> Cluster {
+    start(&[options, &["--restore", old.dir().join(backup).to_str().unwrap()]].concat()).await
+}
+
 async fn await_position(cluster: &Cluster, position: Position) {
     for url in cluster.gateways() {
         Client::new([url]).unwrap().with_patience(PATIENCE).status(Wanted::including(position)).await.unwrap();
     }
+}
+
+/// Kills a worker, and waits until the first gateway answers from a later epoch.
+async fn recover_from_a_kill(cluster: &Cluster, name: &str) {
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
+    let mut status = client.status(Wanted::LATEST).await.unwrap();
+    let (epoch, worker) = (status.value.epoch, cluster.node(name));
+    worker.kill();
+    cluster.successor(&worker);
+    while status.value.epoch == epoch {
+        status = client.status(Wanted { min_superstep: status.superstep + 1, ..Wanted::LATEST }).await.unwrap();
+    }
+}
+
+async fn eventually(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
+    let polling = async {
+        while !is_so().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, polling).await.expect(what);
 }
 
 fn insert(src: u64, dst: u64, weight: u32, time: u32) -> Change {
@@ -76,10 +114,21 @@ async fn edges(cluster: &Cluster) -> Vec<Vec<u64>> {
 /// Runs a command against a cluster. It gives what was printed: as an error if the command failed.
 fn run(cluster: &Cluster, arguments: &[&str]) -> Result<String, String> {
     let mut command = Command::new(BINARY);
-    command.args(arguments).current_dir(cluster.dir()).env("TIDEWATER_URL", cluster.gateways().join(","));
+    command
+        .envs(S3_CREDENTIALS)
+        .args(arguments)
+        .current_dir(cluster.dir())
+        .env("TIDEWATER_URL", cluster.gateways().join(","));
     let output = command.output().unwrap();
     let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     if output.status.success() { Ok(out) } else { Err(out + &errors) }
+}
+
+/// One figure of a node's memory, in MiB: `VmRSS` for the present, or `VmHWM` for its peak.
+fn mebibytes(node: &tidewater_harness::Node, figure: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+    let line = status.lines().find(|line| line.starts_with(figure)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
 }
 
 /// An answer as it came, with no client in between.

@@ -13,6 +13,14 @@ use super::*;
 const RULES: &str = include_str!("../../../../deploy/monitoring/rules.yaml");
 const DASHBOARD: &str = include_str!("../../../../deploy/monitoring/dashboard.json");
 
+/// The metrics that the rules and the dashboard name: those that a feed must serve, and those that a gateway must.
+pub fn named_metrics() -> (BTreeSet<&'static str>, BTreeSet<&'static str>) {
+    let pattern = Regex::new(r"tidewater_\w+").unwrap();
+    let by_file = [RULES, DASHBOARD].map(|file| BTreeSet::from_iter(pattern.find_iter(file).map(|name| name.as_str())));
+    assert!(by_file.iter().all(|named| named.len() > 5));
+    by_file.into_iter().flatten().partition(|name| name.starts_with("tidewater_feed_") || *name == "tidewater_ready")
+}
+
 async fn await_metric(cluster: &Cluster, name: &str, is_awaited: impl Fn(f64) -> bool) {
     let began = Instant::now();
     loop {
@@ -34,12 +42,8 @@ async fn every_metric_that_is_named_is_served() {
 
     let metrics = get(&cluster, "/metrics").await;
     let served: BTreeSet<_> = metrics.text().lines().filter_map(|line| line.split([' ', '{']).next()).collect();
-    let pattern = Regex::new(r"tidewater_\w+").unwrap();
-    for file in [RULES, DASHBOARD] {
-        let named: BTreeSet<_> = pattern.find_iter(file).map(|name| name.as_str()).collect();
-        assert!(named.len() > 5);
-        assert_eq!(Vec::from_iter(named.difference(&served)), Vec::<&&str>::new());
-    }
+    let (_, of_gateways) = named_metrics();
+    assert_eq!(Vec::from_iter(of_gateways.difference(&served)), Vec::<&&str>::new());
 }
 
 #[tokio::test]
@@ -67,7 +71,7 @@ async fn every_report_says_that_results_have_stopped_though_no_coordinator_does(
 }
 
 #[tokio::test]
-async fn a_crash_loop_shows_in_the_status_and_the_feed_between_its_recoveries() {
+async fn a_crash_loop_shows_in_the_status_and_a_feed_is_delayed_only_while_results_are() {
     let cluster = start(&["--workers", "1"]).await;
     let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
     for crash in 0..4 {
@@ -80,10 +84,21 @@ async fn a_crash_loop_shows_in_the_status_and_the_feed_between_its_recoveries() 
     assert_eq!(status.value.health.state, State::Unstable, "{}", status.value.health);
 
     let mut feed = client.alerts(900, status.superstep);
+    for _ in 0..2 {
+        let event = feed.next().await.unwrap();
+        assert!(matches!(event, AlertEvent::Progress { .. }), "{event:?}");
+    }
+
+    // With a file in place of its folder, the update log does not answer.
+    let updates = cluster.dir().join("data/log/updates");
+    fs::rename(&updates, cluster.dir().join("aside")).unwrap();
+    fs::write(&updates, "").unwrap();
+    await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
+    let mut feed = client.alerts(900, status.superstep);
     assert!(matches!(feed.next().await.unwrap(), AlertEvent::Progress { .. }));
     for _ in 0..2 {
         let event = feed.next().await.unwrap();
-        assert!(matches!(&event, AlertEvent::Delayed { health, .. } if health.state == State::Unstable), "{event:?}");
+        assert!(matches!(&event, AlertEvent::Delayed { health, .. } if health.state == State::Degraded), "{event:?}");
     }
 }
 

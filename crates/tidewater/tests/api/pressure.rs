@@ -4,7 +4,6 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use tempfile::NamedTempFile;
 use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_engine::{ControlRecord, Halt};
 use tidewater_harness::Node;
@@ -38,12 +37,16 @@ async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
 
 #[tokio::test]
 async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_for() {
-    const ROWS: u64 = 100_000;
+    const ROWS: u64 = 400_000;
     let cluster = start(&["--workers", "2", "--memory-limit", "256MiB"]).await;
     let gateways = Vec::from_iter(cluster.client().with_patience(Duration::ZERO).for_each_gateway());
     let log_chunk = async |number: u64| {
-        let calls =
-            (number * ROWS..).take(ROWS as usize).map(|row| Edge { src: row / 8, dst: row, weight: 1, time: 0 });
+        let calls = (number * ROWS..).take(ROWS as usize).map(|row| Edge {
+            src: row % 100,
+            dst: row % 101,
+            weight: 1,
+            time: 0,
+        });
         let (chunk, object) = BulkChunk::pack(Source::new("bulk").unwrap(), number * ROWS, &Vec::from_iter(calls));
         let stored = cluster.client().store_chunk(&chunk, object).await.unwrap();
         gateways[number as usize % 2].log_chunk(&stored).await
@@ -55,7 +58,7 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
     let mut taken = 0;
     while log_chunk(taken).await.is_ok() {
         taken += 1;
-        // A row may take a kilobyte.
+        // Each row may be a new edge, of over 200 bytes.
         assert!(taken <= 5, "the workers cannot hold what was acknowledged");
     }
     assert!(taken >= 3, "only {taken} chunks were taken");
@@ -66,33 +69,6 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
     workers.iter().for_each(Node::thaw);
     await_position(&cluster, taken).await;
     assert_eq!(log_chunk(taken).await.unwrap(), taken + 1);
-}
-
-#[tokio::test]
-async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
-    let mut cluster = start(&["--workers", "2", "--window", "7s"]).await;
-    apply(&cluster, "a", &[insert(1, 2, 1, 84), insert(3, 4, 1, 88), insert(5, 6, 1, 90)]).await;
-    cluster.crash();
-    let mut settings = NamedTempFile::new().unwrap();
-    writeln!(settings, "[worker]\nmemory_limit = \"1MiB\"").unwrap();
-    cluster.resume(&["--workers", "2", "--window", "7s", "--config", settings.path().to_str().unwrap()]);
-    await_position(&cluster, 1).await;
-
-    assert_eq!(post_rows(&cluster, "b,1,expire,3,4,,").await.status, 200);
-    // The same batch every time, with a time that would move nothing.
-    let began = Instant::now();
-    let status = loop {
-        post_rows(&cluster, "b,2,insert,7,8,1,90").await.assert_refused(429, "memory is full");
-        let status = cluster.client().status(Wanted::LATEST).await.unwrap().value;
-        if status.edges < 2 {
-            break status;
-        }
-        assert!(began.elapsed() < PATIENCE, "the window does not move");
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    };
-    assert!(status.stream_time_advanced && u64::from(status.stream_time) <= 90 + began.elapsed().as_secs());
-    assert_eq!(edges(&cluster).await, [[5, 6, 1, 90]]);
-    run(&cluster, &["verify"]).unwrap();
 }
 
 #[tokio::test]

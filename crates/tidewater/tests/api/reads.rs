@@ -85,7 +85,7 @@ async fn a_pin_holds_one_superstep_while_later_ones_go_on() {
     let pin = pinned["pin"].as_str().unwrap();
     apply(&cluster, "after", &[insert(20, 21, 1, 0), Change::Unflag(1), Change::Unflag(9)]).await;
 
-    for (table, rows) in [("subscribers", 8), ("owners", 8), ("edges", 10), ("rings", 2)] {
+    for (table, rows) in [("subscribers", 8), ("owners", 8), ("edges", 10), ("rings", 2), ("flags", 3)] {
         let reply = get(&cluster, &format!("/v1/export/{table}?pin={pin}")).await;
         assert_eq!(pinned["superstep"], reply.number("tidewater-superstep"));
         assert_eq!(reply.text().lines().count(), 1 + rows, "{table}");
@@ -93,6 +93,18 @@ async fn a_pin_holds_one_superstep_while_later_ones_go_on() {
     get(&cluster, &format!("/v1/export/edges?pin={pin}&min_cutoff=2")).await.assert_refused(400, "older");
     assert_eq!(Reply::to(request(&cluster, Method::DELETE, &format!("/v1/pins/{pin}"))).await.status, 204);
     get(&cluster, &format!("/v1/export/edges?pin={pin}")).await.assert_refused(410, "lapsed");
+}
+
+#[tokio::test]
+async fn a_pin_that_a_recovery_has_ended_is_gone_and_not_worth_trying_again() {
+    let cluster = start(&["--workers", "2"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    let pinned = post(&cluster, "/v1/pins", "", "").await.json();
+    recover_from_a_kill(&cluster, "worker-1").await;
+    let pin = pinned["pin"].as_str().unwrap();
+    for table in ["edges", "subscribers", "rings"] {
+        get(&cluster, &format!("/v1/export/{table}?pin={pin}")).await.assert_refused(410, "make a new pin");
+    }
 }
 
 #[tokio::test]
@@ -108,8 +120,16 @@ async fn an_export_that_loses_its_worker_does_not_look_complete() {
 
 #[tokio::test]
 async fn a_client_refuses_an_answer_from_before_one_that_it_has_had() {
-    // A second cluster, which never gets a write, stands for a gateway that is far behind.
-    let (ahead, behind) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    // A cold copy, which never gets a write, stands for a gateway that is far behind.
+    let (mut ahead, mut behind) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    ahead.supervisor().stop();
+    behind.supervisor().stop();
+    std::fs::remove_dir_all(behind.dir().join("data")).unwrap();
+    assert!(Command::new("cp").arg("-a").arg(ahead.dir().join("data")).arg(behind.dir()).status().unwrap().success());
+    for cluster in [&mut ahead, &mut behind] {
+        cluster.resume(&["--workers", "1"]);
+        await_position(cluster, 0).await;
+    }
     for number in 0..20 {
         apply(&ahead, &format!("source-{number}"), &[Change::Flag(number)]).await;
     }

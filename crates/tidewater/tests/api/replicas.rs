@@ -1,30 +1,8 @@
 //! Several replicas, as real processes.
 
-use std::fs;
-
-use tidewater_harness::{Node, wait_for};
-
 use super::*;
 
-/// The supervisor replaces a node that is frozen with a lock on the local log, and then the replica would recover.
-fn freeze_outside_the_log(node: &Node) {
-    let pid = node.pid.to_string();
-    wait_for("a freeze between two appends", || {
-        node.freeze();
-        wait_for("every thread to stop", || {
-            let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-            let mut states = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-            states.all(|state| state.contains(") T ")).then_some(())
-        });
-        let has_lock = fs::read_to_string("/proc/locks").unwrap_or_default().split_whitespace().any(|word| word == pid);
-        if has_lock {
-            node.thaw();
-        }
-        (!has_lock).then_some(())
-    });
-}
-
-async fn await_in_step(cluster: &Cluster, due: [bool; 2]) {
+pub async fn await_in_step(cluster: &Cluster, due: [bool; 2]) {
     let waiting = async {
         let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
         while !client.status(Wanted::LATEST).await.unwrap().value.replicas.iter().map(|it| it.in_step).eq(due) {
@@ -42,7 +20,7 @@ async fn results_go_on_while_either_replica_is_frozen_and_operators_are_told() {
         await_in_step(&cluster, [true, true]).await;
         // With its only worker frozen, it cannot recover.
         let worker = cluster.node(&format!("worker-{replica}"));
-        freeze_outside_the_log(&worker);
+        worker.freeze();
         apply(&cluster, &format!("b{replica}"), &[insert(20 + replica, 30, 1, 70)]).await;
         assert_eq!(edges(&cluster).await.len() as u64, 11 + replica);
         await_in_step(&cluster, [replica != 0, replica != 1]).await;

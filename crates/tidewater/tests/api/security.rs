@@ -76,15 +76,6 @@ impl Guarded {
     }
 }
 
-async fn eventually(what: &str, is_so: impl AsyncFn() -> bool) {
-    let polling = async {
-        while !is_so().await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(PATIENCE, polling).await.expect(what);
-}
-
 #[tokio::test]
 async fn every_documented_operation_needs_its_role() {
     let guarded = Guarded::start().await;
@@ -162,7 +153,8 @@ async fn only_the_audit_log_names_a_subscriber() {
     Reply::to(stray).await.assert_refused(404, "no such path");
 
     let audit = cluster.dir().join("data/gateway-0.audit");
-    let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| line["action"] != "request"));
+    let is_later = |line: &Value| line["action"] == "request" || line["action"] == "applied";
+    let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| !is_later(line)));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
     assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Rae", "export"]]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
@@ -185,6 +177,56 @@ async fn only_the_audit_log_names_a_subscriber() {
     fs::remove_dir(&audit).unwrap();
     let is_counted = async || audit.exists() && guarded.audit_log().iter().any(|line| line["action"] == "expire");
     eventually("the expiry is recorded once it can be", is_counted).await;
+}
+
+#[tokio::test]
+async fn the_audit_log_tells_a_mark_that_was_skipped_from_one_that_applied() {
+    let guarded = Guarded::start().await;
+    let closing = guarded.client(Some(&guarded.tokens[1])).close(Source::new("a").unwrap(), 5).await.unwrap();
+    let rows = "a,9,insert,1,2,1,\na,4,flag,7,,,\na,5,clear,8,,,\na,5,flag,8,,,\na,6,flag,9,,,";
+    assert_eq!(guarded.write(&guarded.tokens[1], rows).await.json()["position"], closing + 1);
+    let lines = |action: &str| Vec::from_iter(guarded.audit_log().into_iter().filter(|line| line["action"] == action));
+    eventually("the outcome", async || !lines("applied").is_empty()).await;
+
+    let (applied, skipped) = (&lines("applied")[0], lines("skipped"));
+    assert_eq!([&applied["marks"], &applied["position"]], [2, closing + 1]);
+    assert_eq!(Vec::from_iter(skipped.iter().map(|line| [&line["subscriber"], &line["seq"]])), [[7, 4], [8, 5]]);
+    assert!(skipped.iter().chain(&lines("flag")).all(|line| line["request"] == applied["request"]));
+}
+
+#[tokio::test]
+async fn the_audit_log_keeps_a_reason_that_cannot_pass_for_another_line() {
+    let guarded = Guarded::start().await;
+    let authority = guarded.secrets.path().join("authority.pem");
+    let access =
+        ["--ca", authority.to_str().unwrap(), "--token", &guarded.analyst, "--url", &guarded.cluster.gateways()[0]];
+    let mark = |words: &[&str]| run(&guarded.cluster, &[words, &access].concat());
+    let forgery = r#"case 7 & "é"}{"who":"Ada","action":"clear"}\n"#;
+    mark(&["flag", "8", "9", "--reason", forgery]).unwrap();
+    mark(&["clear", "8", "--reason", "a taxi firm"]).unwrap();
+    mark(&["unflag", "9"]).unwrap();
+    for line_end in ["\n", "\r", "\u{85}", "\u{2028}", "\u{202e}", "\u{1b}[2K"] {
+        assert!(mark(&["flag", "7", "--reason", &format!("a{line_end}b")]).unwrap_err().contains("one line"));
+    }
+    let writer = guarded.client(Some(&guarded.tokens[1]));
+    for (change, reason, words) in [
+        (Change::Flag(7), "x".repeat(501), "at most 500"),
+        (Change::Flag(7), "a\u{2028}b".into(), "one line"),
+        (insert(7, 8, 1, 0), "x".into(), "has none"),
+    ] {
+        let batch = Batch::numbered(Source::new("a").unwrap(), 0, [change]);
+        assert!(writer.mark(&batch, &reason).await.unwrap_err().to_string().contains(words));
+    }
+    mark(&["evidence", "8"]).unwrap_err();
+    mark(&["flag", "6"]).unwrap();
+    mark(&["evidence", "6"]).unwrap();
+
+    let lines = guarded.audit_log();
+    let marks = lines.iter().filter_map(|line| Some((line["subscriber"].as_u64()?, line["reason"].as_str())));
+    let expected = [(8, Some(forgery)), (9, Some(forgery)), (8, Some("a taxi firm")), (9, None), (6, None)];
+    assert_eq!(Vec::from_iter(marks), expected);
+    assert!(lines.iter().all(|line| line["who"] != "Ada"));
+    assert!(lines.iter().any(|line| line["action"] == "evidence" && line["label"] == 6 && line["who"] == "Ann"));
 }
 
 #[tokio::test]
@@ -221,7 +263,7 @@ async fn an_analyst_flags_but_writes_no_calls() {
     let guarded = Guarded::start().await;
     let analyst = &guarded.analyst;
     for call in ["insert,1,2,1,", "expire,1,2,,"] {
-        guarded.write(analyst, &format!("a,1,flag,7,,,\na,2,{call}")).await.assert_refused(403, "role writer");
+        guarded.write(analyst, &format!("Ann,1,flag,7,,,\nAnn,2,{call}")).await.assert_refused(403, "role writer");
     }
     for path in ["/v1/imports", "/v1/imports/chunks"] {
         Reply::to(guarded.request(Method::POST, path, analyst)).await.assert_refused(403, "role writer");
@@ -315,9 +357,9 @@ async fn every_route_refuses_a_parameter_that_it_does_not_know() {
 async fn every_file_is_for_its_owner_alone() {
     let mut cluster = start(&["--workers", "2", "--checkpoint-interval", "100ms"]).await;
     apply(&cluster, "a", &test_vector()).await;
-    run(&cluster, &["backup", "--out", "calls.backup"]).unwrap();
     run(&cluster, &["export", "edges", "--out", "edges.csv"]).unwrap();
     eventually("a checkpoint", async || get(&cluster, "/metrics").await.text().contains("checkpoint_cutoff 1")).await;
+    run(&cluster, &["backup", "--out", "calls.backup"]).unwrap();
     cluster.supervisor().stop();
 
     let mut paths = Vec::from(["calls.backup", "edges.csv", "data", "nodes", "logs"].map(|it| cluster.dir().join(it)));
@@ -329,7 +371,7 @@ async fn every_file_is_for_its_owner_alone() {
 
 #[tokio::test]
 async fn a_source_is_its_first_writers_through_races_restarts_and_restores_until_it_is_handed_over() {
-    let (mut guarded, restored) = tokio::join!(Guarded::start(), Guarded::start());
+    let (mut guarded, mut restored) = tokio::join!(Guarded::start(), Guarded::start());
     let source = |number: usize| Source::new(format!("switch-{number}")).unwrap();
     // Wil goes through one gateway, and Ada through the other.
     let clients = |guarded: &Guarded| {
@@ -365,7 +407,10 @@ async fn a_source_is_its_first_writers_through_races_restarts_and_restores_until
     )
     .unwrap();
     let backup = guarded.cluster.dir().join("backup");
-    run(&restored.cluster, &["restore", backup.to_str().unwrap(), "--config", "tidewater.toml"]).unwrap();
+    restored.cluster.crash();
+    fs::remove_dir_all(restored.cluster.dir().join("data")).unwrap();
+    let its_settings = restored.secrets.path().join("settings");
+    restored.cluster.resume(&["--config", its_settings.to_str().unwrap(), "--restore", backup.to_str().unwrap()]);
     guarded.cluster.crash();
     guarded.cluster.resume(&["--workers", "2", "--config", settings.to_str().unwrap()]);
     for guarded in [&guarded, &restored] {

@@ -102,6 +102,8 @@ fn muddled_request() -> impl Strategy<Value = (String, &'static str, Vec<u8>)> {
     // Each path with the parameters that it knows, since any other is refused before the route is reached.
     let routes = vec![
         ("updates imports sources/close sources/reserve log/end admin/retire admin/skip admin/hand-over", ""),
+        ("imports/begin imports/end imports/files", ""),
+        ("updates imports", "import"),
         ("sources", "prefix after"),
         ("imports/chunks", "source seq"),
         ("log", "cutoff after"),

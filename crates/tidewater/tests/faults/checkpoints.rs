@@ -94,6 +94,9 @@ fn the_store_freezes_and_dies() {
         wait_for("a checkpoint in the store", || stored().then_some(()));
         lose_a_disk("with the store well");
 
+        // While the store is down, the cluster carries on without a worker that comes back late. So each outage begins
+        // with all three at work.
+        fixture.await_workers(3);
         kill_process(server.pid(), Signal::STOP).unwrap();
         fixture.endure(600);
         fixture.carry_on("freezing the store");
@@ -101,6 +104,7 @@ fn the_store_freezes_and_dies() {
         kill_process(server.pid(), Signal::CONT).unwrap();
         lose_a_disk("as the store thaws");
 
+        fixture.await_workers(3);
         drop(server);
         fixture.endure(100);
         fixture.carry_on("killing the store");

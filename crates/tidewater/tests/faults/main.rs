@@ -13,6 +13,7 @@ mod kafka;
 mod nodes;
 mod overload;
 mod partitions;
+mod replicas;
 mod resizing;
 mod site;
 mod storm;

@@ -1,9 +1,39 @@
 //! Tidewater's own nodes are killed, frozen, wiped and given old disks.
 
-use tidewater_harness::{Node, wait_for};
+use tidewater_checker::Plan;
+use tidewater_harness::{Cluster, Node, wait_for};
 
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, get};
+use crate::BINARY;
+use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, Fixture, WINDOW, get};
 use crate::site::copy_folder;
+
+/// Gateways write the update log and the leader the control log. Each stays frozen until the others have carried on.
+#[test]
+fn nodes_freeze_while_they_hold_the_lock_of_the_local_log() {
+    freeze_with_the_lock("--replicas=1");
+}
+
+/// With one replica a frozen leader is replaced. With two, the other's leader must get past its lock meanwhile.
+#[test]
+fn nodes_of_two_replicas_freeze_while_they_hold_the_lock_of_the_local_log() {
+    freeze_with_the_lock("--replicas=2");
+}
+
+fn freeze_with_the_lock(replicas: &str) {
+    let cluster = Cluster::start(BINARY, &["--workers=2", replicas, WINDOW]);
+    let clients = Clients::start(Plan::new(cluster.gateways()));
+    clients.carry_on("the start");
+    let leader = clients.await_workers(2).remove(0);
+    for name in ["gateway-0", "gateway-1", &leader] {
+        let node = cluster.node(name);
+        node.freeze_with_log_lock();
+        clients.carry_on_somewhere(&format!("freezing {name}"));
+        node.thaw();
+        clients.carry_on(&format!("thawing {name}"));
+        assert_eq!(cluster.node(name).pid, node.pid, "{name} was restarted");
+    }
+    clients.assert_promises_held();
+}
 
 #[test]
 fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {

@@ -141,8 +141,20 @@ fn heal() {
     everyone().iter().for_each(|name| shell(&format!("ip netns exec {name} nft flush chain ip cuts in")));
 }
 
+/// The nodes' disks. They outlast a test that fails, since only Kafka's own logs can tell why it took no writes.
+struct Disks(TempDir);
+
+impl Drop for Disks {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the nodes' folders, with Kafka's logs, are kept in {}", self.0.path().display());
+        }
+    }
+}
+
 /// Wires up the machines, starts each one's node, and puts them under load.
-fn start() -> ((Vec<Process>, TempDir), Clients) {
+fn start() -> ((Vec<Process>, Disks), Clients) {
     shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.99.0.254/24 dev hub");
     for name in everyone() {
         shell(&format!(
@@ -155,10 +167,10 @@ fn start() -> ((Vec<Process>, TempDir), Clients) {
             address = address(name),
         ));
     }
-    let folder = tempfile::tempdir().unwrap();
+    let disks = Disks(tempfile::tempdir().unwrap());
     let launch = |name, arguments: String| {
         let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {arguments}");
-        Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&folder))
+        Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&disks.0))
     };
     let mut nodes: Vec<_> = everyone().into_iter().map(|name| launch(name, arguments(name))).collect();
     // A node gives up if Kafka is slow to start, and expects whatever runs it to start it again.
@@ -177,7 +189,7 @@ fn start() -> ((Vec<Process>, TempDir), Clients) {
     let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
     let clients = Clients::start(Plan::new(urls));
     clients.carry_on("the start");
-    ((nodes, folder), clients)
+    ((nodes, disks), clients)
 }
 
 fn arguments(name: &str) -> String {
@@ -189,7 +201,7 @@ fn arguments(name: &str) -> String {
         list(&BROKERS, |name| format!("{}:9092", address(name))),
     );
     match role {
-        "coordinator" => format!("coordinator {cluster} --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
+        "coordinator" => format!("coordinator {cluster} --programs=fraud --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
         "worker" => format!("worker {cluster} --name={name} --machine={name} --dir={name}"),
         "gateway" => format!("gateway {cluster} --audit={name}"),
         _ => format!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
-use tidewater_harness::{Node, PATIENCE, Ports, Process, wait_for};
+use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
 
 use crate::{assert_refused, extend_and_check, tidewater};
 
@@ -76,6 +76,24 @@ async fn roles_started_in_any_order_make_a_cluster_that_survives_losing_a_worker
     let _second = site.start(&["worker", "--advertise", "localhost", "--dir", elsewhere.to_str().unwrap()]);
     assert!(first.stop().success());
     extend_and_check(&site.client(), 1).await;
+}
+
+#[tokio::test]
+async fn workers_and_coordinators_tell_monitors_how_they_are() {
+    let site = Site::new("");
+    let [worker, coordinator] = [2, 3].map(|offset| format!("127.0.0.1:{}", site.ports.at(offset)));
+    let _worker = site.start(&["worker", "--metrics", &worker]);
+    await_page(&worker, "/healthz", "200 OK");
+    await_page(&worker, "/readyz", "503 Service Unavailable");
+    await_page(&worker, "/metrics", "tidewater_ready 0");
+
+    let _coordinator = site.start(&["coordinator", "--metrics", &coordinator]);
+    await_page(&worker, "/metrics", "tidewater_worker_at_work 1");
+    await_page(&coordinator, "/metrics", "tidewater_coordinator_workers_heard 1");
+    await_page(&coordinator, "/metrics", "tidewater_coordinator_active 1");
+    for address in [&worker, &coordinator] {
+        await_page(address, "/readyz", "200 OK");
+    }
 }
 
 #[tokio::test]

@@ -36,7 +36,9 @@ class Answers:
     def neighbourhoods(self, ids, limit):
         def neighbourhood(id, calls):
             first = sorted(calls)[:limit]
-            return {"id": id, "degree": len(calls), "contacts": first, "calls": [calls[u] for u in first]}
+            made = [self.graph.edges.get((id, u), (0, 0))[0] for u in first]
+            listed = {"contacts": first, "calls": [calls[u] for u in first], "calls_made": made}
+            return {"id": id, "degree": len(calls)} | listed
 
         return {"subscribers": [neighbourhood(v, self.scores.calls[v]) for v in ids if v in self.scores.calls]}
 

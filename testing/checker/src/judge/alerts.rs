@@ -1,17 +1,21 @@
 //! Each crossing of the threshold is told exactly once, in order, or covered by a gap.
 //!
 //! Exports say who is above the threshold, and are themselves recomputed. Unless there is a gap between two of them,
-//! the feed must lead from the one to the other, and tell of no crossing that cannot have happened.
+//! the feed must lead from the one to the other, and tell of no crossing that cannot have happened. With several
+//! replicas that holds only for exports from the replica that the feed was with, and `own_cutoffs.rs` judges the rest.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_model::VertexId;
 
-use crate::history::{ALERT_THRESHOLD, Crossing, Held, Notice};
+use crate::history::{ALERT_THRESHOLD, Crossing, Held, Notice, replica_of};
 use crate::{Check, Verdict};
 
 #[derive(Default)]
 pub struct Alerts {
+    has_replicas: bool,
+    /// The superstep of the last notice that has been applied.
+    applied: u64,
     /// The superstep up to which the feed has told.
     told: Option<u64>,
     notices: VecDeque<Notice>,
@@ -24,6 +28,14 @@ pub struct Alerts {
 }
 
 impl Alerts {
+    pub fn new(has_replicas: bool) -> Self {
+        Self { has_replicas, ..Self::default() }
+    }
+
+    pub fn has_told(&self, superstep: u64) -> bool {
+        self.told >= Some(superstep)
+    }
+
     pub fn export(&mut self, superstep: u64, subscribers: &[Held], verdict: &mut Verdict) {
         let above = subscribers.iter().filter(|(scores, _)| scores.score >= ALERT_THRESHOLD);
         self.exports.push_back((superstep, above.map(|(scores, _)| scores.id).collect()));
@@ -41,6 +53,12 @@ impl Alerts {
             Notice::Gap { after, superstep } => after >= told && superstep > after,
         };
         verdict.note(Check::Alerts, if is_in_order { Ok(()) } else { Err(format!("after {told} came {notice:?}")) });
+        let is_gap = matches!(notice, Notice::Gap { .. });
+        let is_switch =
+            self.has_replicas && self.told.is_some_and(|it| replica_of(it) != replica_of(notice.superstep()));
+        verdict.service.alert_events += usize::from(matches!(notice, Notice::Alerts { .. }));
+        verdict.service.feed_gaps += usize::from(is_gap);
+        verdict.service.feed_switches += usize::from(is_switch && !is_gap);
         self.told = Some(notice.superstep().max(told));
         self.notices.push_back(notice);
         self.catch_up(verdict);
@@ -53,6 +71,7 @@ impl Alerts {
                 _ => notice.superstep() <= superstep,
             };
             while let Some(notice) = self.notices.pop_front_if(is_due) {
+                self.applied = notice.superstep();
                 match notice {
                     Notice::Progress { .. } => {}
                     Notice::Gap { superstep, .. } => (self.above, self.unknown_until) = (None, superstep),
@@ -62,6 +81,10 @@ impl Alerts {
                         }
                     }
                 }
+            }
+            let around = [self.applied, self.notices.front().map_or(self.applied, Notice::superstep)];
+            if self.has_replicas && around.iter().any(|&other| replica_of(other) != replica_of(superstep)) {
+                continue;
             }
             if let Some(above) = &self.above {
                 let untold = above.symmetric_difference(&exported).next();

@@ -9,6 +9,7 @@ mod advance;
 mod alerts;
 mod exactness;
 mod monotonic;
+mod own_cutoffs;
 mod positions;
 mod progress;
 mod receipts;
@@ -21,17 +22,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::alerts::Alerts;
 use self::monotonic::Monotonic;
+use self::own_cutoffs::OwnCutoffs;
 use self::positions::Positions;
 use self::progress::Progress;
 use self::replay::Replay;
 use self::tags::Tags;
-use crate::history::{Answer, Event, Notice, Question, Read, Tables, Tag};
-use crate::{Check, Verdict};
+use crate::history::{Answer, Event, Micros, Notice, Question, Read, Tables, Tag};
+use crate::{Check, Service, Verdict};
 
 /// Between two exports, this many of the most read cutoffs are recomputed, and the one after each.
 const PAUSES_RECOMPUTED: usize = 2;
 /// While writes are stuck, exports wait for their answers only until there are this many.
 const EXPORTS_WAITING_MAX: usize = 4;
+/// With several replicas they wait for the feed too, which takes a second or so to change replica.
+const EXPORTS_BEFORE_FEED_MAX: usize = 16;
+/// Between two exports, alerts are recomputed on about this many edges in all, and at two cutoffs at least.
+const EDGES_RECOMPUTED_FOR_ALERTS: usize = 1_000_000;
 
 /// Give it every event of a history, in order, and then ask for the verdict.
 ///
@@ -42,7 +48,8 @@ const EXPORTS_WAITING_MAX: usize = 4;
 ///
 /// let mut judge = Judge::default();
 /// let gateways = vec!["http://ash:7400".into()];
-/// judge.observe(Event::Start { gateways, window: None, unix_time: 0, cutoff: 5, edges: vec![], flagged: vec![] });
+/// let (edges, flagged) = Default::default();
+/// judge.observe(Event::Start { gateways, window: None, replicas: 1, unix_time: 0, cutoff: 5, edges, flagged });
 ///
 /// // The log had reached position 5, and yet a new batch is told that it is at 3.
 /// let name = BatchName { writer: 0, index: 0 };
@@ -58,11 +65,16 @@ pub struct Judge {
     tags: Tags,
     monotonic: Monotonic,
     alerts: Alerts,
+    /// Only with several replicas.
+    own_cutoffs: Option<OwnCutoffs>,
+    /// How many edges the last export had, and when the last read was answered.
+    edges: usize,
+    now: Micros,
     progress: Progress,
     /// Reads whose content is yet to be judged, by cutoff.
     reads: BTreeMap<u64, Vec<Read>>,
-    /// The cutoffs of the exports among them.
-    exports: VecDeque<u64>,
+    /// The exports among them.
+    exports: VecDeque<Tag>,
     verdict: Verdict,
 }
 
@@ -74,6 +86,9 @@ impl Default for Judge {
             tags: Tags::default(),
             monotonic: Monotonic::default(),
             alerts: Alerts::default(),
+            own_cutoffs: None,
+            edges: 0,
+            now: 0,
             progress: Progress::default(),
             reads: BTreeMap::new(),
             exports: VecDeque::new(),
@@ -86,7 +101,9 @@ impl Judge {
     /// Takes the history's next event.
     pub fn observe(&mut self, event: Event) {
         match event {
-            Event::Start { gateways, window, unix_time, cutoff, edges, flagged } => {
+            Event::Start { gateways, window, replicas, unix_time, cutoff, edges, flagged } => {
+                self.alerts = Alerts::new(replicas > 1);
+                self.own_cutoffs = (replicas > 1).then(OwnCutoffs::default);
                 self.positions = Positions::starting_at(cutoff);
                 self.replay = Replay::new(window, unix_time, cutoff, &edges, &flagged);
                 self.progress = Progress::new(gateways.len());
@@ -108,12 +125,16 @@ impl Judge {
                 if let Notice::Alerts { superstep, cutoff, .. } = notice {
                     self.verdict.note(Check::Tags, self.tags.check(Tag { superstep, cutoff }));
                 }
+                self.own_cutoffs.iter_mut().for_each(|own| own.notice(&notice));
                 self.alerts.notice(notice, &mut self.verdict);
             }
             Event::End { at } => self.progress.end(at),
         }
-        while let Some(&cutoff) = self.exports.front()
+        while let Some(&Tag { superstep, cutoff }) = self.exports.front()
             && (self.positions.is_settled(cutoff) || self.exports.len() > EXPORTS_WAITING_MAX)
+            && (self.own_cutoffs.is_none()
+                || self.alerts.has_told(superstep)
+                || self.exports.len() > EXPORTS_BEFORE_FEED_MAX)
         {
             self.exports.pop_front();
             self.judge_reads_until(cutoff);
@@ -129,11 +150,14 @@ impl Judge {
     pub fn verdict(mut self) -> Verdict {
         self.judge_reads_until(u64::MAX);
         self.verdict.note(Check::Progress, self.progress.check(self.positions.acknowledged()));
-        Verdict { service: self.progress.service(), ..self.verdict }
+        let Service { alert_events, alerts_recomputed, feed_gaps, feed_switches, .. } = self.verdict.service;
+        let service = Service { alert_events, alerts_recomputed, feed_gaps, feed_switches, ..self.progress.service() };
+        Verdict { service, ..self.verdict }
     }
 
     fn read(&mut self, read: Read) {
         self.progress.read(&read);
+        self.now = self.now.max(read.answered);
         match &read.answer {
             Err(failure) => {
                 let blame = |what| format!("{:?} on gateway {} {what}", read.question, read.gateway);
@@ -145,7 +169,10 @@ impl Judge {
                 }
                 self.verdict.note(Check::Tags, self.tags.check(tag));
                 self.verdict.note(Check::Monotonic, self.monotonic.check(&read, tag));
-                self.exports.extend(read.question.is_export().then_some(tag.cutoff));
+                self.exports.extend(read.question.is_export().then_some(tag));
+                if let Answer::Tables(tables) = answer {
+                    self.edges = tables.edges.len();
+                }
                 self.reads.entry(tag.cutoff).or_default().push(read);
             }
         }
@@ -159,9 +186,25 @@ impl Judge {
             }
         }
         let due = &due[due.partition_point(|(cutoff, _)| *cutoff < self.replay.cutoff())..];
-        for (cutoff, reads) in worth_recomputing(due).into_iter().map(|index| &due[index]) {
-            exactness::check(&mut self.replay, &mut self.positions, *cutoff, reads, &mut self.verdict);
+        let read: BTreeMap<_, _> =
+            worth_recomputing(due).into_iter().map(|index| (due[index].0, &due[index].1)).collect();
+        let affordable = (EDGES_RECOMPUTED_FOR_ALERTS / self.edges.max(1)).max(2);
+        let told = self
+            .own_cutoffs
+            .as_ref()
+            .map(|own| own.choose(self.replay.cutoff()..=last, affordable))
+            .unwrap_or_default();
+        for cutoff in BTreeSet::from_iter(read.keys().chain(&told).copied()) {
+            if let Some(reads) = read.get(&cutoff) {
+                exactness::check(&mut self.replay, &mut self.positions, cutoff, reads, &mut self.verdict);
+            }
+            if let Some(own) = &mut self.own_cutoffs
+                && told.contains(&cutoff)
+            {
+                own.check(cutoff, self.replay.possibilities(&self.positions, cutoff, self.now), &mut self.verdict);
+            }
         }
+        self.own_cutoffs.iter_mut().for_each(|own| drop(own.pass(last)));
     }
 }
 

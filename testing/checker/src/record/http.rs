@@ -122,13 +122,15 @@ impl Gateway {
         lines.map_while(Result::ok).filter_map(|line| serde_json::from_str(line.strip_prefix("data:")?).ok())
     }
 
-    /// The cluster's window, in seconds.
-    pub fn window(&self) -> Result<Option<u32>, Failure> {
+    /// The cluster's window in seconds, and how many replicas it has.
+    pub fn settings(&self) -> Result<(Option<u32>, usize), Failure> {
         #[derive(Deserialize)]
         struct Status {
             window_s: Option<u32>,
+            replicas: Vec<serde::de::IgnoredAny>,
         }
-        Ok(self.request("GET", "/v1/status", "", READ_PATIENCE)?.accepted()?.json::<Status>()?.window_s)
+        let status: Status = self.request("GET", "/v1/status", "", READ_PATIENCE)?.accepted()?.json()?;
+        Ok((status.window_s, status.replicas.len()))
     }
 
     /// The edges and the flagged subscribers.

@@ -167,9 +167,9 @@ fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
         // A call to oneself changes nothing, but its position comes after all that was acknowledged before.
         let cutoff = gateway.write("source,seq,op,src,dst,weight,time\nchecker,0,insert,0,0,1,1\n")?;
         let (Tag { cutoff, .. }, edges, flagged) = gateway.graph(Tag { superstep: 0, cutoff })?;
-        let window = gateway.window()?;
+        let (window, replicas) = gateway.settings()?;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
-        Ok(Event::Start { gateways: plan.gateways.clone(), window, unix_time, cutoff, edges, flagged })
+        Ok(Event::Start { gateways: plan.gateways.clone(), window, replicas, unix_time, cutoff, edges, flagged })
     };
     let deadline = Instant::now() + plan.patience;
     for gateway in gateways.iter().cycle() {

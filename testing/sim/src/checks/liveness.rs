@@ -53,12 +53,17 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         let members = Vec::from_iter(control.replicas.iter().map(|replica| replica.members().len()));
         let due = Vec::from_iter((0..replicas).map(|replica| cluster.workers_of(replica).len()));
         let is_steady = number == before && control.replica(answered_in.replica).epoch_number() == answered_in.number;
+        let is_steady = is_steady && (replicas == 1 || (0..replicas).all(|replica| control.is_in_step(replica)));
         let litter = litter(cluster);
         if is_steady && members == due && litter.is_none() {
             return Ok(());
         }
         require!("collected", world.now() < deadline || litter.is_none(), "{litter:?}");
-        require!("steady", world.now() < deadline, "epoch {number} has {members:?} workers, not {due:?}");
+        require!(
+            "steady",
+            world.now() < deadline,
+            "epoch {number} has {members:?} workers of {due:?}, or is out of step"
+        );
         // A cut takes a superstep, after which random moves call for another cut. A real policy must rest by itself.
         if cluster.setup.lock().is_shuffled {
             client::change_orders(cluster, |orders| orders.migration_bytes_per_s = Some(0)).await;
@@ -78,7 +83,7 @@ fn litter(cluster: &Cluster) -> Option<String> {
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> = control.checkpoints().cloned().flat_map(prefixes).chain(["imports/".into()]).collect();
+    let kept: Vec<String> = control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
     objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
 }

@@ -1,8 +1,10 @@
 //! One small check for each promise, judging the clients' history against the logs and a one-machine reference.
 
+mod feed;
 mod liveness;
 mod oracle;
 mod promises;
+mod replicas;
 
 use std::fmt;
 
@@ -10,7 +12,8 @@ use tidewater_engine::Epoch;
 
 pub(crate) use self::liveness::{PATIENCE, progress, recovery};
 pub(crate) use self::oracle::Oracle;
-use self::promises::{durable, exact, forwards, kept, once, one_owner, saved, tagged, whole};
+use self::promises::{durable, exact, forwards, kept, numbered, once, one_owner, saved, tagged, whole};
+use self::replicas::{gated, one_definition, without_void_records};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{DAMAGED_CHECKPOINTS, PRIVATE_STORE};
 use crate::world::CHECKPOINTS;
@@ -19,11 +22,11 @@ pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
 
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
-const EXCUSES: [(&str, &str); 14] = [
+const EXCUSES: &[(&str, &str)] = &[
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
-    ("a later epoch has been claimed", "epochs given up: superseded"),
+    ("the control log has ended this epoch", "epochs given up: superseded"),
     ("this leader cannot reach the logs", "leaders that made way"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
@@ -33,6 +36,9 @@ const EXCUSES: [(&str, &str); 14] = [
     ("could not cache a checkpoint", "checkpoints not cached"),
     ("could not collect old checkpoints", "collections of checkpoints put off"),
     (FOREIGN_STORE, "private stores found out"),
+    ("has seen that its store is empty", "new clusters that waited for the store"),
+    ("too few workers are left to hold the graph", "replicas that waited for workers"),
+    ("could not collect old imports", "collections of imports put off"),
     ("could not trim the logs", "trims of the logs put off"),
 ];
 
@@ -67,8 +73,12 @@ pub(crate) use require;
 pub(crate) fn judge(cluster: &Cluster) -> Verdict {
     let (world, reads) = (&cluster.world, cluster.history.reads.lock());
     durable(&cluster.history.acknowledgements.lock(), &world.updates.records())?;
-    saved(&world.control.records(), &world.store.past())?;
-    tagged(&reads, &world.control.records())?;
+    let control_log = without_void_records(world.control.records());
+    saved(&control_log, &world.store.past())?;
+    tagged(&reads, &control_log)?;
+    one_definition(&reads, &world.control.records())?;
+    gated(&world.control.records())?;
+    numbered(&reads)?;
     forwards(&reads)?;
     let mut by_cutoff: Vec<_> = reads.iter().map(|read| &read.answer).collect();
     by_cutoff.sort_by_key(|answer| answer.stamp.superstep);
@@ -80,7 +90,7 @@ pub(crate) fn judge(cluster: &Cluster) -> Verdict {
             Violation { detail: format!("{:?}: {}", answer.stamp, violation.detail), ..violation }
         })?;
     }
-    Ok(())
+    feed::told(cluster)
 }
 
 /// Checks that trimming and garbage collection have left every replica what it needs, as of now.
@@ -119,5 +129,5 @@ pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
 
 /// Where an epoch's checkpoints are in the store.
 fn folder(epoch: &Epoch) -> String {
-    format!("{CHECKPOINTS}{}-{:016x}/", epoch.number, epoch.nonce)
+    format!("{CHECKPOINTS}{}-{}-{:016x}/", epoch.cluster, epoch.number, epoch.nonce)
 }

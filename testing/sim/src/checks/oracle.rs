@@ -7,6 +7,7 @@ use tidewater_model::{Omission, Position, Record};
 use tidewater_programs::{Row, row};
 use tidewater_reference::{Graph, Program, Snapshot};
 
+use crate::brittle::Brittle;
 use crate::cluster::Cluster;
 use crate::echo::Echo;
 use crate::poll::Poll;
@@ -34,6 +35,7 @@ pub(super) struct Results {
     /// In the order of the graph's vertices.
     pub rows: Vec<Row>,
     pub ranking: Vec<Row>,
+    pub has_converged: bool,
 }
 
 impl Oracle {
@@ -52,7 +54,9 @@ impl Oracle {
                     Record::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
                 };
                 let edges = match &record {
-                    Record::Bulk(chunk) => chunk.unpack(&self.objects[&chunk.key()]).expect("and sound chunks"),
+                    Record::Bulk(chunk) => {
+                        chunk.unpack(&self.objects[&chunk.digest.to_string()]).expect("and sound chunks")
+                    }
                     _ => Vec::new(),
                 };
                 self.graph.apply(&record, &edges);
@@ -69,17 +73,18 @@ impl Truth {
     }
 
     pub(super) fn results(&mut self, program: &str) -> &Results {
+        let program = if program == Brittle::NAME { "fraud" } else { program };
         self.results.entry(program.into()).or_insert_with(|| match program.parse::<Program>() {
             Ok(program) => {
                 let results = program.run(&self.graph);
                 let padded = |values: &[u64]| std::array::from_fn(|column| values.get(column).copied().unwrap_or(0));
                 let rows = results.rows().map(|(_, values)| padded(values)).collect();
-                Results { rows, ranking: results.ranking().collect() }
+                Results { rows, ranking: results.ranking().collect(), has_converged: results.has_converged() }
             }
             Err(_) => {
                 let reference = if program == Poll::NAME { Poll::reference } else { Echo::reference };
                 let rows = reference(&self.graph).into_iter().map(|value| row([value])).collect();
-                Results { rows, ranking: Vec::new() }
+                Results { rows, ranking: Vec::new(), has_converged: true }
             }
         })
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewater_engine::{Answer, Checkpoint, ControlRecord, ControlState, Stamp};
 use tidewater_graph::edge_checksum;
 use tidewater_model::{Position, VertexId};
+use tidewater_programs::Row;
 
 use super::oracle::Truth;
 use super::{Verdict, folder, require};
@@ -49,17 +50,21 @@ pub(super) fn saved(control_log: &[Logged], puts: &[(Duration, String, Bytes)]) 
     Ok(())
 }
 
-/// No replica has lost what it would recover from: the log after its oldest checkpoint, and the objects of all.
+/// No replica has lost what it would recover from: the log after its oldest checkpoint, and the objects of all. One
+/// that was given up for staying down has no checkpoints, until its next claim borrows some.
 pub(super) fn kept(
     control: &ControlState,
     trimmed_before: Position,
     store: Option<&BTreeMap<String, Bytes>>,
 ) -> Verdict {
-    for (number, replica) in control.replicas.iter().enumerate().filter(|(_, replica)| replica.epoch.is_some()) {
+    let is_held = control.replicas.iter().any(|replica| replica.holds_log());
+    require!("kept", is_held || trimmed_before <= 1, "the log is trimmed, and every replica has been given up");
+    for (number, replica) in control.replicas.iter().enumerate().filter(|(_, replica)| replica.holds_log()) {
         let needed = replica.checkpoints.last().map_or(0, |oldest| oldest.cutoff) + 1;
         require!("kept", trimmed_before <= needed, "replica {number} needs position {needed}, which was trimmed");
     }
-    for (Checkpoint { epoch, base, head, .. }, store) in control.checkpoints().flat_map(|kept| Some(kept).zip(store)) {
+    let checkpoints = control.replicas.iter().flat_map(|replica| &replica.checkpoints);
+    for (Checkpoint { epoch, base, head, .. }, store) in checkpoints.flat_map(|kept| Some(kept).zip(store)) {
         for part in [format!("{base}.base-0"), format!("{head}.sequencer")] {
             let key = folder(epoch) + &part;
             require!("kept", store.contains_key(&key), "{key} was deleted");
@@ -139,10 +144,17 @@ pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
             &[]
         }
     };
+    for (index, program) in answer.layout.epoch.settings.programs.iter().enumerate() {
+        // Only a program with a limit can reach it, and the others' references need not be run to know that.
+        let has_limit = program.parameters.iter().any(|(name, _)| name == "limit");
+        let due = !has_limit || truth.results(&program.to_string()).has_converged;
+        require!("exact", answer.stamp.has_converged(index) == due, "{program} is wrong about having converged");
+    }
     for result in results {
         let number = truth.graph.vertices().partition_point(|&id| id < result.id);
         for (index, program) in answer.layout.epoch.settings.programs.iter().enumerate() {
-            let (got, due) = (result.rows[index], truth.results(program).rows[number]);
+            let got = result.rows[index];
+            let due = if program.is_off { Row::default() } else { truth.results(&program.to_string()).rows[number] };
             require!("exact", got == due, "{program} of {} is {got:?}, not {due:?}", result.id);
         }
     }
@@ -173,6 +185,20 @@ pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
         require!("tagged", is_declared, "{stamp:?} of epoch {} was shown, but not declared", layout.epoch.number);
     }
     require!("tagged", declared.values().map(|(.., cutoff)| cutoff).is_sorted(), "the cutoffs go back");
+    Ok(())
+}
+
+/// Among several replicas, a number's last digit is its replica, and its thousands are its cutoff plus a constant.
+pub(super) fn numbered(reads: &[Read]) -> Verdict {
+    let mut origins = BTreeMap::new();
+    for Answer { stamp, layout, .. } in reads.iter().map(|read| &read.answer).filter(|it| it.layout.epoch.replicas > 1)
+    {
+        let origin = (stamp.superstep / 1000).checked_sub(stamp.cutoff);
+        let is_right = stamp.superstep % 10 == layout.epoch.replica as u64
+            && origin.is_some()
+            && origin == *origins.entry(layout.epoch.number).or_insert(origin);
+        require!("tagged", is_right, "{stamp:?} is no number of replica {}", layout.epoch.replica);
+    }
     Ok(())
 }
 

@@ -40,6 +40,7 @@ const KEPT_PERCENT_MAX: u64 = 3;
 const MONTHS_WITH_RECOVERIES: Range<u32> = 2..4;
 /// Nodes remember their last few epochs, so the second month must have had as many before it.
 const FIRST_DAYS_WITH_RECOVERIES: u32 = 16;
+const QUARANTINE_MAX: Duration = Duration::from_secs(3600);
 /// Enough batches for every kept checkpoint to be replaced, and both logs to be trimmed, several times over.
 const QUIET_BATCHES: usize = 120;
 
@@ -112,6 +113,9 @@ async fn live_a_month(
     traffic.begin_month();
     for day in month * MONTH_DAYS..(month + 1) * MONTH_DAYS {
         restart_something(cluster, day).await;
+        if day == FIRST_DAYS_WITH_RECOVERIES || day == MONTHS_WITH_RECOVERIES.end * MONTH_DAYS {
+            await_every_worker(cluster).await?;
+        }
         for part in 0..BATCHES_PER_DAY {
             for record in traffic.next(day, part) {
                 client::write(cluster, &GATEWAYS, &Write { record, object: None }).await;
@@ -144,7 +148,7 @@ async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, mo
 fn setup() -> Setup {
     let settings = Settings {
         window: Some(7 * DAY),
-        programs: ["fraud", "cdlp:3", "pagerank:3"].map(String::from).into(),
+        programs: ["fraud", "cdlp:3", "pagerank:3"].map(Into::into).into(),
         checkpoint_interval: 2 * PAUSE,
         trim_after: Some(Duration::from_secs(10)),
         limits: Limits {
@@ -152,6 +156,7 @@ fn setup() -> Setup {
             snapshot_records: 10,
             control_records_kept: 100,
             history_bytes_max: 8 << 10,
+            skipped_marks_max: 8,
             ..Limits::default()
         },
         ..Settings::default()
@@ -179,6 +184,17 @@ async fn restart_something(cluster: &Arc<Cluster>, day: u32) {
         _ => return,
     };
     Fault::Crash(vec![node], disk).during(cluster, cluster.world.sleep(6 * PAUSE)).await;
+}
+
+/// A worker that keeps crashing is left out for minutes. Each worker at work has half a megabyte of fixed buffers, so
+/// months can be compared only if all of them work throughout.
+async fn await_every_worker(cluster: &Cluster) -> Verdict {
+    let deadline = cluster.world.now() + QUARANTINE_MAX;
+    while cluster.control().members().count() < cluster.workers().len() {
+        require!("steady", cluster.world.now() < deadline, "a worker that no longer crashes is still left out");
+        cluster.world.sleep(10 * PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Waits for a superstep that has all that was written, which is put on record to be judged.

@@ -21,6 +21,13 @@ const SUPERSTEPS: usize = 40;
 const PATIENCE: Duration = Duration::from_secs(5);
 const ANY: Wanted = Wanted { min_superstep: 0, min_cutoff: 0, wait: PATIENCE };
 
+struct Progress {
+    /// How far the control log has been read.
+    position: Position,
+    /// Each write holds a clone until it is answered.
+    writers: Arc<()>,
+}
+
 /// Each write of the `opening` gets a superstep to itself, before the random ones begin.
 pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let Load { cluster, stream } = load;
@@ -32,32 +39,36 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
         "no first superstep"
     );
 
-    let mut position = world.control.end();
+    let mut progress = Progress { position: world.control.end(), writers: Arc::default() };
     for write in opening {
-        step(cluster, &mut position, vec![write], vec![Question::Export]).await?;
-        drain(cluster, &mut position).await?;
+        step(cluster, &mut progress, vec![write], vec![Question::Export]).await?;
+        drain(cluster, &mut progress).await?;
     }
     for _ in 0..SUPERSTEPS {
         let subscriber = Question::Vertex(Stream::subscriber(setup.shape, &mut rng));
         let export = if rng.u8(..40) == 0 { Question::ExportFullRun } else { Question::Export };
         let writes = (0..pick(&mut rng, [0, 1, 1, 2, 5])).map(|_| stream.lock().next()).collect();
         let questions = vec![export, subscriber, Question::Ranking(pick(&mut rng, [1, usize::MAX]))];
-        step(cluster, &mut position, writes, questions).await?;
+        step(cluster, &mut progress, writes, questions).await?;
     }
-    drain(cluster, &mut position).await?;
+    drain(cluster, &mut progress).await?;
     let removal = Stream::removal_of(&Oracle::new(cluster).as_of(world.updates.end()).graph);
-    step(cluster, &mut position, vec![removal], vec![Question::Export]).await?;
-    drain(cluster, &mut position).await?;
+    step(cluster, &mut progress, vec![removal], vec![Question::Export]).await?;
+    drain(cluster, &mut progress).await?;
     world.sleep(Duration::from_secs(1)).await;
     covered(cluster)
 }
 
 /// Goes on until what was sent has arrived, and some supersteps have had all of it.
-async fn drain(cluster: &Arc<Cluster>, position: &mut Position) -> Verdict {
+async fn drain(cluster: &Arc<Cluster>, progress: &mut Progress) -> Verdict {
     let mut settled_steps = 0;
     while settled_steps < 5 {
-        let cutoff = step(cluster, position, Vec::new(), vec![Question::Export, Question::Ranking(1)]).await?;
-        settled_steps = if cutoff == cluster.world.updates.end() { settled_steps + 1 } else { 0 };
+        let cutoff = step(cluster, progress, Vec::new(), vec![Question::Export, Question::Ranking(1)]).await?;
+        settled_steps = if Arc::strong_count(&progress.writers) == 1 && cutoff == cluster.world.updates.end() {
+            settled_steps + 1
+        } else {
+            0
+        };
     }
     Ok(())
 }
@@ -65,22 +76,26 @@ async fn drain(cluster: &Arc<Cluster>, position: &mut Position) -> Verdict {
 /// Sets off some writes and reads, and waits for the next superstep to be declared. Returns its cutoff.
 async fn step(
     cluster: &Arc<Cluster>,
-    position: &mut Position,
+    progress: &mut Progress,
     writes: Vec<Write>,
     questions: Vec<Question>,
 ) -> Result<Position, Violation> {
     let world = &cluster.world;
     for write in writes {
         let cluster = Arc::clone(cluster);
-        world.spawn(async move { _ = client::write(&cluster, &GATEWAYS, &write).await });
+        let writer = Arc::clone(&progress.writers);
+        world.spawn(async move {
+            _ = client::write(&cluster, &GATEWAYS, &write).await;
+            drop(writer);
+        });
     }
     for question in questions {
         let cluster = Arc::clone(cluster);
         world.spawn(async move { drop(client::read(&cluster, GATEWAYS[0], question, ANY).await) });
     }
     loop {
-        *position += 1;
-        let record = world.within(PATIENCE, world.control.record(*position)).await;
+        progress.position += 1;
+        let record = world.within(PATIENCE, world.control.record(progress.position)).await;
         require!("progress", record.is_some(), "the supersteps have stopped");
         match record.and_then(|record| ControlRecord::decode(&record).ok()) {
             Some(ControlRecord::Declare { declaration, .. }) => return Ok(declaration.cutoff),

@@ -12,15 +12,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use tidewater_engine::Limits;
 use tidewater_model::hash::mix_all;
 
-use self::scripted::{health, nodes, programs, readers, replicas, sickness, storage, time};
+use self::scripted::{feeds, healing, health, nodes, programs, readers, replicas, sickness, storage, time, turns};
+use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
+use crate::echo::Echo;
 use crate::history::Seen;
 use crate::load::Load;
 use crate::poll::Poll;
-use crate::setup::{Setup, pick};
+use crate::setup::{Setup, add_converging, pick};
 use crate::stream::{Shape, Stream};
 use crate::world::World;
 use crate::{Campaign, Report};
@@ -32,7 +35,7 @@ pub enum Scenario {
     Calm,
     /// The same, with hubs that come and go under a program that shows any wrong margin around them
     Hubs,
-    /// Overlapping faults of every kind, and then recovery
+    /// Overlapping faults of every kind on one to three replicas, and then recovery
     Storm,
     /// Reads go on through the loss of one machine, and supersteps resume without it
     LostMachine,
@@ -46,6 +49,8 @@ pub enum Scenario {
     SickNewcomer,
     /// Nobody is left out for being busy, for what everyone shares, or for one bad link
     NobodySick,
+    /// A slow worker does not make a first import begin again
+    SlowImporter,
     /// Two sides that cannot reach each other do not take turns
     SplitCluster,
     /// Workers that were given up for dead carry on, and show nothing
@@ -76,8 +81,8 @@ pub enum Scenario {
     LostImport,
     /// A record that cannot be read halts the cluster until it is skipped
     SkippedRecord,
-    /// A value that does not fit its column halts the cluster, with no loop of crashes
-    Misfit,
+    /// A program that panics, or gives a value too large for its column, is switched off, and the others go on
+    FailingProgram,
     /// With the log trimmed, a dead store and a damaged checkpoint lose nothing
     OnlyCopy,
     /// A wiped control log is refused
@@ -92,7 +97,7 @@ pub enum Scenario {
     FullWindow,
     /// The log is trimmed on time, however often coordinators restart
     TrimClock,
-    /// A storm on two or three replicas, whose number changes with each restart
+    /// A storm on two or three replicas, whose number, settings and programs change meanwhile
     ReplicatedStorm,
     /// Faults in one replica delay no read, pin or update
     LostReplica,
@@ -106,6 +111,50 @@ pub enum Scenario {
     ReadOnlyStore,
     /// A storm in which even the smallest import is read twice, and placed before it is loaded
     ImportStorm,
+    /// No pin and no restart of a gateway goes back to a replica that lags
+    LaggingReplica,
+    /// A machine whose nodes all have a copy of the store does not outvote the others
+    PrivateMachine,
+    /// A feed of alerts goes on with no gap while each replica is harmed in turn
+    SwitchingFeed,
+    /// A harm to a machine costs one recovery, and its workers' return one by one at most one more
+    ReturningMachine,
+    /// Nobody is left out because the store fails some of its readers
+    PatchyStore,
+    /// A replica that could not hold the graph waits for its workers
+    ShortReplica,
+    /// The loss of most workers is noticed as soon as the loss of one
+    LostMajority,
+    /// Replicas change their settings or their number one at a time, and no client notices
+    TakingTurns,
+    /// A shadow's programs take over at one superstep number
+    Promotion,
+    /// A replica with wrong results is found out, refused, and made to recompute or halt
+    DifferingReplica,
+    /// A replica that stays down stops holding the log back, and returns from another's checkpoints
+    AbandonedReplica,
+    /// Once the log is trimmed, an empty store does not take the place of the real one
+    ReplacedStore,
+    /// Coordinators delete nothing from a copy of the store
+    CoordinatorsOnACopy,
+    /// A feed leaves a replica that falls behind, though that goes on completing supersteps
+    TrailingFeed,
+    /// A feed whose replica is lost while its client is away has no gap on the same gateway
+    ResumedFeed,
+    /// Supersteps go on, and nothing counts as saved, while one of only two machines has a copy of the store
+    TwoMachines,
+    /// A worker that has missed its epoch's end does not report a collected import as lost
+    CollectedImport,
+    /// Reads go on while every replica has lost a worker
+    FaultInEach,
+    /// A replica stops moving vertices as soon as the other is too slow to hide that
+    ExposedPlacement,
+    /// A program that fails on a shadow stays on in the serving replicas
+    FailingShadow,
+    /// Like `calm`, with the programs that converge or count triangles
+    CalmConverging,
+    /// Like `storm`, with those programs
+    StormConverging,
 }
 
 impl Scenario {
@@ -124,18 +173,35 @@ impl Scenario {
         let cluster = Cluster::start(world, self.setup(&mut world.rng()));
         let load = &Load::new(&cluster);
         let outcome = match self {
-            Self::Calm | Self::CalmSuspicion => calm::run(load, Vec::new()).await,
+            Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
-            Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion => storm::run(load).await,
+            Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion | Self::StormConverging => {
+                storm::run(load).await
+            }
             Self::LostReplica => replicas::lost_replica(load).await,
+            Self::LaggingReplica => replicas::lagging_replica(load).await,
+            Self::SwitchingFeed => replicas::switching_feed(load).await,
+            Self::TrailingFeed => feeds::trailing_feed(load).await,
+            Self::ResumedFeed => feeds::resumed_feed(load).await,
+            Self::FaultInEach => replicas::fault_in_each(load).await,
+            Self::ExposedPlacement => replicas::exposed_placement(load).await,
             Self::LastReplica => replicas::last_replica(load).await,
+            Self::TakingTurns => turns::taking_turns(load).await,
+            Self::Promotion => turns::promotion(load).await,
+            Self::DifferingReplica => turns::differing_replica(load).await,
+            Self::AbandonedReplica => turns::abandoned_replica(load).await,
             Self::ImportStorm => storm::with_imports(load).await,
+            Self::ReturningMachine => healing::returning_machine(load).await,
+            Self::PatchyStore => healing::patchy_store(load).await,
+            Self::ShortReplica => healing::short_replica(load).await,
+            Self::LostMajority => healing::lost_majority(load).await,
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
             Self::SickWorker => sickness::sick_worker(load).await,
             Self::SickNewcomer => sickness::sick_newcomer(load).await,
             Self::NobodySick => sickness::nobody_sick(load).await,
+            Self::SlowImporter => sickness::slow_importer(load).await,
             Self::SplitCluster => nodes::split_cluster(load).await,
             Self::ZombieEpoch => nodes::zombie_epoch(load).await,
             Self::Sleeper => nodes::sleeper(load).await,
@@ -145,13 +211,19 @@ impl Scenario {
             Self::HonestGateways => health::honest_gateways(load).await,
             Self::DeadStore => storage::dead_store(load).await,
             Self::PrivateStore => storage::private_store(load).await,
+            Self::TwoMachines => storage::two_machines(load).await,
+            Self::CollectedImport => storage::collected_import(load).await,
+            Self::PrivateMachine => storage::private_machine(load).await,
+            Self::ReplacedStore => storage::replaced_store(load).await,
+            Self::CoordinatorsOnACopy => storage::coordinators_on_a_copy(load).await,
             Self::StoreOutage => storage::store_outage(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::ChangedLog => storage::changed_log(load).await,
             Self::LostImport => storage::lost_import(load).await,
             Self::SkippedRecord => storage::skipped_record(load).await,
-            Self::Misfit => programs::misfit(load).await,
+            Self::FailingProgram => programs::failing_program(load).await,
+            Self::FailingShadow => programs::failing_shadow(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,
             Self::WipedControlLog => storage::wiped_control_log(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
@@ -170,11 +242,17 @@ impl Scenario {
     fn setup(self, rng: &mut Rng) -> Setup {
         let workers = match self {
             Self::Calm if rng.u8(..8) == 0 => rng.usize(9..=30),
-            Self::Calm => rng.usize(1..=8),
+            Self::Calm | Self::CalmConverging => rng.usize(1..=8),
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
-            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica => rng.usize(1..=3),
+            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
+            Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
+            Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
+            Self::FailingProgram | Self::FailingShadow => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
-            Self::SickWorker | Self::NobodySick => rng.usize(4..=7),
+            Self::ReturningMachine | Self::ShortReplica => 6,
+            Self::PatchyStore => 10,
+            Self::TwoMachines => 2,
+            Self::SickWorker | Self::NobodySick | Self::SlowImporter => rng.usize(4..=7),
             _ => rng.usize(2..=6),
         };
         if self == Self::Hubs {
@@ -182,30 +260,81 @@ impl Scenario {
             (setup.settings.programs, setup.settings.window) = (vec![Poll::NAME.into()], None);
             return setup;
         }
-        let shape = match rng.u8(..if matches!(self, Self::Calm | Self::CalmSuspicion) { 6 } else { 60 }) {
+        let shape = match rng.u8(..if matches!(self, Self::Calm | Self::CalmSuspicion | Self::CalmConverging) {
+            6
+        } else {
+            60
+        }) {
             0 => Shape::Hubs,
             1 | 2 => Shape::Busy,
             _ => Shape::Circles(pick(rng, [4, 24, 24, 100])),
         };
         let mut setup = Setup::draw(rng, workers, shape);
         let settings = &mut setup.settings;
+        if matches!(self, Self::TrailingFeed | Self::ResumedFeed) {
+            // Some programs have no column that a feed could watch.
+            settings.programs = vec!["pagerank:rounds=2".into()];
+        }
         match self {
             Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
-            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica => {
+            Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => {
+                (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
+            }
+            Self::TrailingFeed => setup.replicas = 2,
+            Self::ExposedPlacement => {
+                (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)
+            }
+            Self::FailingProgram | Self::FailingShadow => {
+                settings.programs.insert(rng.usize(..=settings.programs.len()), Brittle::NAME.into());
+                (settings.limits.control_records_kept, settings.window) = (pick(rng, [20, 1_000_000]), None);
+                setup.replicas = if self == Self::FailingShadow { pick(rng, [2, 3]) } else { pick(rng, [1, 2, 2, 3]) };
+            }
+            Self::SwitchingFeed | Self::ResumedFeed => {
+                // With the least waves a replica could not keep up with these writes, and a full run leaves a gap.
+                settings.limits = Limits { page_items_max: settings.limits.page_items_max, ..Limits::default() };
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
             Self::CalmSuspicion | Self::StormSuspicion => settings.programs[0] = "suspicion".into(),
+            Self::CalmConverging | Self::StormConverging => add_converging(rng, &mut settings.programs),
             Self::ImportStorm => {
                 settings.limits.previewed_rows_min = pick(rng, [1, 30, 50]);
                 settings.limits.placed_rows_min = pick(rng, [0, 1, 50]);
-                if rng.u8(..4) == 0 {
-                    (setup.replicas, setup.is_replicated) = (2, true);
-                }
+            }
+            Self::SlowImporter => {
+                (settings.limits, settings.placement, setup.is_shuffled) =
+                    (Limits::default(), Default::default(), false)
+            }
+            Self::CoordinatorsOnACopy | Self::Sleeper => settings.limits.deltas_max = 1,
+            Self::TwoMachines => (setup.machines, setup.spares) = (2, 0),
+            Self::ReplacedStore | Self::CollectedImport => {
+                (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::ZERO), 1)
+            }
+            Self::PrivateMachine => setup.workers = setup.workers.max(2),
+            // Every machine then has two workers.
+            Self::ReturningMachine => (setup.replicas, setup.machines, setup.spares) = (pick(rng, [1, 2, 2]), 3, 0),
+            Self::ShortReplica => (setup.replicas, setup.machines, setup.spares) = (2, 3, 0),
+            Self::PatchyStore => (setup.machines, setup.spares) = (5, 0),
+            Self::TakingTurns | Self::Promotion | Self::FaultInEach => setup.replicas = pick(rng, [2, 2, 3]),
+            Self::DifferingReplica => {
+                settings.programs = vec![Echo::NAME.into()];
+                setup.replicas = pick(rng, [2, 3]);
+            }
+            Self::AbandonedReplica => {
+                settings.trim_after = Some(Duration::from_secs(pick(rng, [0, 4, 40])));
+                settings.limits.deltas_max = 1;
+                setup.replicas = pick(rng, [2, 2, 3]);
             }
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}
+        }
+        if matches!(self, Self::Storm | Self::StormSuspicion | Self::StormConverging | Self::ImportStorm)
+            && rng.u8(..4) == 0
+        {
+            setup.is_replicated = true;
+            setup.replicas = pick(rng, [1, 2, 2, 3]);
+            setup.workers = setup.workers.min(8 / setup.replicas);
         }
         setup
     }
@@ -220,6 +349,9 @@ fn count_work(cluster: &Cluster) {
         observer.count("reads checked", 1_u64);
         if read.answer.layout.epoch.replica > 0 {
             observer.count("reads from a further replica", 1_u64);
+        }
+        if read.answer.stamp.unconverged != Default::default() {
+            observer.count("reads that had not converged", 1_u64);
         }
         if let Seen::Export(export) = &read.answer.value {
             observer.count("exports checked", 1_u64);

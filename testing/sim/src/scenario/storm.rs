@@ -1,16 +1,18 @@
-//! Several faults that overlap, under load; then everything heals, and the cluster must recover by itself.
+//! Several faults that overlap, under load; an operator changes the replicas meanwhile; then everything
+//! heals, and the cluster must recover by itself.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join_all, pending, select};
+use futures::future::{join, join_all, pending, select};
 
+use super::scripted::healing::aftershock;
 use crate::checks::{Verdict, present, recoverable, recovery};
 use crate::faults::{Fault, any};
-use crate::greed;
 use crate::load::Load;
 use crate::setup::pick;
+use crate::{greed, operator};
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// From far below the failure timeout to beyond all the others.
@@ -35,18 +37,26 @@ pub(super) async fn run(load: &Load) -> Verdict {
     };
     let mut rng = world.rng();
     let faults = join_all((0..rng.usize(1..=3)).map(|_| series(rng.usize(2..=5))));
+    let meddling = async {
+        let mut rng = world.rng();
+        let is_replicated = cluster.setup.lock().is_replicated;
+        for _ in 0..if is_replicated { rng.usize(..=3) } else { 0 } {
+            world.sleep_between(GAPS.0, GAPS.1).await;
+            operator::meddle(cluster, &mut rng, LENGTHS.1).await;
+        }
+    };
+    let faults = join(faults, meddling);
     let is_greedy = rng.u8(..4) == 0;
     let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
     let faults = async { drop(select(pin!(faults), pin!(greed)).await) }.map(Ok);
     load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
-    recovery(load).await
+    recovery(load).await?;
+    if rng.u8(..8) == 0 { aftershock(load).await } else { Ok(()) }
 }
 
-/// In half of these storms the batches are imports too, and not only the chunks.
+/// The writers declare imports, which the leader previews and waits for.
 pub(super) async fn with_imports(load: &Load) -> Verdict {
-    if load.cluster.world.rng().bool() {
-        load.stream.lock().sources = ["import:a", "import:b", "import:c"];
-    }
+    load.stream.lock().declares_imports = true;
     run(load).await
 }
 

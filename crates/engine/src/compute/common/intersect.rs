@@ -1,93 +1,125 @@
 //! Finding the triangles that a changed edge pair makes or breaks, from the neighbours of its two ends.
 
 use tidewater_graph::{Partition, Slot};
-use tidewater_model::hash::Map;
-use tidewater_model::{VertexId, Weights};
+use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
 use super::eligibility::Eligibility;
 use super::presence::{ChangedPairs, Presence};
 
-/// Adds up what some vertices' lists of neighbours do to the counts.
+/// What to add to the count that the first vertex keeps for its edge pair with the second.
+pub(super) type Difference = (Slot, Slot, i32);
+
+/// Collects what some vertices' lists of neighbours do to the counts.
 pub(super) struct Intersector<'a> {
     partition: &'a Partition,
     pairs: &'a ChangedPairs,
     eligibility: &'a Eligibility,
-    /// By edge pair, the lower slot first. Adding them up here bounds their number by the edge pairs, not the triangles.
-    differences: Map<(Slot, Slot), i32>,
+    /// The neighbours of the present sender, each present only while both are eligible.
+    senders: NeighbourTable,
+    differences: Vec<Difference>,
 }
 
-/// A vertex, and when it may be in triangles.
-#[derive(Clone, Copy)]
-struct Corner {
-    slot: Slot,
-    id: VertexId,
-    eligible: Presence,
+/// Of two ends that have both crossed the limit, or that both have not, whether the first one sends its list. Slots do
+/// for two that are here, and save looking up their ids.
+#[inline]
+pub(super) fn precedes(one: Slot, other: Slot, partition: &Partition) -> bool {
+    if partition.owns(one) && partition.owns(other) { one < other } else { partition.id(one) < partition.id(other) }
 }
 
 impl<'a> Intersector<'a> {
     pub(super) fn new(partition: &'a Partition, pairs: &'a ChangedPairs, eligibility: &'a Eligibility) -> Self {
-        Self { partition, pairs, eligibility, differences: Map::default() }
+        Self { partition, pairs, eligibility, senders: NeighbourTable::new(), differences: Vec::new() }
     }
 
     /// Examines each changed edge pair between `sender` and a vertex here, unless that is its other end's task.
     /// `neighbours` are the sender's, as far as they are known here, each present only while the sender is eligible.
-    pub(super) fn add_list(&mut self, sender: Slot, neighbours: &mut [(Slot, Presence)]) {
-        neighbours.sort_unstable_by_key(|&(slot, _)| slot);
-        let sender = self.corner(sender);
-        let has_crossed = sender.eligible.has_changed();
-        for &(other, pair) in &*neighbours {
-            if (has_crossed || pair.has_changed()) && self.partition.owns(other) {
-                let receiver = self.corner(other);
-                let is_senders_task = (has_crossed, receiver.id) > (receiver.eligible.has_changed(), sender.id);
-                if is_senders_task && (pair & receiver.eligible).has_changed() {
-                    self.intersect(sender, receiver, pair & receiver.eligible, neighbours);
+    pub(super) fn add_list(&mut self, sender: Slot, neighbours: &[(Slot, Presence)]) {
+        self.senders.fill(neighbours.iter().map(|&(other, pair)| (other, pair & self.eligibility.of(other))));
+        let has_crossed = self.eligibility.of(sender).has_changed();
+        for &(receiver, pair) in neighbours {
+            if (has_crossed || pair.has_changed()) && self.partition.owns(receiver) {
+                let eligible = self.eligibility.of(receiver);
+                let is_alike = has_crossed == eligible.has_changed();
+                let is_senders_task = if is_alike { precedes(sender, receiver, self.partition) } else { has_crossed };
+                if is_senders_task && (pair & eligible).has_changed() {
+                    self.intersect(sender, receiver, pair & eligible);
                 }
             }
         }
     }
 
-    /// What to add to each edge pair's count, once for each of its ends, in order.
-    pub(super) fn finish(self) -> Vec<(Slot, Slot, i32)> {
-        let changed = self.differences.into_iter().filter(|&(_, difference)| difference != 0);
-        let mut by_end =
-            Vec::from_iter(changed.flat_map(|((a, b), difference)| [(a, b, difference), (b, a, difference)]));
-        by_end.sort_unstable();
-        by_end
+    pub(super) fn finish(self) -> Vec<Difference> {
+        self.differences
     }
 
-    fn intersect(&mut self, sender: Corner, receiver: Corner, pair: Presence, senders: &[(Slot, Presence)]) {
+    fn intersect(&mut self, sender: Slot, receiver: Slot, pair: Presence) {
         let (sign, mut triangles) = (if pair == Presence::New { 1 } else { -1 }, 0);
-        self.pairs.for_each_neighbour(receiver.slot, self.partition, |third, at_receiver| {
-            let Ok(found) = senders.binary_search_by_key(&third, |&(slot, _)| slot) else { return };
-            let third = self.corner(third);
-            let at_sender = senders[found].1 & third.eligible;
-            let at_receiver = at_receiver & receiver.eligible & third.eligible;
-            if pair & at_sender & at_receiver == Presence::Never {
+        let (vertex, eligible) = (self.pairs.at(receiver), self.eligibility.of(receiver));
+        vertex.for_each_neighbour(self.partition, |third| {
+            let at_sender = self.senders.get(third);
+            if pair & at_sender == Presence::Never {
+                return;
+            }
+            let at_receiver = vertex.pair_with(third) & eligible & self.eligibility.of(third);
+            if pair & at_receiver == Presence::Never {
                 return;
             }
             triangles += 1;
-            // A side that has changed counts its own triangles. One that has not is told by the other two, and if both
-            // of those have changed, by the one at its end with the smaller id.
+            // A side that has changed counts its own triangles. Each end of one that has not is told by the other side
+            // at that end, or if that has not changed either, by the opposite one.
             for (end, side, opposite) in [(sender, at_sender, at_receiver), (receiver, at_receiver, at_sender)] {
-                if side == Presence::Kept && (opposite == Presence::Kept || end.id < third.id) {
-                    self.add(end.slot, third.slot, sign);
+                if side == Presence::Kept {
+                    self.differences.push((end, third, sign));
+                    if opposite == Presence::Kept {
+                        self.differences.push((third, end, sign));
+                    }
                 }
             }
         });
         // An edge pair that has been removed took its count with it.
-        if triangles > 0 && self.partition.weights(receiver.slot, sender.slot) != Weights::default() {
-            self.add(sender.slot, receiver.slot, sign * triangles);
+        if triangles > 0 && vertex.pair_with(sender) != Presence::Gone {
+            self.differences.extend([(receiver, sender, sign * triangles), (sender, receiver, sign * triangles)]);
+        }
+    }
+}
+
+/// A list has up to twice the limit of old and new neighbours, and a table that is mostly empty answers in one probe.
+const TABLE_ENTRIES: usize = 16 * TRIANGLE_DEGREE_MAX;
+
+/// One vertex's neighbours, by open addressing. A vertex that crosses the limit in a clique is looked into thousands of
+/// times, and a general hash map or a binary search would be most of that cost.
+struct NeighbourTable {
+    entries: Box<[(Slot, Presence); TABLE_ENTRIES]>,
+    used: Vec<usize>,
+}
+
+impl NeighbourTable {
+    fn new() -> Self {
+        Self { entries: Box::new([(0, Presence::Never); TABLE_ENTRIES]), used: Vec::new() }
+    }
+
+    fn fill(&mut self, neighbours: impl Iterator<Item = (Slot, Presence)>) {
+        self.used.drain(..).for_each(|position| self.entries[position].1 = Presence::Never);
+        for (slot, presence) in neighbours.filter(|&(_, presence)| presence != Presence::Never) {
+            assert!(self.used.len() < 2 * TRIANGLE_DEGREE_MAX, "a list is no longer than twice the limit");
+            let position = self.position(slot);
+            self.entries[position] = (slot, presence);
+            self.used.push(position);
         }
     }
 
     #[inline]
-    fn corner(&self, slot: Slot) -> Corner {
-        let id = self.partition.id(slot);
-        Corner { slot, id, eligible: self.eligibility.of(id) }
+    fn get(&self, slot: Slot) -> Presence {
+        self.entries[self.position(slot)].1
     }
 
+    /// Where a slot is, or would be.
     #[inline]
-    fn add(&mut self, a: Slot, b: Slot, difference: i32) {
-        *self.differences.entry((a.min(b), a.max(b))).or_default() += difference;
+    fn position(&self, slot: Slot) -> usize {
+        let mut position = (slot.wrapping_mul(0x9e37_79b9) >> (Slot::BITS - TABLE_ENTRIES.ilog2())) as usize;
+        while (self.entries[position].1 != Presence::Never) & (self.entries[position].0 != slot) {
+            position = (position + 1) % TABLE_ENTRIES;
+        }
+        position
     }
 }

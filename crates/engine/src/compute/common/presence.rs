@@ -23,7 +23,7 @@ impl Presence {
     }
 
     #[inline]
-    fn from_bits(bits: u8) -> Self {
+    pub(super) fn from_bits(bits: u8) -> Self {
         [Self::Never, Self::Gone, Self::New, Self::Kept][usize::from(bits & 0b11)]
     }
 
@@ -49,48 +49,80 @@ pub(super) struct ChangedPairs {
     is_full_run: bool,
 }
 
+/// An owned vertex, with those of its edge pairs that have changed.
+pub(super) struct ChangedVertex<'a> {
+    pub slot: Slot,
+    pairs: &'a [(Slot, Slot, Presence)],
+    is_full_run: bool,
+}
+
 impl ChangedPairs {
     pub(super) fn of(partition: &Partition) -> Self {
         let (changes, exists) = (partition.changes(), |weights| weights != Weights::default());
-        let mut events = Vec::from_iter(changes.weights.iter().filter(|it| exists(it.before) != exists(it.after)));
-        events.sort_by_key(|event| (event.slot, event.other));
-        let pairs = events.chunk_by(|a, b| (a.slot, a.other) == (b.slot, b.other)).map(|events| {
-            let (first, last) = (events[0], events[events.len() - 1]);
-            (first.slot, first.other, Presence::of(exists(first.before), exists(last.after)))
-        });
-        Self { pairs: pairs.filter(|pair| pair.2.has_changed()).collect(), is_full_run: changes.is_everything() }
+        let events =
+            changes.weights.iter().map(|it| (it.slot, it.other, Presence::of(exists(it.before), exists(it.after))));
+        let mut events = Vec::from_iter(events.filter(|event| event.2.has_changed()));
+        events.sort_unstable_by_key(|&(slot, other, _)| u64::from(slot) << 32 | u64::from(other));
+        // An edge pair comes and goes by turns, so the events cancel but for one at most.
+        let pairs =
+            events.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|events| events.len() % 2 == 1).map(|events| {
+                let made = events.iter().filter(|event| event.2 == Presence::New).count();
+                (events[0].0, events[0].1, if 2 * made > events.len() { Presence::New } else { Presence::Gone })
+            });
+        Self { pairs: pairs.collect(), is_full_run: changes.is_everything() }
     }
 
-    /// The vertices that have any, in order.
-    pub(super) fn vertices(&self, partition: &Partition) -> Vec<Slot> {
+    /// Visits the vertices that have any, in order.
+    pub(super) fn for_each_vertex(&self, partition: &Partition, mut visit: impl FnMut(ChangedVertex)) {
         if self.is_full_run {
-            return partition.owned().collect();
+            partition.owned().for_each(|slot| visit(self.at(slot)));
         }
-        self.pairs.chunk_by(|a, b| a.0 == b.0).map(|pairs| pairs[0].0).collect()
+        for pairs in self.pairs.chunk_by(|a, b| a.0 == b.0) {
+            visit(ChangedVertex { slot: pairs[0].0, pairs, is_full_run: false });
+        }
     }
 
-    /// When an owned vertex has few enough neighbours to be in triangles.
-    pub(super) fn eligibility(&self, slot: Slot, partition: &Partition) -> Presence {
-        let count = |presence| self.at(slot).iter().filter(|pair| pair.2 == presence).count();
-        let after = partition.degree(slot);
-        let before = if self.is_full_run { 0 } else { after + count(Presence::Gone) - count(Presence::New) };
+    /// Any owned vertex, whether or not it has any.
+    pub(super) fn at(&self, slot: Slot) -> ChangedVertex<'_> {
+        let rest = &self.pairs[self.pairs.partition_point(|pair| pair.0 < slot)..];
+        let pairs = &rest[..rest.iter().take_while(|pair| pair.0 == slot).count()];
+        ChangedVertex { slot, pairs, is_full_run: self.is_full_run }
+    }
+}
+
+impl ChangedVertex<'_> {
+    /// When it has few enough neighbours to be in triangles.
+    pub(super) fn eligibility(&self, partition: &Partition) -> Presence {
+        let (after, made) = (partition.degree(self.slot), self.new_neighbours().count());
+        let before = if self.is_full_run { 0 } else { after + self.pairs.len() - 2 * made };
         Presence::of(before <= TRIANGLE_DEGREE_MAX, after <= TRIANGLE_DEGREE_MAX)
     }
 
-    /// Visits every vertex that was or is a neighbour of an owned one.
-    #[inline]
-    pub(super) fn for_each_neighbour(&self, slot: Slot, partition: &Partition, mut visit: impl FnMut(Slot, Presence)) {
-        let changed = self.at(slot);
-        for (other, _) in partition.neighbour_slice(slot).iter() {
-            let is_new = self.is_full_run || changed.binary_search_by_key(&other, |pair| pair.1).is_ok();
-            visit(other, if is_new { Presence::New } else { Presence::Kept });
-        }
-        changed.iter().filter(|pair| pair.2 == Presence::Gone).for_each(|pair| visit(pair.1, Presence::Gone));
+    /// The other ends of the edge pairs that have changed. A full run lists none.
+    pub(super) fn changed_neighbours(&self) -> impl Iterator<Item = Slot> {
+        self.pairs.iter().map(|pair| pair.1)
     }
 
-    fn at(&self, slot: Slot) -> &[(Slot, Slot, Presence)] {
-        let rest = &self.pairs[self.pairs.partition_point(|pair| pair.0 < slot)..];
-        &rest[..rest.iter().take_while(|pair| pair.0 == slot).count()]
+    /// Those of them that are there now.
+    pub(super) fn new_neighbours(&self) -> impl Iterator<Item = Slot> {
+        self.pairs.iter().filter(|pair| pair.2 == Presence::New).map(|pair| pair.1)
+    }
+
+    /// When its edge pair with a present or former neighbour was there.
+    #[inline]
+    pub(super) fn pair_with(&self, other: Slot) -> Presence {
+        match self.pairs.binary_search_by_key(&other, |pair| pair.1) {
+            Ok(found) => self.pairs[found].2,
+            Err(_) if self.is_full_run => Presence::New,
+            Err(_) => Presence::Kept,
+        }
+    }
+
+    /// Visits every vertex that was or is its neighbour.
+    #[inline]
+    pub(super) fn for_each_neighbour(&self, partition: &Partition, mut visit: impl FnMut(Slot)) {
+        partition.neighbour_slice(self.slot).iter().for_each(|(other, _)| visit(other));
+        self.pairs.iter().filter(|pair| pair.2 == Presence::Gone).for_each(|pair| visit(pair.1));
     }
 }
 
@@ -105,9 +137,9 @@ mod tests {
         [5, 6].into_iter().for_each(|other| graph.add(1, other));
         [2, 3, 5].into_iter().for_each(|other| graph.remove(1, other));
         graph.add(2, 1);
-        let mut seen = Vec::new();
-        ChangedPairs::of(&graph)
-            .for_each_neighbour(graph.slot(1), &graph, |other, it| seen.push((graph.id(other), it)));
+        let (pairs, mut seen) = (ChangedPairs::of(&graph), Vec::new());
+        let vertex = pairs.at(graph.slot(1));
+        vertex.for_each_neighbour(&graph, |other| seen.push((graph.id(other), vertex.pair_with(other))));
         seen.sort_by_key(|&(id, _)| id);
         assert_eq!(seen, [(2, Presence::Kept), (3, Presence::Gone), (4, Presence::Kept), (6, Presence::New)]);
     }

@@ -91,11 +91,33 @@ fn counts_are_exact_while_vertices_cross_the_limit_alone_together_and_in_opposit
         shrink(0),
         [grow(0), grow(1)].concat(),
         [shrink(0), shrink(1), vec![expire(0, 1), insert(1, 0)]].concat(),
-        // The list gets short, and then long again, while a count is too large for a byte.
+        // The list gets short, and then too long to have a lasting order.
         [spokes(0, 0..LIMIT - 10, expire), spokes(0, 0..300, insert)].concat(),
         spokes(1, 40..LIMIT, expire),
         grow(1),
         spokes(1, 0..2 * LIMIT, insert),
     ];
     assert_eq!(u64::from(check(&supersteps)), LIMIT - 1);
+}
+
+#[test]
+fn a_vertex_that_shrinks_out_of_a_workers_sight_is_counted_there_when_it_comes_back() {
+    let homes = in_memory(3, Settings::default(), async |peers| Ok(peers.homes())).unwrap()[0];
+    let [near, far] = [0, 1].map(|rank| Vec::from_iter((0..).filter(|&id| homes.of(id) == rank).take(80)));
+    let (star, spokes) = (near[0], &near[1..]);
+    let supersteps = [
+        spokes.iter().map(|&spoke| insert(star, spoke)).chain([insert(star, far[0]), insert(far[0], far[1])]).collect(),
+        vec![expire(star, far[0])],
+        spokes[1..].iter().map(|&spoke| expire(star, spoke)).collect(),
+        vec![insert(star, far[0]), insert(star, far[1]), insert(far[0], far[2]), insert(star, far[2])],
+    ];
+    assert_eq!(check(&supersteps), 2);
+}
+
+#[test]
+fn a_clique_loses_its_counts_when_it_grows_too_large_to_count_quickly() {
+    let clique = |size| Vec::from_iter((0..size).flat_map(|src| (0..src).map(move |dst| insert(src, dst))));
+    let [called, left] = [insert, expire].map(|change| Vec::from_iter((0..65).map(|member| change(99, member))));
+    assert_eq!(check(&[clique(65), called, left]), 63);
+    assert_eq!(check(&[clique(66)]), 0);
 }

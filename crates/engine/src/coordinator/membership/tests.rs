@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
+use crate::protocol::Heartbeat;
 use crate::sickness::{CheckResults, FAILED};
 use crate::{ControlRecord, Epoch, Settings, Sickness, WorkerStatus};
 
@@ -25,8 +26,10 @@ struct Scene {
 
 impl Scene {
     fn new(expected: usize) -> Self {
-        let (pool, membership) =
-            (WorkerPool::new(TIMEOUT, Duration::ZERO), Membership::new(0, 1, expected, Duration::ZERO));
+        let (pool, membership) = (
+            WorkerPool::new(0, TIMEOUT, Duration::ZERO),
+            Membership::new(0, Target { replicas: 1, workers: expected }, Duration::ZERO),
+        );
         let (state, now, workers) = Default::default();
         Self { pool, membership, state, now, workers, is_serving: true }
     }
@@ -41,19 +44,20 @@ impl Scene {
         let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
         self.workers.entry(name).or_insert(Heartbeat {
             member,
-            is_spare: name.is_uppercase(),
+            own_replica: name.is_lowercase().then_some(0),
             replica: 0,
             epoch: 0,
             trouble: None,
             pace: Duration::ZERO,
-            checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, memory_percent: 0 },
+            checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, graph_percent: 0 },
         })
     }
 
     fn give_up(&mut self, name: char, suspect: Option<char>, is_fatal: bool) {
         self.worker(name).epoch = self.state.epoch_number();
-        let halt = is_fatal.then(|| Box::new(Halt { reason: "no".into(), unreadable: None, is_shared: false }));
-        self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), halt });
+        let halt = Halt { reason: "no".into(), unreadable: None, is_shared: false };
+        let ending = is_fatal.then(|| Box::new(Ending::Halt(halt)));
+        self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), ending });
     }
 
     /// Hears these workers for some seconds. Returns the members of each epoch that was claimed.
@@ -72,16 +76,20 @@ impl Scene {
         match self.membership.decide(&mut self.pool, &self.state, false, self.now) {
             Decision::Wait => return None,
             Decision::Halt(halt) => self.state.apply(0, ControlRecord::Halt { epoch, halt }),
-            Decision::Claim { members, .. } => {
+            Decision::Fail(failure) => self.state.apply(0, ControlRecord::Failed { epoch, failure }),
+            Decision::Claim { members, reason } => {
                 let claim = Epoch {
+                    cluster: Default::default(),
                     number: epoch + 1,
                     replica: 0,
                     replicas: 1,
+                    is_shadow: false,
+                    is_voluntary: false,
                     nonce: 0,
                     home_key: 0,
                     members,
                     settings: Settings::default(),
-                    reason: String::new(),
+                    reason,
                 };
                 self.state.apply(0, ControlRecord::Claim(Arc::new(claim)));
             }
@@ -334,14 +342,14 @@ fn a_worker_that_is_sick_whenever_it_works_is_tried_ever_more_seldom() {
 #[test]
 fn a_slow_worker_is_kept_while_the_others_lack_the_memory_for_its_share() {
     let mut scene = Scene::running(3, "abc");
-    scene.worker('a').checks.memory_percent = 60;
+    scene.worker('a').checks.graph_percent = 3 * 60;
     scene.worker('c').checks.network = SLOW;
     assert!(scene.run("abc", 60).is_empty());
     assert_eq!(scene.run("abcS", 60), ["Sab"]);
     assert_eq!(scene.run("abc", 60), ["abc"]);
-    scene.worker('a').checks.memory_percent = 50;
+    scene.worker('a').checks.graph_percent = 3 * 50;
     assert_eq!(scene.run("abc", 60), ["ab"]);
-    scene.worker('a').checks.memory_percent = 90;
+    scene.worker('a').checks.graph_percent = 2 * 90;
     assert!(scene.run("abc", 60).is_empty());
 }
 
@@ -394,8 +402,81 @@ fn an_epoch_that_works_is_not_given_up_while_the_next_could_not_reach_the_store(
 #[test]
 fn a_worker_without_the_store_is_kept_while_the_others_lack_the_memory_for_its_share() {
     let mut scene = Scene::running(2, "ab");
-    scene.worker('a').checks.memory_percent = 70;
+    scene.worker('a').checks.graph_percent = 2 * 70;
     scene.worker('b').checks.store = Some(FAILED);
     assert!(scene.run("ab", 60).is_empty());
     assert_eq!(scene.run("abS", 5), ["Sa"]);
+}
+
+#[test]
+fn workers_that_return_one_by_one_are_taken_in_together_but_not_kept_waiting_for_ever() {
+    let mut scene = Scene::running(6, "abcdef");
+    assert_eq!(scene.run("abc", 30), ["abc"]);
+    assert!(scene.run("abcd", 25).is_empty() && scene.run("abcde", 25).is_empty());
+    assert_eq!(scene.tick("abcdef").unwrap(), "abcdef");
+
+    assert_eq!(scene.run("abc", 30), ["abc"]);
+    assert_eq!(scene.run("abcd", 35), ["abcd"]);
+}
+
+#[test]
+fn only_a_young_recovery_is_started_again_for_a_returning_worker() {
+    for (away, epochs) in [(4, 2), (10, 1)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.is_serving = false;
+        assert_eq!([scene.run("ab", away), scene.run("abc", 60)].concat().len(), epochs);
+        scene.is_serving = true;
+        assert_eq!(scene.run("abc", 1).len(), 2 - epochs);
+    }
+}
+
+#[test]
+fn added_workers_do_not_wait_for_a_recovery_that_follows_a_want_of_memory() {
+    let mut scene = Scene::running(2, "ab");
+    scene.is_serving = false;
+    scene.give_up('a', None, false);
+    scene.worker('a').trouble.as_mut().unwrap().reason = OUT_OF_MEMORY.into();
+    assert_eq!(scene.run("ab", 10), ["ab"]);
+    assert_eq!(scene.run("abcd", 5), ["abcd"]);
+}
+
+#[test]
+fn a_machine_whose_workers_restart_a_moment_apart_costs_one_epoch() {
+    let mut scene = Scene::running(4, "abcd");
+    assert!(scene.tick("ab").is_none());
+    scene.worker('c').member.incarnation += 1;
+    assert!(scene.run("abc", 1).is_empty());
+    scene.worker('d').member.incarnation += 1;
+    assert_eq!(scene.run("abcd", 5), ["abcd"]);
+}
+
+#[test]
+fn a_minority_goes_on_at_once_only_if_supersteps_have_stopped_and_the_standby_hears_no_more() {
+    for (is_serving, heard_by_standby, is_claimed) in [(false, 1, true), (true, 1, false), (false, 4, false)] {
+        let mut scene = Scene::running(4, "abcd");
+        scene.is_serving = is_serving;
+        let tick = |_| {
+            scene.pool.note_second_opinion(heard_by_standby, scene.now);
+            scene.tick("a")
+        };
+        assert_eq!((0..25).filter_map(tick).count(), usize::from(is_claimed));
+    }
+}
+
+#[test]
+fn a_lone_replica_goes_on_with_workers_that_will_be_full_but_not_with_too_few_for_the_graph() {
+    let mut scene = Scene::running(4, "abcd");
+    scene.worker('a').checks.graph_percent = 4 * 70;
+    assert!(scene.run("ab", 300).is_empty());
+    assert_eq!(scene.run("abc", 5), ["abc"]);
+}
+
+#[test]
+fn workers_on_several_machines_that_stay_without_the_store_are_left_out_in_the_end() {
+    let mut scene = Scene::new(5);
+    scene.worker('e').member.machine = "n".into();
+    assert_eq!(scene.run("abcde", 5), ["abcde"]);
+    "de".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+    assert!(scene.run("abcde", 110).is_empty());
+    assert_eq!(scene.run("abcde", 20), ["abc"]);
 }

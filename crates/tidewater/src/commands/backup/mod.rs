@@ -1,25 +1,39 @@
-//! `tidewater backup`. Everything follows from the update log, so a backup is a copy of that.
+//! `tidewater backup`: a checkpoint, the log since, and the settings, copied through a gateway while the cluster runs.
 
-pub mod file;
+pub mod archive;
+pub mod hold;
 
-use std::fs::File;
-use std::io::Write;
-use std::path::PathBuf;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
-use tidewater_client::LogEnd;
+use bytes::Bytes;
+use tidewater_client::Client;
+use tidewater_engine::{Held, Segment};
 use tidewater_model::export::LogEntry;
+use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
+use tidewater_storage::StoreSpec;
 
-use self::file::{Backup, Heading, framed};
+use self::archive::{Archive, MODEL, Manifest, SETTINGS, Saved, checkpoint_name, chunk_name, segment_name};
+use self::hold::{Unusable, download, holding};
 use crate::connection::Connection;
+use crate::settings::{self, Written};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const SEGMENT_BYTES: usize = 8 << 20;
+/// A restore puts the list of omissions into one control record. Any further ones still show in the log itself.
+const OMISSIONS_LISTED_MAX: usize = 1000;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The file to write. It appears only once it is whole, and holds every call, so guard it well
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    /// A folder, or s3://BUCKET/PREFIX. It will hold every call, so guard it well
+    #[arg(long, value_name = "BACKUP")]
+    out: Written<StoreSpec>,
+    /// Replace an older backup of this cluster, or the one that it was restored from. That stays whole until the new one is
+    #[arg(long)]
+    overwrite: bool,
     /// Wait for the log to reach this position
     #[arg(long, default_value_t = 0, value_name = "POSITION")]
     min_cutoff: Position,
@@ -33,35 +47,124 @@ pub struct Arguments {
     connection: Connection,
 }
 
-pub async fn run(Arguments { out, min_cutoff, up_to, accept_loss, connection }: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { out, overwrite, min_cutoff, up_to, accept_loss, connection } = arguments;
     let client = connection.client()?;
-    let LogEnd { position: end, window_s } = client.log_end().await?;
-    let cutoff = up_to.unwrap_or(end.max(min_cutoff));
-    let mut log = client.log(cutoff).await.context("cannot read the log")?;
+    let archive = Archive::create(out.clone())?;
+    let replaced = archive.stored_manifest().await?;
+    ensure!(
+        replaced.is_none() || overwrite,
+        "there is a backup in {out} already; choose another --out, or --overwrite"
+    );
 
-    let out = std::path::absolute(out)?;
-    let (folder, cannot) = (out.parent().unwrap_or(&out), || format!("cannot write {}", out.display()));
-    let mut draft = NamedTempFile::new_in(folder).with_context(cannot)?;
-    let heading = Heading { window: window_s, cutoff };
-    draft.write_all(&heading.frame()).with_context(cannot)?;
-    for position in 1..=cutoff {
-        let broken = "cannot read the log; if `tidewater status` names a damaged record, --up-to saves those before it";
-        let LogEntry { record, mut bytes, object } = log.next_entry().await.context(broken)?.context(broken)?;
-        if let Record::Omitted(omission) = record {
-            let Omission { reason, may_lose_updates, is_accepted } = &omission;
-            ensure!(
-                *is_accepted || !may_lose_updates || accept_loss,
-                "position {position} cannot be read: {reason}. With --accept-loss, all the rest is backed up"
-            );
-            println!("Position {position} is left out: {reason}.");
-            bytes = Record::Omitted(Omission { is_accepted: true, ..omission }).encode();
-        }
-        [bytes].iter().chain(&object).try_for_each(|bytes| draft.write_all(&framed(bytes))).with_context(cannot)?;
+    let run = format!("backup-{:016x}", getrandom::u64()?);
+    let copying = async |held: Held| {
+        let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
+        replaced.iter().try_for_each(|stored| archive.ensure_superseded(stored, &held, cutoff))?;
+        let client = client.with_patience(PATIENCE);
+        let draft = Draft { client, archive: &archive, run: &run, objects: RefCell::default() };
+        let manifest = draft.write(held, cutoff, accept_loss).await?;
+        archive.check(&manifest).await.context("what was written does not read back")?;
+        archive.commit(&manifest, replaced).await.map(|()| manifest)
+    };
+    let outcome = holding(&client, Some(|manifest: &Manifest| manifest.cutoff), copying).await;
+    if outcome.is_err() {
+        archive.discard(&run).await;
     }
-    draft.as_file().sync_all().with_context(cannot)?;
-    Backup::check(draft.path()).context("what was written does not read back")?;
-    draft.persist(&out).with_context(cannot)?;
-    File::open(folder).and_then(|folder| folder.sync_all()).with_context(cannot)?;
-    println!("Backed up the log to position {cutoff} in {}.", out.display());
+    let manifest = outcome?;
+    let (Manifest { cluster, cutoff, .. }, saved) = (&manifest, manifest.saved_cutoff());
+    let records = cutoff - saved;
+    println!(
+        "Backed up cluster {cluster} to position {cutoff} in {out}: the graph at {saved}, and {records} records since."
+    );
     Ok(())
+}
+
+/// A backup that has no manifest yet.
+struct Draft<'a> {
+    client: Client,
+    archive: &'a Archive,
+    run: &'a str,
+    objects: RefCell<BTreeMap<String, Digest>>,
+}
+
+impl Draft<'_> {
+    async fn write(self, held: Held, cutoff: Position, accepts_loss: bool) -> Result<Manifest> {
+        let saved = self.copy_checkpoint(&held, cutoff).await?;
+        let Held { cluster, settings, superstep, mut skipped, switched_off, .. } = held;
+        skipped.retain(|position, _| *position <= cutoff);
+        let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
+        self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
+
+        self.put(SETTINGS, settings::Engine::of(&settings)?.to_file()?.into()).await?;
+        if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
+            self.put(MODEL, model.text()?.into()).await?;
+        }
+        let (run, objects) = (self.run.into(), self.objects.into_inner());
+        let switched_off = switched_off.into_iter().map(Into::into).collect();
+        Ok(Manifest { cluster, window: settings.window, superstep, cutoff, saved, skipped, switched_off, run, objects })
+    }
+
+    /// The newest one that is whole. With none, the log must stand in from its beginning.
+    async fn copy_checkpoint(&self, held: &Held, cutoff: Position) -> Result<Option<Saved>> {
+        for checkpoint in held.checkpoints.iter().filter(|checkpoint| checkpoint.cutoff <= cutoff) {
+            let keep = async |name: &str, object| self.put(&checkpoint_name(name), object).await;
+            match download(&self.client, checkpoint, keep).await {
+                Ok(()) => return Ok(Some(Saved::of(checkpoint))),
+                Err(error) if error.is::<Unusable>() => eprintln!("Going back to an older checkpoint: {error}"),
+                Err(error) => return Err(error),
+            }
+            self.archive.discard(self.run).await;
+            self.objects.borrow_mut().clear();
+        }
+        Ok(None)
+    }
+
+    async fn copy_log(
+        &self,
+        after: Position,
+        cutoff: Position,
+        accepts_loss: bool,
+        skipped: &mut BTreeMap<Position, Omission>,
+    ) -> Result<()> {
+        let mut log = self.client.log_after(after, cutoff).await.context("cannot read the log")?;
+        let mut segment = Segment { first: after + 1, records: Vec::new() };
+        let mut segment_bytes = 0;
+        for position in after + 1..=cutoff {
+            let broken =
+                "cannot read the log; if `tidewater status` names a damaged record, --up-to saves those before it";
+            let LogEntry { record, mut bytes, object } = log.next_entry().await.context(broken)?.context(broken)?;
+            match (record, object) {
+                (Record::Omitted(omission), _) => {
+                    let Omission { reason, may_lose_updates, is_accepted } = &omission;
+                    ensure!(
+                        *is_accepted || !may_lose_updates || accepts_loss,
+                        "position {position} cannot be read: {reason}. With --accept-loss, all the rest is backed up"
+                    );
+                    println!("Position {position} is left out: {reason}.");
+                    let omission = Omission { is_accepted: true, ..omission };
+                    bytes = Record::Omitted(omission.clone()).encode();
+                    if skipped.len() < OMISSIONS_LISTED_MAX {
+                        skipped.insert(position, omission);
+                    }
+                }
+                (Record::Bulk(chunk), Some(object)) => self.put(&chunk_name(&chunk), object).await?,
+                _ => {}
+            }
+            segment_bytes += bytes.len();
+            // A copy, since a slice would keep alive the whole buffer that it came in, with any chunk.
+            segment.records.push(Bytes::copy_from_slice(&bytes));
+            if segment_bytes >= SEGMENT_BYTES || position == cutoff {
+                self.put(&segment_name(segment.first), segment.encode()).await?;
+                segment = Segment { first: position + 1, records: Vec::new() };
+                segment_bytes = 0;
+            }
+        }
+        Ok(())
+    }
+
+    async fn put(&self, name: &str, object: Bytes) -> Result<()> {
+        self.objects.borrow_mut().insert(name.into(), Digest::of(&object));
+        self.archive.put(self.run, name, object).await
+    }
 }

@@ -1,181 +1,226 @@
-//! One file of calls, whatever its format: the rules for its rows, and their fingerprint.
+//! One file of an import. The first reading checks every row, and later ones notice if any of them has changed.
 
-use std::fs::File;
-use std::io::{BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use flate2::bufread::MultiGzDecoder;
-use indicatif::ProgressBar;
-use itertools::Itertools;
-use tidewater_client::CHUNK_ROWS_MAX;
-use tidewater_model::{BATCH_UPDATES_MAX, Edge, Source, Time};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use indicatif::{HumanCount, ProgressBar};
+use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileSamples, FileVersion, KnownFile, Time};
+use tidewater_records::{CallFile, Flaw, Place, Row};
 
-use super::versions::{Family, Version, lineage};
-
-/// A row's `src`, `dst`, `weight` and `time`, wide enough for whatever a file may say.
-pub type Values = [i128; 4];
+use super::rejects::Rejects;
+use super::sample::{Findings, Probes, RowHashes, RunningHash, Sampler, Search, hashes_of};
+use crate::fields::{Fields, describe_row};
 
 /// How to read a file.
-#[derive(Clone, Copy)]
+#[derive(Clone, Debug)]
 pub struct Rules {
-    pub ignore_weights: bool,
+    pub fields: Fields,
     /// The latest time that a windowed cluster takes.
     pub time_max: Option<u64>,
-    pub bulk: bool,
-    /// Whether to take a file that begins like an earlier one and then differs.
-    pub may_differ: bool,
+    /// Whether to take a last line that has no line end.
+    pub is_finished: bool,
+    /// Whether a bad row is set aside, and does not stop the import.
+    pub keeps_rejects: bool,
 }
 
-impl Rules {
-    /// Where each of the [`Values`] is among a file's columns. One that is not read counts as 1.
-    pub fn locate(&self, columns: &[String]) -> Result<[Option<(&'static str, usize)>; 4]> {
-        let find = |name| match columns.iter().position(|column| column == name) {
-            Some(index) => Ok(Some((name, index))),
-            None if name == "weight" => bail!("there is no column `weight`; use --ignore-weights to count rows"),
-            None => bail!("there is no column `{name}`; the header should be src,dst,weight,time"),
-        };
-        Ok([find("src")?, find("dst")?, if self.ignore_weights { None } else { find("weight")? }, find("time")?])
-    }
-
-    pub fn edge(&self, [src, dst, weight, time]: Values) -> Result<Edge> {
-        let id = |name, id: i128| {
-            u64::try_from(id).ok().with_context(|| format!("`{name}` is {id}, but must be from 0 to {}", u64::MAX))
-        };
-        let (src, dst) = (id("src", src)?, id("dst", dst)?);
-        let Ok(weight @ 1..) = u32::try_from(weight) else {
-            bail!(
-                "`weight` is {weight}, but must be a number of calls from 1 to {}; \
-                 if it means something else, use --ignore-weights to count each row as one call",
-                u32::MAX
-            );
-        };
-        let Ok(time) = Time::try_from(time) else {
-            bail!("`time` is {time}, but must be Unix seconds from 0 to {}, not milliseconds", Time::MAX);
-        };
-        let too_late = self.time_max.is_some_and(|latest| u64::from(time) > latest);
-        ensure!(!too_late, "`time` is {time}, too far in the future for this cluster's window");
-        Ok(Edge { src, dst, weight, time })
-    }
-}
-
-/// Some consecutive rows of a file.
-pub struct Block {
-    pub source: Source,
-    pub first_row: u64,
-    pub edges: Vec<Edge>,
-}
-
-/// A file whose every row has been found good.
+/// A file that has been read to its end. From here on, its rows are the good ones that it had then.
+#[derive(Clone)]
 pub struct CheckedFile {
     path: PathBuf,
     rules: Rules,
-    family: Family,
+    /// Its rows up to the end of each batch. The last is the whole file.
+    batches: Vec<FileVersion>,
+    samples: FileSamples,
+    findings: Findings,
+    summary: Summary,
+    rejects: Rejects,
+    unfinished: Option<Place>,
+}
+
+/// What a file's good rows come to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Summary {
     pub rows: u64,
-    /// The versions whose sources take its rows.
-    lineage: Vec<Version>,
-    /// The rows up to the end of each block, to notice a file that changes between the passes before any change is
-    /// sent.
-    blocks: Vec<Version>,
+    pub self_calls: u64,
+    /// The earliest and the latest.
+    pub times: Option<(Time, Time)>,
 }
 
-/// The family of a file, unless it has no rows. This reads only the first.
-pub fn family_of(path: &Path, rules: Rules) -> Result<Option<Family>> {
-    let mut family = None;
-    let read = read_edges(path, rules, &ProgressBar::hidden(), &mut |edge| {
-        family = Some(Family(xxh3_64(bytes_of(edge).as_flattened())));
-        bail!("one row is enough")
-    });
-    if family.is_some() { Ok(family) } else { read.map(|()| None).with_context(|| path.display().to_string()) }
+/// The rows of a file under some [`Rules`].
+struct Reading<'a> {
+    file: CallFile,
+    rules: &'a Rules,
+    progress: &'a ProgressBar,
+    rows: u64,
+    bytes_reported: u64,
 }
 
-/// All the rows of a file, for the commands that need no cluster.
-pub fn read_calls(path: &Path, ignore_weights: bool) -> Result<Vec<Edge>> {
-    let (rules, mut edges) = (Rules { ignore_weights, time_max: None, bulk: false, may_differ: false }, Vec::new());
-    let read = read_edges(path, rules, &ProgressBar::hidden(), &mut |edge| {
-        edges.push(edge);
-        Ok(())
-    });
-    read.map(|()| edges).with_context(|| path.display().to_string())
-}
+impl<'a> Reading<'a> {
+    fn begin(path: &Path, rules: &'a Rules, progress: &'a ProgressBar) -> Result<Self> {
+        ensure!(path.metadata()?.is_file(), "this is not an ordinary file, and an import reads its input twice");
+        Ok(Self { file: rules.fields.open(path)?, rules, progress, rows: 0, bytes_reported: 0 })
+    }
 
-fn bytes_of(Edge { src, dst, weight, time }: Edge) -> [[u8; 8]; 3] {
-    [src, dst, u64::from(weight) << 32 | u64::from(time)].map(u64::to_le_bytes)
+    #[inline]
+    fn next_row(&mut self) -> Result<Option<Row>> {
+        let Some(mut row) = self.file.next_row()? else { return Ok(None) };
+        row.is_unfinished &= !self.rules.is_finished;
+        if row.call.as_ref().is_ok_and(|call| self.rules.time_max.is_some_and(|max| u64::from(call.time) > max)) {
+            row.call = Err(Flaw::Early);
+        }
+        self.rows += 1;
+        if self.rows.is_multiple_of(1 << 16) {
+            let bytes = self.file.bytes_read().max(self.bytes_reported);
+            self.progress.inc(bytes - std::mem::replace(&mut self.bytes_reported, bytes));
+        }
+        Ok(Some(row))
+    }
 }
 
 impl CheckedFile {
-    /// `imported` are the versions of its family that the cluster has had. This one joins them.
-    pub fn check(
-        path: PathBuf,
-        rules: Rules,
-        family: Family,
-        imported: &mut Vec<Version>,
-        progress: &ProgressBar,
-    ) -> Result<Self> {
-        let mut blocks = Vec::new();
-        read_blocks(&path, rules, imported, progress, |_, version| {
-            blocks.push(version);
-            Ok(())
-        })?;
-        let lineage = lineage(&blocks, imported, rules.may_differ).with_context(|| path.display().to_string())?;
-        imported.extend(lineage.last());
-        Ok(Self { path, rules, family, rows: blocks.last().map_or(0, |whole| whole.rows), lineage, blocks })
+    pub fn check(path: PathBuf, rules: &Rules, probes: &Probes, progress: &ProgressBar) -> Result<Self> {
+        Self::read(&path, rules, probes, progress).with_context(|| path.display().to_string())
     }
 
-    pub fn read_again(&self, mut deliver: impl FnMut(Block) -> Result<()>) -> Result<()> {
-        let (mut first_row, mut expected) = (0, self.blocks.iter());
-        read_blocks(&self.path, self.rules, &self.blocks, &ProgressBar::hidden(), |edges, version| {
-            ensure!(expected.next() == Some(&version), "it changed while it was being imported");
-            let source = self
-                .family
-                .source(self.lineage[self.lineage.partition_point(|earlier| earlier.rows < version.rows)])?;
-            deliver(Block { source, first_row: std::mem::replace(&mut first_row, version.rows), edges })
-        })?;
-        ensure!(first_row == self.rows, "{} shrank while it was being imported", self.path.display());
+    fn read(path: &Path, rules: &Rules, probes: &Probes, progress: &ProgressBar) -> Result<Self> {
+        let mut reading = Reading::begin(path, rules, progress)?;
+        let mut hash = RunningHash::default();
+        let mut sampler = Sampler::default();
+        let mut search = Search::new(probes);
+        let mut summary = Summary::default();
+        let mut rejects = Rejects::default();
+        let mut batches = Vec::new();
+        let mut unfinished = None;
+        while let Some(Row { place, call, is_unfinished, fingerprint }) = reading.next_row()? {
+            match call {
+                _ if is_unfinished => unfinished = Some(place),
+                Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
+                Err(flaw) => {
+                    let row = describe_row(place, &flaw, &reading.file.text());
+                    bail!("{row}\nMend it, or set bad rows aside with --rejects FILE")
+                }
+                Ok(call) => {
+                    let hashes = RowHashes::of(call, fingerprint);
+                    hash.add(call);
+                    sampler.add(hashes);
+                    search.look(&hash, hashes, place);
+                    summary.add(call);
+                    if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
+                        batches.push(hash.version());
+                    }
+                }
+            }
+        }
+        if !summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
+            batches.push(hash.version());
+        }
+        let (samples, findings) = (sampler.finish(), search.finish());
+        Ok(Self { path: path.into(), rules: rules.clone(), batches, samples, findings, summary, rejects, unfinished })
+    }
+
+    /// Reads the file again, to look for more than was known at first.
+    pub fn search(&mut self, probes: &Probes, progress: &ProgressBar) -> Result<()> {
+        let mut search = Search::new(probes);
+        self.read_again(progress, |hash, hashes, place| search.look(hash, hashes, place), |_| Ok(()))?;
+        self.findings = search.finish();
         Ok(())
     }
+
+    /// Delivers the calls a batch at a time, and none of a batch that is not as it was when the file was checked.
+    /// Rows that have been appended since are left for the next import.
+    pub fn read_batches(&self, deliver: impl FnMut(&[Edge]) -> Result<()>) -> Result<()> {
+        self.read_again(&ProgressBar::hidden(), |_, _, _| (), deliver)
+    }
+
+    fn read_again(
+        &self,
+        progress: &ProgressBar,
+        mut look: impl FnMut(&RunningHash, RowHashes, Place),
+        mut deliver: impl FnMut(&[Edge]) -> Result<()>,
+    ) -> Result<()> {
+        let mut read = || {
+            let mut reading = Reading::begin(&self.path, &self.rules, progress)?;
+            let mut hash = RunningHash::default();
+            let mut calls = Vec::new();
+            for &expected in &self.batches {
+                while hash.rows() < expected.rows
+                    && let Some(row) = reading.next_row()?
+                {
+                    if let Ok(call) = row.call {
+                        hash.add(call);
+                        look(&hash, RowHashes::of(call, row.fingerprint), row.place);
+                        calls.push(call);
+                    }
+                }
+                ensure!(hash.version() == expected, "it changed while it was being imported");
+                deliver(&calls)?;
+                calls.clear();
+            }
+            Ok(())
+        };
+        read().with_context(|| self.path.display().to_string())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// All of its rows, unless it has none.
+    pub fn version(&self) -> Option<FileVersion> {
+        self.batches.last().copied()
+    }
+
+    pub fn findings(&self) -> &Findings {
+        &self.findings
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    pub fn rejects(&self) -> &Rejects {
+        &self.rejects
+    }
+
+    /// What the cluster is to remember of it, if it is the first version of a file.
+    pub fn describe(&self) -> KnownFile {
+        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
+        let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
+        KnownFile { name, versions: Vec::from_iter(self.version()), samples: Some(self.samples.clone()) }
+    }
+
+    /// Whether any row is in the samples of both.
+    pub fn resembles(&self, other: &KnownFile) -> bool {
+        other.samples.iter().flat_map(hashes_of).any(|theirs| hashes_of(&self.samples).any(|ours| ours == theirs))
+    }
+
+    /// A sentence for each kind of row that an import leaves out.
+    pub fn left_out(&self, rejects: Option<&Path>) -> Vec<String> {
+        let path = self.path.display();
+        let set_aside =
+            rejects.map_or(String::new(), |rejects| format!(", and are set aside in {}", rejects.display()));
+        let bad = self.rejects.first().map(|first| {
+            format!(
+                "{path}: {} bad rows are left out{set_aside}. The first is {first}",
+                HumanCount(self.rejects.count())
+            )
+        });
+        let unfinished = self.unfinished.map(|place| {
+            format!(
+                "{path}: {place} is left for later, because it has no line end and may be half written. \
+                 Import the file again once it has one, or now with --finished if it is whole"
+            )
+        });
+        bad.into_iter().chain(unfinished).collect()
+    }
 }
 
-/// Delivers each block with the version of the file that ends with it. Blocks end where `ends` do, too.
-fn read_blocks(
-    path: &Path,
-    rules: Rules,
-    ends: &[Version],
-    progress: &ProgressBar,
-    mut deliver: impl FnMut(Vec<Edge>, Version) -> Result<()>,
-) -> Result<()> {
-    let block_rows = if rules.bulk { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX };
-    let mut ends = ends.iter().map(|version| version.rows).sorted().dedup().filter(|&rows| rows > 0).peekable();
-    let (mut block, mut rows, mut hasher) = (Vec::new(), 0, Xxh3Default::new());
-    let mut finish = |block: Vec<Edge>, rows| {
-        block.iter().for_each(|&edge| hasher.update(bytes_of(edge).as_flattened()));
-        if block.is_empty() { Ok(()) } else { deliver(block, Version::new(rows, hasher.digest128())) }
-    };
-    let read = read_edges(path, rules, progress, &mut |edge| {
-        block.push(edge);
-        rows += 1;
-        let is_last = ends.next_if_eq(&rows).is_some() || block.len() == block_rows;
-        if is_last { finish(std::mem::take(&mut block), rows) } else { Ok(()) }
-    });
-    read.and_then(|()| finish(block, rows)).with_context(|| path.display().to_string())
-}
-
-/// The format is told by the first bytes, not by the name.
-fn read_edges(
-    path: &Path,
-    rules: Rules,
-    progress: &ProgressBar,
-    visit: &mut dyn FnMut(Edge) -> Result<()>,
-) -> Result<()> {
-    ensure!(path.metadata()?.is_file(), "this is not an ordinary file, and an import reads its input twice");
-    let (mut file, mut start) = (File::open(path)?, Vec::new());
-    file.by_ref().take(4).read_to_end(&mut start)?;
-    file.rewind()?;
-    let buffered = |file| BufReader::with_capacity(1 << 20, progress.wrap_read(file));
-    match start.as_slice() {
-        b"PAR1" => super::parquet::read(file, rules, progress, visit),
-        [0x1f, 0x8b, ..] => super::csv::read(MultiGzDecoder::new(buffered(file)), rules, visit),
-        _ => super::csv::read(buffered(file), rules, visit),
+impl Summary {
+    #[inline]
+    fn add(&mut self, call: Edge) {
+        self.rows += 1;
+        self.self_calls += u64::from(call.src == call.dst);
+        let (earliest, latest) = self.times.unwrap_or((call.time, call.time));
+        self.times = Some((earliest.min(call.time), latest.max(call.time)));
     }
 }

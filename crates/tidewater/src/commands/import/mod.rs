@@ -1,166 +1,193 @@
 //! `tidewater import`: files of calls into the graph, each row once.
 //!
-//! Every file is read twice. The first pass checks every row, so that a bad line stops the import before anything is
-//! applied, and takes a fingerprint of the rows. The second sends them in order under ids made from that fingerprint,
-//! so that importing the same rows again, from any file name or format, changes nothing, and a file that has
-//! grown adds only its new rows.
+//! Nothing is sent until every file has been read to its end ([`file`]) and compared with the files that the cluster
+//! has had ([`known`]). A file is known by its calls, whatever its name or format. Its rows are the ids of one source,
+//! so a file that has grown adds only its new rows, and an import that was interrupted goes on where it stopped.
 
-mod csv;
+mod dry_run;
 mod file;
-mod parquet;
+mod known;
+mod rejects;
+mod sample;
+mod send;
 #[cfg(test)]
 mod tests;
-mod versions;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use rayon::prelude::*;
-use tidewater_client::{Client, Wanted};
-use tidewater_model::clock_lead_max;
-use tidewater_model::{Batch, BulkChunk, Change, Position};
-use tokio::sync::mpsc;
-use tokio::task::{block_in_place, spawn_blocking};
+use tidewater_client::{Client, ImportedFiles, Status, Wanted};
+use tidewater_model::{Import, KnownFile, Position, Source, clock_lead_max};
+use tokio::task::block_in_place;
 
-pub(crate) use self::file::read_calls;
-use self::file::{Block, CheckedFile, Rules, family_of};
-use self::versions::{Family, Version};
+use self::file::{CheckedFile, Rules};
+use self::known::{KnownFiles, Part, SOURCE_PREFIX};
+use self::sample::Probes;
 use crate::connection::Connection;
+use crate::fields::Fields;
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
-const UPLOADS_AT_ONCE: usize = 6;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// CSV, gzipped CSV or Parquet with the columns src, dst, weight and time. Files are applied in the order given
+    /// CSV, JSON lines, either of them gzipped, or Parquet. Files are applied in the order given
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// Count each row as one call, whatever its weight says
+    /// Show how the first rows would be read, check the rest, and send nothing. It needs no cluster
     #[arg(long)]
-    ignore_weights: bool,
+    dry_run: bool,
+    /// Set bad rows aside in this new file, and import the others. The exit code is then 3 if there were any
+    #[arg(long, value_name = "FILE")]
+    rejects: Option<PathBuf>,
+    /// The files are not being written, so take a last line even if it has no line end
+    #[arg(long)]
+    finished: bool,
     /// Put the rows in the cluster's object store, and only their names in the log
     ///
     /// The store then holds the only copy of acknowledged data, so it must keep three synced copies of everything, and
-    /// nothing under imports/ may be deleted. Rows have the same ids with and without this option.
+    /// nothing under log/ may be deleted. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
-    /// Take a file that begins like one imported before and then differs. Rows that they share may count twice
+    /// Take a file that shares many rows with one imported before. Those rows then count a second time
     #[arg(long)]
     anyway: bool,
     #[command(flatten)]
     connection: Connection,
+    #[command(flatten)]
+    fields: Fields,
 }
 
-pub async fn run(Arguments { files, ignore_weights, bulk, anyway, connection }: Arguments) -> Result<()> {
+/// Every row has been imported, but for those that this names.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct RowsLeftOut(String);
+
+impl RowsLeftOut {
+    /// It differs from that of a failure, after which the command is to be run again.
+    pub const EXIT_CODE: u8 = 3;
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { files, dry_run, rejects, finished, bulk, anyway, connection, fields } = arguments;
+    ensure!(files.len() <= Import::SOURCES_MAX, "give at most {} files at a time", Import::SOURCES_MAX);
+    let mut rules = Rules { fields, time_max: None, is_finished: finished, keeps_rejects: rejects.is_some() };
+    if dry_run {
+        return block_in_place(|| dry_run::run(&files, rules));
+    }
     let began = Instant::now();
     let client = connection.client()?;
     let status = client.status(Wanted::LATEST).await?.value;
-    let own_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-    let time_max =
-        status.window_s.map(|window| status.present.map_or(own_time, u64::from) + u64::from(clock_lead_max(window)));
-    let rules = Rules { ignore_weights, time_max, bulk, may_differ: anyway };
+    let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
+    rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
     let client = client.with_patience(PATIENCE);
-    let files = check(&client, files, rules).await.context("nothing was imported")?;
 
+    let prepare = async {
+        let (position, known) = known_files(&client, 0).await?;
+        let mut files = block_in_place(|| check(files, &rules, &known))?;
+        rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
+        let (position, parts) = register(&client, &mut files, position, known, anyway).await?;
+        anyhow::Ok((files, position, parts))
+    };
+    let (files, position, parts) = prepare.await.context("nothing was imported")?;
     if bulk {
         eprintln!(
             "A bulk import is only as safe as the cluster's object store, which should keep three synced copies."
         );
     }
-    let rows = files.iter().map(|file| file.rows).sum();
-    let progress = progress_bar(rows, "Importing {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
-    let blocks = blocks(files);
-    let sent = if bulk {
-        send_chunks(&client, blocks, &progress).await
-    } else {
-        send_batches(&client, blocks, &progress).await
-    };
-    drop(progress);
-    let position = sent.context("the import stopped part way; run it again, and each row will apply once")?;
+    let sent = send::send(&client, &files, &parts, bulk).await;
+    let position =
+        sent.context("the import stopped part way; run it again, and each row will apply once")?.max(position);
+
+    let rows: u64 = parts.iter().map(|part| part.rows.end - part.rows.start).sum();
     let seconds = began.elapsed().as_secs_f64();
     println!("Imported {} rows in {seconds:.1} s, durable up to position {position}.", HumanCount(rows));
-    Ok(())
+    explain_rows_without_effect(&files, rows, &status);
+    rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
+    let left_out = Vec::from_iter(files.iter().flat_map(|file| file.left_out(rejects.as_deref())));
+    if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
 
-/// Files are checked side by side, but the versions of one file in turn, since each must know of those before.
-async fn check(client: &Client, files: Vec<PathBuf>, rules: Rules) -> Result<Vec<CheckedFile>> {
-    let bytes = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
-    let mut families = BTreeMap::<Family, Vec<_>>::new();
-    for (number, path) in files.into_iter().enumerate() {
-        if let Some(family) = block_in_place(|| family_of(&path, rules))? {
-            families.entry(family).or_default().push((number, path));
+/// The files that the cluster has had, and the position that the list is as of.
+async fn known_files(client: &Client, min_cutoff: Position) -> Result<(Position, KnownFiles)> {
+    let (position, sources) = client.sources_as_of(Some(Source::new(SOURCE_PREFIX)?), min_cutoff).await?;
+    Ok((position, KnownFiles::of(sources)))
+}
+
+/// Reads the files side by side. If several are new, each is read once more, to look for the rows of the others.
+fn check(paths: Vec<PathBuf>, rules: &Rules, known: &KnownFiles) -> Result<Vec<CheckedFile>> {
+    let bytes = paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum();
+    let progress = progress_bar(bytes, "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
+    let probes = Probes::of(known.files());
+    let checks: Vec<_> =
+        paths.into_par_iter().map(|path| CheckedFile::check(path, rules, &probes, &progress)).collect();
+    // Collected in two steps, so that the error is that of the first bad file and not of the quickest.
+    let mut files = checks.into_iter().collect::<Result<Vec<_>>>()?;
+    if files.iter().filter(|file| known.lacks(file)).count() > 1 {
+        progress.reset();
+        search_again(&mut files, known, &progress)?;
+    }
+    Ok(files)
+}
+
+fn search_again(files: &mut [CheckedFile], known: &KnownFiles, progress: &ProgressBar) -> Result<()> {
+    let own = Vec::from_iter(files.iter().map(CheckedFile::describe));
+    let probes = Probes::of(known.files().chain(&own));
+    files.par_iter_mut().filter(|file| known.lacks(file)).try_for_each(|file| file.search(&probes, progress))
+}
+
+/// Has the cluster remember the files, and returns the rows of each that it lacks.
+/// If another importer gets in between, its files are compared with these too.
+async fn register(
+    client: &Client,
+    files: &mut [CheckedFile],
+    mut position: Position,
+    mut known: KnownFiles,
+    may_overlap: bool,
+) -> Result<(Position, Vec<Part>)> {
+    'planning: loop {
+        let (parts, changes) = known.plan(files, may_overlap)?;
+        for changes in changes.chunks(KnownFile::PER_RECORD_MAX) {
+            let record = ImportedFiles { based_on: position, files: changes.iter().cloned().collect() };
+            known.update(changes);
+            let expected = known;
+            (position, known) = known_files(client, client.note_files(&record).await?).await?;
+            if !known.has_same_versions(&expected) {
+                // Reading everything again for each of many importers would take too long, so samples are compared first.
+                if known.changed_since(&expected).any(|other| files.iter().any(|file| file.resembles(other))) {
+                    block_in_place(|| search_again(files, &known, &ProgressBar::hidden()))?;
+                }
+                continue 'planning;
+            }
         }
+        return Ok((position, parts));
     }
-    let mut work = Vec::new();
-    for (family, files) in families {
-        let sources = client.sources(Some(family.prefix()?), 0).await?;
-        work.push((family, files, Vec::from_iter(sources.iter().filter_map(|known| Version::of(&known.source)))));
+}
+
+fn explain_rows_without_effect(files: &[CheckedFile], rows_sent: u64, status: &Status) {
+    let summaries = || files.iter().map(CheckedFile::summary);
+    let known = summaries().map(|summary| summary.rows).sum::<u64>() - rows_sent;
+    if known > 0 {
+        println!("{} rows had been imported before.", HumanCount(known));
     }
-    let progress = &progress_bar(bytes, "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    let checks = work.into_par_iter().flat_map_iter(|(family, files, mut imported)| {
-        files
-            .into_iter()
-            .map(move |(number, path)| Ok((number, CheckedFile::check(path, rules, family, &mut imported, progress)?)))
-    });
-    Ok(block_in_place(|| checks.collect::<Result<BTreeMap<_, _>>>())?.into_values().collect())
+    let self_calls: u64 = summaries().map(|summary| summary.self_calls).sum();
+    if self_calls > 0 {
+        println!("{} rows are calls from a number to itself, which have no effect.", HumanCount(self_calls));
+    }
+    let times = || summaries().filter_map(|summary| summary.times);
+    let latest = times().map(|(_, latest)| latest).fold(status.stream_time, u32::max);
+    if let Some(window) = status.window_s
+        && times().any(|(earliest, _)| latest - earliest >= window)
+    {
+        let window = humantime::format_duration(Duration::from_secs(window.into()));
+        println!("Some calls are older than the cluster's window of {window}, and are not in the graph.");
+    }
 }
 
 pub(super) fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {
     let style = ProgressStyle::with_template(template)?;
     Ok(ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear))
-}
-
-/// The files' rows in order, read a little ahead on another thread.
-fn blocks(files: Vec<CheckedFile>) -> impl Stream<Item = Result<Block>> {
-    let (sender, mut receiver) = mpsc::channel(2);
-    spawn_blocking(move || {
-        let deliver = |block| sender.blocking_send(Ok(block)).ok().context("the import has stopped");
-        if let Err(error) = files.iter().try_for_each(|file| file.read_again(deliver)) {
-            sender.blocking_send(Err(error)).ok();
-        }
-    });
-    stream::poll_fn(move |context| receiver.poll_recv(context))
-}
-
-/// One batch at a time, since only an acknowledgement orders one write before the next.
-async fn send_batches(
-    client: &Client,
-    blocks: impl Stream<Item = Result<Block>>,
-    progress: &ProgressBar,
-) -> Result<Position> {
-    let (mut blocks, mut position) = (pin!(blocks), 0);
-    while let Some(Block { source, first_row, edges }) = blocks.try_next().await? {
-        position = client.write(&Batch::numbered(source, first_row, edges.iter().copied().map(Change::Insert))).await?;
-        progress.inc(edges.len() as u64);
-    }
-    Ok(position)
-}
-
-/// Chunks go to the store side by side, and into the log one at a time.
-async fn send_chunks(
-    client: &Client,
-    blocks: impl Stream<Item = Result<Block>>,
-    progress: &ProgressBar,
-) -> Result<Position> {
-    let uploads = blocks.map(|block| {
-        let client = client.clone();
-        tokio::spawn(async move {
-            let Block { source, first_row, edges } = block?;
-            let (chunk, object) = spawn_blocking(move || BulkChunk::pack(source, first_row, &edges)).await?;
-            anyhow::Ok((client.store_chunk(&chunk, object).await?, chunk.rows))
-        })
-    });
-    let (mut stored, mut position) = (pin!(uploads.buffered(UPLOADS_AT_ONCE)), 0);
-    while let Some(upload) = stored.next().await {
-        let (chunk, rows) = upload??;
-        position = client.log_chunk(&chunk).await?;
-        progress.inc(rows);
-    }
-    Ok(position)
 }

@@ -1,136 +1,195 @@
-//! Reading files. Sending them is tested against a real cluster.
+//! Which rows an import sends, against a stand-in for the cluster's memory. The API's tests use a real cluster.
 
-use std::io::Write;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::fmt::Write;
 
-use ::parquet::data_type::{Int32Type, Int64Type};
-use ::parquet::file::writer::SerializedFileWriter;
-use ::parquet::schema::parser::parse_message_type;
-use flate2::write::GzEncoder;
-use tempfile::NamedTempFile;
-use tidewater_model::{BATCH_UPDATES_MAX, Edge, Source};
+use clap::Parser;
+use tempfile::TempDir;
+use tidewater_client::SourceStatus;
+use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileVersion};
 
+use super::sample::hashes_of;
+use super::send::read_part;
 use super::*;
 
-const RULES: Rules = Rules { ignore_weights: false, time_max: None, bulk: false, may_differ: false };
+const HEADER: &str = "src,dst,weight,time\n";
 
-fn file_of(bytes: &[u8]) -> NamedTempFile {
-    let mut file = NamedTempFile::new().unwrap();
-    file.write_all(bytes).unwrap();
-    file
+#[derive(Parser)]
+struct Options {
+    #[arg(long)]
+    anyway: bool,
+    #[command(flatten)]
+    fields: Fields,
 }
 
-fn read(bytes: &[u8], rules: Rules) -> Result<Vec<(Source, Vec<Edge>)>, String> {
-    read_after(&mut Vec::new(), bytes, rules)
-}
+/// The files that a cluster knows, and how many rows of each it has.
+#[derive(Clone, Default)]
+struct Memory(BTreeMap<Source, (KnownFile, u64)>);
 
-fn checked(file: &NamedTempFile, rules: Rules, imported: &mut Vec<Version>) -> Result<CheckedFile> {
-    let family = family_of(file.path(), rules)?.unwrap();
-    CheckedFile::check(file.path().into(), rules, family, imported, &ProgressBar::hidden())
-}
-
-fn read_after(imported: &mut Vec<Version>, bytes: &[u8], rules: Rules) -> Result<Vec<(Source, Vec<Edge>)>, String> {
-    let file = file_of(bytes);
-    let checked = checked(&file, rules, imported);
-    let mut blocks = Vec::new();
-    let deliver = |block: Block| {
-        blocks.push((block.source, block.edges));
-        Ok(())
-    };
-    checked.and_then(|checked| checked.read_again(deliver)).map_err(|error| format!("{error:#}"))?;
-    Ok(blocks)
-}
-
-/// Two rows, in types that other tools like to write. The second `dst` is left out unless `whole`.
-fn parquet(whole: bool) -> Vec<u8> {
-    let schema =
-        "message calls { required int64 time (timestamp(millis, true)); required int64 src (integer(64, false));
-                  optional int64 dst; required int32 weight; }";
-    let schema = Arc::new(parse_message_type(schema).unwrap());
-    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
-    let mut group = writer.next_row_group().unwrap();
-    let levels = [1, whole.into()];
-    for (values, levels) in [([7_900, 8_000], None), ([-1, 3], None), ([2, 4], Some(&levels[..]))] {
-        let mut column = group.next_column().unwrap().unwrap();
-        column.typed::<Int64Type>().write_batch(&values, levels, None).unwrap();
-        column.close().unwrap();
+impl Memory {
+    fn known(&self) -> KnownFiles {
+        let status = |(source, (file, applied)): (Source, _)| SourceStatus {
+            source,
+            owner: None,
+            lowest_open: Some(applied),
+            highest: None,
+            gaps: 0,
+            repeats: 0,
+            file: Some(file),
+        };
+        KnownFiles::of(self.0.clone().into_iter().map(status).collect())
     }
-    let mut column = group.next_column().unwrap().unwrap();
-    column.typed::<Int32Type>().write_batch(&[5, 6], None, None).unwrap();
-    column.close().unwrap();
-    group.close().unwrap();
-    writer.into_inner().unwrap()
-}
 
-fn gzip(bytes: &[u8]) -> Vec<u8> {
-    let mut encoder = GzEncoder::new(Vec::new(), Default::default());
-    encoder.write_all(bytes).unwrap();
-    encoder.finish().unwrap()
-}
-
-const CSV: &[u8] = b"src,dst,weight,time\n18446744073709551615,2,5,7\n3,4,6,8\n";
-
-#[test]
-fn the_same_rows_get_the_same_ids_in_any_format() {
-    let blocks = read(CSV, RULES).unwrap();
-    assert_eq!(blocks[0].1[0], Edge { src: u64::MAX, dst: 2, weight: 5, time: 7 });
-    assert_eq!(read(&gzip(CSV), RULES).unwrap(), blocks);
-    assert_eq!(read(&parquet(true), RULES).unwrap(), blocks);
-    assert_ne!(read(&[CSV, b"1,2,3,4"].concat(), RULES).unwrap()[0].0, blocks[0].0);
-}
-
-#[test]
-fn a_grown_file_keeps_the_ids_of_its_old_rows_and_a_changed_one_is_refused() {
-    let mut imported = Vec::new();
-    let mut import = |more: &str, rules| read_after(&mut imported, &[CSV, more.as_bytes()].concat(), rules);
-    let first = import("", RULES).unwrap();
-    let second = import("1,2,3,4\n5,6,7,8\n", Rules { bulk: true, ..RULES }).unwrap();
-    let third = import("1,2,3,4\n5,6,7,8\n1,2,3,4\n", RULES).unwrap();
-    assert_eq!((&second[..1], &third[..2], third.len()), (&first[..], &second[..], 3));
-    assert_eq!(Version::of(&third[2].0).unwrap().rows, 5);
-    assert_eq!(import("", RULES).unwrap(), first);
-    for changed in ["1,2,3,4\n", "1,2,3,4\n5,6,7,9\n1,2,3,4\n1,1,1,1\n"] {
-        assert!(import(changed, RULES).unwrap_err().contains("begins like a file of 4 rows"));
+    /// How many rows an import of these files sends.
+    fn import(&mut self, texts: &[&str], options: &str) -> Result<u64, String> {
+        let (_folder, paths) = write(texts);
+        let Options { anyway, fields } = Options::parse_from(["import"].into_iter().chain(options.split_whitespace()));
+        let known = self.known();
+        let plan = check(paths, &rules(fields), &known).and_then(|files| known.plan(&files, anyway));
+        let (parts, changes) = plan.map_err(|error| format!("{error:#}"))?;
+        for (source, file) in changes {
+            assert!(file.is_well_formed());
+            let applied = self.0.get(&source).map_or(0, |(_, applied)| *applied);
+            self.0.insert(source, (file, applied));
+        }
+        parts.iter().for_each(|part| self.0.get_mut(&part.source).unwrap().1 = part.rows.end);
+        Ok(parts.iter().map(|part| part.rows.end - part.rows.start).sum())
     }
-    assert_eq!(import("9,9,9,9\n", Rules { may_differ: true, ..RULES }).unwrap()[..1], first);
+}
+
+fn rules(fields: Fields) -> Rules {
+    Rules { fields, time_max: None, is_finished: false, keeps_rejects: false }
+}
+
+fn write(texts: &[&str]) -> (TempDir, Vec<PathBuf>) {
+    let folder = TempDir::new().unwrap();
+    let paths = Vec::from_iter((0..texts.len()).map(|number| folder.path().join(format!("calls-{number}"))));
+    paths.iter().zip(texts).for_each(|(path, text)| std::fs::write(path, text).unwrap());
+    (folder, paths)
+}
+
+fn checked(text: &str) -> (TempDir, CheckedFile) {
+    let (folder, paths) = write(&[text]);
+    (folder, check(paths, &rules(Options::parse_from(["import"]).fields), &KnownFiles::default()).unwrap().remove(0))
+}
+
+/// A file with one call for each of these numbers.
+fn calls(numbers: impl IntoIterator<Item = u64>) -> String {
+    numbers.into_iter().fold(HEADER.into(), |mut text, number| {
+        writeln!(text, "{number},{},2,{number}", number + 1).unwrap();
+        text
+    })
+}
+
+fn after(text: &str) -> Memory {
+    let mut memory = Memory::default();
+    memory.import(&[text], "").unwrap();
+    memory
 }
 
 #[test]
-fn a_bad_file_is_refused_with_the_place_and_the_remedy() {
-    let with_line = |line: &str| [CSV, line.as_bytes()].concat();
-    for (bytes, expected) in [
-        (with_line("1,2,-1,9"), "line 4: `weight` is -1"),
-        (with_line("1,2,0,9"), "--ignore-weights"),
-        (with_line("1,two,1,9"), "line 4: `dst` is \"two\""),
-        (with_line("1,2,1"), "line 4: it has 3 fields"),
-        (with_line("1,2,1,1700000000000"), "not milliseconds"),
-        (with_line("1,2,1,101"), "line 4: `time` is 101"),
-        (b"1,2,3,4\n".to_vec(), "no column `src`"),
-        (Vec::new(), "no column `src`"),
-        (parquet(false), "row 2: `dst` is missing"),
-        (parquet(true)[..60].to_vec(), "Parquet"),
+fn a_file_that_grows_adds_its_new_rows_and_is_remembered_in_bounded_space() {
+    let mut memory = Memory::default();
+    for rows in 1..30 {
+        assert_eq!(memory.import(&[&calls(0..rows * 10)], ""), Ok(10));
+    }
+    assert_eq!([10, 280, 290].map(|rows| memory.import(&[&calls(0..rows)], "")), [Ok(0), Ok(0), Ok(0)]);
+    assert_eq!(memory.import(&[&calls(0..300), &calls(0..300), &calls(0..310)], ""), Ok(20));
+    assert_eq!(memory.0.len(), 1);
+    let branch = calls((0..10).chain(1_000..9_000));
+    assert!(memory.import(&[&branch], "").unwrap_err().contains("its first 10 rows are those of calls-2"));
+}
+
+#[test]
+fn a_file_that_shares_many_rows_in_any_other_way_is_refused_unless_that_is_overridden() {
+    let original = calls(0..5_000);
+    let first_day = calls(9_000..9_100);
+    for (what, text, options) in [
+        ("first row mended", calls([7_777].into_iter().chain(1..5_000)), ""),
+        ("last row mended", calls((0..4_999).chain([7_777])), ""),
+        ("edited, and ten times as long", calls((1..4_999).chain(10_000..60_000)), ""),
+        ("newest first, with new rows", calls((0..5_100).rev()), ""),
+        ("its oldest day gone", calls(700..5_700), ""),
+        ("an export that overlaps the last by a little", calls(4_930..9_000), ""),
+        ("its head", calls(0..70), ""),
+        ("one day of a month", calls(2_000..2_166), ""),
+        ("every fifth row", calls((1..5_000).step_by(5)), ""),
+        ("appended to another file", calls((9_000..9_100).chain(0..5_000)), ""),
+        ("written otherwise, with other weights", original.replace(",2,", ", 3,"), ""),
+        ("without weights", original.clone(), "--ignore-weights"),
+        ("mapped otherwise", original.clone(), "--src dst --dst src"),
     ] {
-        let error = read(&bytes, Rules { time_max: Some(100), ..RULES }).unwrap_err();
-        assert!(error.contains(expected), "{error}");
+        let mut memory = after(&first_day);
+        if options.is_empty() {
+            assert!(memory.import(&[&original, &text], "").unwrap_err().contains("calls-1: line "), "{what}");
+        }
+        assert_eq!(memory.import(&[&original], ""), Ok(5_000));
+        let error = memory.import(&[&text], options).expect_err(what);
+        assert!(error.contains("calls-0: line ") && error.contains("(5,000 rows)"), "{what}: {error}");
+        assert!(memory.import(&[&text], &format!("{options} --anyway")).unwrap() > 0, "{what}");
+        assert_eq!(memory.import(&[&text], options), Ok(0), "{what}");
     }
-    assert!(read(gzip(CSV).split_last().unwrap().1, RULES).is_err());
-    assert_eq!(read(&with_line("1,2,-1,9"), Rules { ignore_weights: true, ..RULES }).unwrap()[0].1[2].weight, 1);
 }
 
 #[test]
-fn nothing_is_sent_from_a_part_that_changed_after_the_check() {
-    let text = format!("src,dst,weight,time\n{}", "1,2,3,4\n".repeat(BATCH_UPDATES_MAX + 1));
-    let (grown, edited) = (format!("{text}5,6,7,8\n"), format!("{}5\n", text.strip_suffix("4\n").unwrap()));
-    for (changed, unchanged_rows) in [(grown, BATCH_UPDATES_MAX + 1), (edited, BATCH_UPDATES_MAX)] {
-        let file = file_of(text.as_bytes());
-        let checked = checked(&file, RULES, &mut Vec::new()).unwrap();
+fn a_new_file_goes_in_even_if_a_few_rows_are_equal() {
+    let memory = after(&calls(0..5_000));
+    let scattered = calls((10..5_000).step_by(25).chain(5_000..10_000));
+    for text in [calls(5_000..10_000), calls((0..10).chain(4_990..10_000)), scattered, calls([1])] {
+        assert_eq!(memory.clone().import(&[&text], ""), Ok(text.lines().count() as u64 - 1));
+    }
+}
+
+#[test]
+fn the_same_calls_are_the_same_file_in_any_format() {
+    let mut memory = after(&format!("{HEADER}1,2,3,4\n"));
+    assert_eq!(memory.import(&[r#"{"src": 1, "dst": "2", "weight": 3, "time": "1970-01-01T00:00:04Z"}"#], ""), Ok(0));
+}
+
+#[test]
+fn a_call_from_the_future_is_refused_with_its_line_before_anything_is_sent() {
+    let (_folder, paths) = write(&[&format!("{HEADER}1,2,1,100\n1,2,1,101\n")]);
+    let Options { fields, .. } = Options::parse_from(["import"]);
+    let outcome = check(paths, &Rules { time_max: Some(100), ..rules(fields) }, &KnownFiles::default());
+    let error = format!("{:#}", outcome.err().unwrap());
+    assert!(error.contains("line 3") && error.contains("too far ahead"), "{error}");
+}
+
+#[test]
+fn a_file_whose_samples_are_forgotten_is_still_known_whole_or_grown() {
+    let mut memory = after(&calls(0..100));
+    memory.0.values_mut().for_each(|(file, _)| file.samples = None);
+    assert_eq!([100, 150].map(|rows| memory.import(&[&calls(0..rows)], "")), [Ok(0), Ok(50)]);
+}
+
+#[test]
+fn nothing_is_sent_from_a_batch_that_changed_after_the_check() {
+    let text = format!("{HEADER}{}", "1,2,3,4\n".repeat(BATCH_UPDATES_MAX + 1));
+    let shrunk = text.strip_suffix("1,2,3,4\n").unwrap();
+    let whole = (true, BATCH_UPDATES_MAX + 1);
+    let one_batch = (false, BATCH_UPDATES_MAX);
+    for (changed, expected) in
+        [(format!("{text}5,6,7,8\n"), whole), (format!("{shrunk}1,2,3,5\n"), one_batch), (shrunk.into(), one_batch)]
+    {
+        let (_folder, file) = checked(&text);
+        let (parts, _) = KnownFiles::default().plan(std::slice::from_ref(&file), false).unwrap();
         std::fs::write(file.path(), changed).unwrap();
-        let mut sent = 0;
-        let outcome = checked.read_again(|block| {
-            sent += block.edges.len();
+        let mut sent = Vec::<Edge>::new();
+        let outcome = read_part(&file, &parts[0], BATCH_UPDATES_MAX, |block| {
+            sent.extend(block.calls);
             Ok(())
         });
-        assert!(outcome.is_err());
-        assert_eq!(sent, unchanged_rows);
+        assert_eq!((outcome.is_ok(), sent.len()), expected);
     }
+}
+
+/// A cluster would take a known file for a new one if any of these changed.
+#[test]
+fn a_file_keeps_its_hashes() {
+    let known = checked(&calls(0..100)).1.describe();
+    assert_eq!(
+        known.versions,
+        [FileVersion { rows: 100, hash: [5_851_571_409_829_869_540, 6_252_019_861_473_492_618] }]
+    );
+    assert_eq!(tidewater_model::hash::mix_all(hashes_of(&known.samples.unwrap())), 13_164_817_537_434_076_902);
 }

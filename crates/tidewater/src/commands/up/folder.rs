@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log, the checkpoints and the gateways' audit logs |
+//! | `data/` | What cannot be replaced: the local log, the store, the gateways' audit logs, a backup's settings |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
 //! | `nodes/NAME/` | One node's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |

@@ -4,6 +4,7 @@ mod folder;
 mod kafka;
 mod log;
 mod nodes;
+mod restored;
 pub mod scratch;
 
 use std::convert::Infallible;
@@ -18,6 +19,7 @@ use serde_json::json;
 use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX};
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
+use tidewater_records::Numbering;
 use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -26,12 +28,15 @@ use tokio::time::sleep;
 use self::folder::Folder;
 use self::log::LogChoice;
 use self::nodes::{Addresses, Planner};
+use super::backup::archive::{Archive, Backup};
 use super::coordinator::FAILURE_TIMEOUT;
+use super::restore::ensure_window;
 use crate::node;
 use crate::settings::{self, Settings, Written};
-use crate::supervisor::{RunningNodes, Supervisor, stop_requested, watch_for_frozen_lock_holders};
+use crate::supervisor::{RunningNodes, Supervisor, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
+const MODEL_FILE: &str = "model.json";
 pub const REPORT_FILE: &str = "cluster.json";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WORKERS_PER_CORE_UNNOTICED: usize = 8;
@@ -62,6 +67,12 @@ pub struct Arguments {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Written<ByteSize>>,
+    /// The country whose national numbers the console shows and finds, such as GB, or `none` if ids are no phone numbers
+    #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
+    region: Option<Written<Numbering>>,
+    /// Start an empty --dir from what `tidewater backup` wrote. The backup's settings hold unless others are given
+    #[arg(long, value_name = "BACKUP")]
+    restore: Option<Written<StoreSpec>>,
     /// A TOML file with further settings for the nodes, such as certificates and tokens
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -74,20 +85,30 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let mut given = Settings { engine: arguments.engine.clone(), ..Settings::default() };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
+    given.gateway.region = arguments.region.clone();
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     given.coordinator.replicas = Some(arguments.replicas);
-    let settings = given.over_file(arguments.config.as_deref())?;
-    settings.engine.resolve(catalog)?;
+    let mut settings = given.over_file(arguments.config.as_deref())?;
+    let programs = settings.engine.resolve(catalog)?.programs;
     ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
+    let mut backup = None;
+    if let Some(place) = &arguments.restore {
+        let checked = backup.insert(Archive::open(place.clone())?.read().await?);
+        ensure_window(checked, settings.engine.window.as_ref().map(|window| window.0))?;
+    }
     let (folder, lock) = Folder::claim(&arguments.dir).await?;
     folder.remove(REPORT_FILE)?;
+    if let (Some(path), Some(model)) = (&mut settings.engine.model, programs.iter().find_map(|it| it.model.as_ref())) {
+        // A coordinator that restarts reads the model again, and the user's file may have been replaced by then.
+        folder.replace(MODEL_FILE, &model.text()?)?;
+        *path = folder.join(MODEL_FILE);
+    }
 
     let mut supervisor = Supervisor::new(Some(lock));
-    watch_for_frozen_lock_holders();
     // It is dropped last, so the nodes have their log for as long as they run.
     let mut kafka = None;
     let outcome = tokio::select! {
-        Err(error) = operate(arguments, settings, &folder, &mut supervisor, &mut kafka) => Err(error),
+        Err(error) = operate(arguments, settings, backup, catalog, &folder, &mut supervisor, &mut kafka) => Err(error),
         () = stop => Ok(()),
     };
     supervisor.stop().await;
@@ -97,6 +118,8 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
 async fn operate(
     arguments: Arguments,
     mut settings: Settings,
+    backup: Option<Backup>,
+    catalog: &Catalog,
     folder: &Folder,
     supervisor: &mut Supervisor,
     kafka: &mut Option<LocalKafka>,
@@ -105,11 +128,22 @@ async fn operate(
     let addresses = Addresses::from_port(port).await?;
     settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
+    let host = node::host(&settings, None)?;
+    let control = Control::connect(&host).await?;
+    // A Kafka in the folder is this cluster's wherever the folder has been moved, though the default name would change.
+    if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name.clone())) {
+        settings.cluster.name = Some(Written::of(node::name_in(&name))?);
+    }
+    node::ensure_own_topics(&settings, &host).await?;
+    if let Some(backup) = backup {
+        restored::restore_into(folder, &control, &backup).await?;
+    }
+    let settings = restored::over_restored(settings, folder, catalog)?;
+    settings.announce_trimming();
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
     folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
-    let control = Control::connect(&node::host(&settings, None)?).await?;
     let old_epoch = control.read(ControlState::epoch_number);
     let planner = Planner::new(folder)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));

@@ -33,6 +33,21 @@ pub struct Options {
     pub flags: Vec<OsString>,
 }
 
+impl Options {
+    /// These options with `programs`, unless they, the environment or a settings file may say what to compute.
+    pub fn with_programs_unless_chosen(&self, programs: &str) -> Self {
+        let is_given = |name: &str| {
+            std::env::var_os(format!("TIDEWATER_{}", name.to_uppercase())).is_some()
+                || self.flags.iter().any(|flag| flag.as_encoded_bytes().starts_with(format!("--{name}=").as_bytes()))
+        };
+        let mut options = self.clone();
+        if !["programs", "model", "config", "restore"].into_iter().any(is_given) {
+            options.flags.push(format!("--programs={programs}").into());
+        }
+        options
+    }
+}
+
 impl Args for Options {
     fn augment_args(command: Command) -> Command {
         Arguments::augment_args(command.next_help_heading("The cluster to start"))

@@ -20,10 +20,14 @@ pub struct Verdict {
     pub edges: u64,
     /// The programs whose every value was compared.
     pub checked: Vec<String>,
-    /// Those that have no reference to compare with.
+    /// Those of them that reached their limits on rounds, so that their values are right but not final.
+    pub unconverged: Vec<String>,
+    /// Those that this binary lacks.
     pub unchecked: Vec<String>,
     /// The positions of the log that an operator had left out, and that the comparison lacks too.
     pub skipped: Vec<Position>,
+    /// Where the log is trimmed, the cutoff of the checkpoint whose calls, marks and ids seen were taken on trust.
+    pub trusted: Option<Position>,
     /// One line for each table that is wrong.
     pub differences: Vec<String>,
 }
@@ -53,9 +57,17 @@ impl fmt::Display for Verdict {
         write!(formatter, "Compared {vertices} vertices and their owners, {edges} edges")?;
         self.checked.iter().try_for_each(|name| write!(formatter, ", all of {name}"))?;
         write!(formatter, ".")?;
+        if let Some(saved) = self.trusted {
+            let what = "the calls, marks and ids seen";
+            write!(
+                formatter,
+                "\n  taken on trust, since the log is trimmed: {what} in the checkpoint at position {saved}"
+            )?;
+        }
+        self.unconverged.iter().try_for_each(|name| write!(formatter, "\n  not converged within its limit: {name}"))?;
         self.unchecked
             .iter()
-            .try_for_each(|name| write!(formatter, "\n  not checked, for want of a reference: {name}"))?;
+            .try_for_each(|name| write!(formatter, "\n  not checked, since this binary lacks it: {name}"))?;
         self.skipped
             .iter()
             .try_for_each(|position| write!(formatter, "\n  skipped in the log: position {position}"))?;
@@ -73,12 +85,28 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
         difference("owners that homes have on record", observed.owners.into_iter(), observed.directory),
     ];
     let checked = observed.programs.iter().map(|program| program.name.clone()).collect();
+    let mut unconverged = Vec::new();
     for program in observed.programs {
-        let results = program.reference.run(graph);
+        let results = match program.reference.run(graph) {
+            Ok(results) => results,
+            Err(failure) => {
+                differences.push(Some(format!("the cluster has results, but here {failure}")));
+                continue;
+            }
+        };
         let what = format!("results of {} ({})", program.name, program.reference.columns().join(", "));
         differences.push(difference(&what, results.rows().map(|(id, row)| (id, padded(row))), program.rows));
+        if program.has_converged != results.has_converged() {
+            differences.push(Some(format!("{} is wrong about whether it has converged", program.name)));
+        } else if !program.has_converged {
+            unconverged.push(program.name);
+        }
         let places = (1..).zip(program.ranking).collect();
-        differences.push(difference("places in the ring list", (1_u64..).zip(results.ranking()), places));
+        // A summary may hold more than its program publishes.
+        let width = program.reference.schema.group_columns.len();
+        let ranking = if width > 0 { results.ranking() } else { Vec::new() };
+        let due = ranking.into_iter().map(|summary| padded(&summary[..width]));
+        differences.push(difference("places in the ring list", (1_u64..).zip(due), places));
     }
     Verdict {
         superstep: observed.stamp.superstep,
@@ -86,7 +114,9 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
         vertices: graph.vertices().len() as u64,
         edges: graph.edges().len() as u64,
         checked,
+        unconverged,
         unchecked: observed.unchecked,
+        trusted: None,
         skipped,
         differences: differences.into_iter().flatten().collect(),
     }
@@ -113,10 +143,11 @@ fn difference<K: Ord + Debug + Send, V: Ord + Debug + Send>(
 mod tests {
     use tidewater_client::Stamp;
     use tidewater_model::{Change, Edge};
-    use tidewater_reference::{Graph, Program};
+    use tidewater_reference::Graph;
 
     use super::super::observed::Published;
     use super::*;
+    use crate::one_machine::OneMachine;
 
     /// Two rings, and all that a faultless cluster would say of them.
     fn honest() -> (Snapshot, Observed) {
@@ -127,10 +158,10 @@ mod tests {
         [1, 5].into_iter().for_each(|id| graph.change(Change::Flag(id)));
         let graph = graph.snapshot();
         let publish = |name: &str| {
-            let reference: Program = name.parse().unwrap();
-            let results = reference.run(&graph);
+            let reference = OneMachine::new(&tidewater_builtin::catalog(), name.into()).unwrap();
+            let results = reference.run(&graph).unwrap();
             let rows = results.rows().map(|(id, row)| (id, padded(row))).collect();
-            Published { name: name.into(), reference, rows, ranking: results.ranking().collect() }
+            Published { name: name.into(), reference, rows, ranking: results.ranking(), has_converged: true }
         };
         let owners: Vec<_> = graph.vertices().iter().rev().map(|&id| (id, id % 2)).collect();
         let observed = Observed {
@@ -164,7 +195,7 @@ mod tests {
             (|it| [&mut it.owners, &mut it.directory].into_iter().for_each(|it| it.truncate(4)), "hold: 1 wrong; 1"),
             (|it| it.directory[0].1 = 7, "on record: 1 wrong; 6 is 7"),
             (|it| it.programs[0].rows[1].1[2] += 1, "results of fraud"),
-            (|it| it.programs[1].rows.push((99, [0; 4])), "results of cdlp"),
+            (|it| it.programs[1].rows.push((99, [0; 6])), "results of cdlp"),
             (|it| it.programs[2].rows[4].1[0] -= 1, "results of pagerank"),
             (|it| it.programs[0].ranking.swap(0, 1), "ring list: 2 wrong"),
             (|it| it.programs[0].ranking.truncate(1), "ring list: 1 wrong; 2 is missing"),

@@ -2,6 +2,7 @@
 
 mod compare;
 mod observed;
+mod replay;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -10,21 +11,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
-use tidewater_model::{Edge, Position, Record};
-use tidewater_reference::{Graph, Program, Snapshot};
-use tokio::sync::mpsc;
+use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Wanted};
+use tidewater_engine::Catalog;
+use tidewater_model::Position;
+use tidewater_programs::{ModelFile, ProgramSpec};
 use tokio::task::spawn_blocking;
 
 pub use self::compare::Verdict;
 use self::observed::Observed;
+use self::replay::{Replayed, replay};
+use super::backup::hold::holding;
 use crate::connection::Connection;
+use crate::one_machine::OneMachine;
 use crate::output::Output;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PIN_GONE_STATUS: u16 = 410;
-/// Waking the thread that replays the log costs more than replaying a small record, so it is given many at once.
-const UPDATES_PER_HANDOVER: u64 = 1 << 15;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -50,10 +52,10 @@ pub struct Arguments {
     connection: Connection,
 }
 
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let client = arguments.connection.client()?;
     if let Some((cutoff, out)) = arguments.cutoff.zip(arguments.out) {
-        return recompute(&client, cutoff, arguments.program.as_deref(), &out).await;
+        return recompute(&client, catalog, cutoff, arguments.program.as_deref(), &out).await;
     }
     if arguments.full_run {
         let both = client.recompute().await?;
@@ -63,7 +65,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ensure!(both.incremental_digest == both.full_run_digest, "the incremental results were wrong");
         return Ok(());
     }
-    let verdict = verify(&client, Wanted::including(arguments.min_cutoff)).await?;
+    let verdict = verify(&client, catalog, Wanted::including(arguments.min_cutoff)).await?;
     arguments.output.print(&verdict, ToString::to_string)?;
     ensure!(!verdict.is_wrong(), "superstep {} is not what the log says it should be", verdict.superstep);
     Ok(())
@@ -72,24 +74,31 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 /// Checks every result, edge, ring and owner of the latest superstep that satisfies `wanted`.
 ///
 /// An error means that the check could not be made. Whether it passed is in the verdict.
-pub async fn verify(client: &Client, wanted: Wanted) -> Result<Verdict> {
+pub async fn verify(client: &Client, catalog: &Catalog, wanted: Wanted) -> Result<Verdict> {
     let status = client.status(wanted).await?.value;
     let client = client.with_patience(PATIENCE);
-    // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
-    let observed = observe(&client, &status.programs, wanted).await?;
-    let (graph, skipped) = replay(&client, &status, observed.stamp.cutoff).await?;
-    Ok(spawn_blocking(move || compare::compare(&graph, skipped, observed)).await?)
+    let gathering = async |held: tidewater_engine::Held| {
+        let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(saved), ..wanted };
+        // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
+        let observed = observe(&client, catalog, &status.programs, wanted).await?;
+        let later = client.status(Wanted::LATEST).await?.value;
+        ensure!(later.programs == status.programs, "the cluster's programs changed meanwhile; try again");
+        Ok((replay(&client, &held, observed.stamp.cutoff).await?, observed))
+    };
+    let (Replayed { graph, trusted, skipped }, observed) = holding(&client, None, gathering).await?;
+    Ok(Verdict { trusted, ..spawn_blocking(move || compare::compare(&graph, skipped, observed)).await? })
 }
 
 /// A recovery ends every pin, so a download that was cut short begins again with a new one. Nothing else is retried.
-async fn observe(client: &Client, programs: &[ProgramInfo], wanted: Wanted) -> Result<Observed> {
+async fn observe(client: &Client, catalog: &Catalog, programs: &[ProgramInfo], wanted: Wanted) -> Result<Observed> {
     let is_interruption = |error: &Error| {
         error.is_temporary() || matches!(error, Error::Refused(problem) if problem.status == PIN_GONE_STATUS)
     };
     let began = Instant::now();
     loop {
         let pin = client.pin(wanted).await?;
-        let observed = Observed::download(&pin, programs).await;
+        let observed = Observed::download(client, catalog, &pin, programs).await;
         pin.release().await;
         match observed {
             Err(error) if error.downcast_ref().is_some_and(is_interruption) && began.elapsed() < PATIENCE => {
@@ -100,51 +109,34 @@ async fn observe(client: &Client, programs: &[ProgramInfo], wanted: Wanted) -> R
     }
 }
 
-/// The graph as of `cutoff`, from the log alone, and the positions that operators have skipped in it.
-async fn replay(client: &Client, status: &Status, cutoff: Position) -> Result<(Snapshot, Vec<Position>)> {
-    let (sender, mut receiver) = mpsc::channel::<Vec<(Record, Vec<Edge>)>>(2);
-    let mut graph = Graph::new(status.window_s);
-    let snapshot = spawn_blocking(move || {
-        while let Some(records) = receiver.blocking_recv() {
-            records.iter().for_each(|(record, chunk_edges)| graph.apply(record, chunk_edges));
-        }
-        graph.snapshot()
-    });
-    let mut log = client.log(cutoff).await.context("cannot read the log")?;
-    let (mut records, mut updates, mut position, mut skipped) = (Vec::new(), 0, 0, Vec::new());
-    while let Some((record, chunk_edges)) = log.next_record().await.context("cannot read the log")? {
-        position += 1;
-        if let Record::Omitted(omission) = &record {
-            ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
-            skipped.push(position);
-        }
-        updates += record.updates().max(1);
-        records.push((record, chunk_edges));
-        if updates >= UPDATES_PER_HANDOVER {
-            sender.send(std::mem::take(&mut records)).await?;
-            updates = 0;
-        }
+/// A program that the cluster runs, with the cluster's own parameters and model, unless this binary lacks it.
+async fn reference_for(client: &Client, catalog: &Catalog, program: &ProgramInfo) -> Result<Option<OneMachine>> {
+    if catalog.type_of(&program.name).is_none() {
+        return Ok(None);
     }
-    sender.send(records).await?;
-    drop(sender);
-    Ok((snapshot.await?, skipped))
+    let mut spec = ProgramSpec::from(program.name.as_str());
+    spec.parameters.extend(program.parameters.clone());
+    if let Some(digest) = &program.model {
+        spec.model =
+            Some(ModelFile::new(&client.model_text(digest).await.context("cannot fetch the cluster's model")?));
+    }
+    OneMachine::new(catalog, spec).map(Some)
 }
 
-fn reference_for(program: &ProgramInfo) -> Option<Program> {
-    [format!("{}:{}", program.name, program.rounds), program.name.clone()].iter().find_map(|name| name.parse().ok())
-}
-
-async fn recompute(client: &Client, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
+async fn recompute(client: &Client, catalog: &Catalog, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
     let status = client.status(Wanted::LATEST).await?.value;
     let found = status.programs.iter().find(|program| name.is_none_or(|name| program.name == name));
-    let program =
-        found.and_then(reference_for).context("name a program that this cluster runs and that has a reference")?;
-    let (graph, skipped) = replay(client, &status, cutoff).await?;
+    let program = reference_for(client, catalog, found.context("name a program that this cluster runs")?).await?;
+    let program = program.context("this binary lacks the program; use the cluster's own")?;
+    let Replayed { graph, trusted, skipped } =
+        holding(client, None, async |held| replay(client, &held, cutoff).await).await?;
+    trusted.inspect(|saved| println!("The log is trimmed, so the checkpoint at position {saved} is taken on trust."));
     skipped.iter().for_each(|position| println!("Position {position} of the log was skipped, and is left out."));
-    let results = spawn_blocking(move || program.run(&graph)).await?;
+    let columns = program.columns().join(",");
+    let results = spawn_blocking(move || program.run(&graph)).await??;
     let write = || {
         let mut file = BufWriter::new(File::create(out)?);
-        writeln!(file, "id,{}", program.columns().join(","))?;
+        writeln!(file, "id,{columns}")?;
         for (id, row) in results.rows() {
             write!(file, "{id}")?;
             row.iter().try_for_each(|value| write!(file, ",{value}"))?;

@@ -1,12 +1,14 @@
 //! Everything that the cluster says of one superstep.
 
-use anyhow::{Context, Result, ensure};
-use tidewater_client::{Export, ExportOptions, Pin, ProgramInfo, Stamp};
-use tidewater_model::{Time, VertexId};
-use tidewater_reference::Program;
+use std::cell::Cell;
 
-/// A row of results, padded with zeros.
-pub type Values = [u64; 4];
+use anyhow::{Context, Result, ensure};
+use tidewater_client::{Client, Export, ExportOptions, Pin, ProgramInfo, Stamp};
+use tidewater_engine::Catalog;
+use tidewater_model::{Time, VertexId};
+use tidewater_programs::Row;
+
+use crate::one_machine::OneMachine;
 
 /// The tables of one superstep, in the order in which they came.
 #[derive(Clone)]
@@ -18,7 +20,7 @@ pub struct Observed {
     /// The same, by the record of their homes.
     pub directory: Vec<(VertexId, u64)>,
     pub programs: Vec<Published>,
-    /// Programs that have no reference.
+    /// Programs that this binary lacks.
     pub unchecked: Vec<String>,
 }
 
@@ -26,9 +28,10 @@ pub struct Observed {
 #[derive(Clone)]
 pub struct Published {
     pub name: String,
-    pub reference: Program,
-    pub rows: Vec<(VertexId, Values)>,
-    pub ranking: Vec<[u64; 6]>,
+    pub reference: OneMachine,
+    pub rows: Vec<(VertexId, Row)>,
+    pub ranking: Vec<Row>,
+    pub has_converged: bool,
 }
 
 pub fn padded<const N: usize>(values: &[u64]) -> [u64; N] {
@@ -36,10 +39,11 @@ pub fn padded<const N: usize>(values: &[u64]) -> [u64; N] {
 }
 
 impl Observed {
-    pub async fn download(pin: &Pin, programs: &[ProgramInfo]) -> Result<Self> {
+    pub async fn download(client: &Client, catalog: &Catalog, pin: &Pin, programs: &[ProgramInfo]) -> Result<Self> {
         let edge = |row: &[u64]| Some(((row[0], row[1]), (row[2].try_into().ok()?, row[3].try_into().ok()?)));
         let owner = |row: &[u64]| Some((row[0], row[row.len() - 1]));
-        let first = programs.first().context("the cluster runs no program")?;
+        let first = programs.iter().find(|program| program.switched_off.is_none());
+        let first = first.context("every program of the cluster is switched off")?;
         let (edges, owners, directory) = tokio::try_join!(
             table(pin, Export::Edges, None, 4, edge),
             table(pin, Export::Owners, None, 2, owner),
@@ -47,8 +51,8 @@ impl Observed {
         )?;
         let mut observed =
             Self { stamp: pin.stamp, edges, owners, directory, programs: Vec::new(), unchecked: Vec::new() };
-        for program in programs {
-            match super::reference_for(program) {
+        for program in programs.iter().filter(|program| program.switched_off.is_none()) {
+            match super::reference_for(client, catalog, program).await? {
                 Some(reference) => observed.programs.push(Published::download(pin, &program.name, reference).await?),
                 None => observed.unchecked.push(program.name.clone()),
             }
@@ -58,15 +62,19 @@ impl Observed {
 }
 
 impl Published {
-    async fn download(pin: &Pin, name: &str, reference: Program) -> Result<Self> {
+    async fn download(pin: &Pin, name: &str, reference: OneMachine) -> Result<Self> {
         let columns = reference.columns().len();
-        let result = |row: &[u64]| Some((row[0], padded(&row[1..=columns])));
-        let rows = table(pin, Export::Subscribers, Some(name), columns + 2, result).await?;
-        let ranking = match reference {
-            Program::Fraud => table(pin, Export::Rings, Some(name), 6, |row| Some(padded(row))).await?,
-            Program::Suspicion | Program::Cdlp { .. } | Program::PageRank { .. } => Vec::new(),
+        let has_converged = Cell::new(true);
+        let result = |row: &[u64]| {
+            has_converged.set(row.len() == columns + 2);
+            Some((row[0], padded(&row[1..=columns])))
         };
-        Ok(Self { name: name.into(), reference, rows, ranking })
+        let rows = table(pin, Export::Subscribers, Some(name), columns + 2, result).await?;
+        let ranking = match reference.schema.group_columns.len() {
+            0 => Vec::new(),
+            width => table(pin, Export::Rings, Some(name), width, |row| Some(padded(row))).await?,
+        };
+        Ok(Self { name: name.into(), reference, rows, ranking, has_converged: has_converged.get() })
     }
 }
 
@@ -82,7 +90,9 @@ async fn table<T>(
     let download = pin.export(table, &options).await.with_context(failed)?;
     ensure!(download.stamp()? == pin.stamp, "a pinned export came from another superstep");
     let (mut rows, mut malformed) = (Vec::new(), 0);
-    let visit = |row: &[u64]| match Some(row).filter(|row| row.len() == width).and_then(&convert) {
+    // The results of a program that has not converged have one more column, which says so.
+    let widths = width..=width + usize::from(table == Export::Subscribers);
+    let visit = |row: &[u64]| match Some(row).filter(|row| widths.contains(&row.len())).and_then(&convert) {
         Some(row) => rows.push(row),
         None => malformed += 1,
     };

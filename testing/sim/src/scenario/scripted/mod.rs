@@ -1,5 +1,7 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
+pub(super) mod feeds;
+pub(super) mod healing;
 pub(super) mod health;
 pub(super) mod nodes;
 pub(super) mod programs;
@@ -8,6 +10,7 @@ pub(super) mod replicas;
 pub(super) mod sickness;
 pub(super) mod storage;
 pub(super) mod time;
+pub(super) mod turns;
 
 use std::time::Duration;
 

@@ -56,10 +56,10 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
 }
 
 /// Reads for ever, allowing no wait beyond the reader's own retries.
-async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
+pub(super) async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
     let (mut rng, setup) = (cluster.world.rng(), cluster.setup.lock().clone());
     loop {
-        let is_ranking = rng.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program == "fraud");
+        let is_ranking = rng.u8(..4) == 0 && setup.settings.programs.iter().any(|program| program.name == "fraud");
         let question =
             if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(setup.shape, &mut rng)) };
         let outcome = client::read(cluster, gateway, question, Wanted::default()).await;
@@ -155,14 +155,22 @@ pub(crate) async fn sleeper(load: &Load) -> Verdict {
     let worker = any(&cluster.workers(), &mut world.rng());
     Fault::Crash(vec![worker], Disk::Lost).during(cluster, async {}).await;
     cluster.next_epoch().await;
-    world.sleep(Duration::from_millis(world.rng().u64(3..8))).await;
+    // Left to chance, a worker has nearly always asked for all of so small a checkpoint by the time that it freezes.
+    // One that has not needs time to find the rest missing, since no coordinator confirms that.
+    let (store, awake) = if world.rng().bool() { (Parties::STORE, A_WHILE * 2) } else { (Parties::NONE, A_WHILE / 4) };
+    let holding = Fault::between(Parties::node(worker), store, Effect::Hold).during(cluster, world.sleep(A_WHILE * 3));
     let sleeping = async {
         Fault::Freeze(vec![worker]).during(cluster, load.during(world.sleep(A_WHILE * 3))).await;
-        world.sleep(A_WHILE / 4).await;
+        world.sleep(awake).await;
     };
-    Fault::between(Parties::node(worker), Parties::nodes(COORDINATORS), Effect::Lose(100))
-        .during(cluster, sleeping)
-        .await;
+    let unheard = async {
+        world.sleep(Duration::from_millis(world.rng().u64(3..8))).await;
+        Fault::between(Parties::node(worker), Parties::nodes(COORDINATORS), Effect::Lose(100))
+            .during(cluster, sleeping)
+            .await;
+    };
+    join(holding, unheard).await;
+    require!("quiet", !world.observer.has_warned("falling back"), "a collected checkpoint was taken for a damaged one");
     recovery(load).await
 }
 

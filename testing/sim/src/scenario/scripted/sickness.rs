@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use futures::future::join;
 use tidewater_engine::{Epoch, Sickness, WorkerStatus};
+use tidewater_model::{Batch, Change, Edge, Import, Record, Source, SourceChange};
 
 use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
+use crate::client;
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
+use crate::stream::Write;
 use crate::world::{Condition, Effect, Parties};
 
 /// A worker, or all of a machine's, falls sick. One epoch leaves out those and no others, and their status says why.
@@ -111,6 +114,28 @@ pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
         }
     };
     fault.during(cluster, load.during(join(busy, world.sleep(A_WHILE * 6)))).await;
+    undisturbed(load, epoch).await
+}
+
+/// One worker is starved of its processor for most of a first import, and well again by the end. That costs no epoch.
+pub(crate) async fn slow_importer(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    world.sleep(A_WHILE * 2).await;
+    let (epoch, source) = (cluster.control().epoch_number(), Source::new("import").expect("it is a valid name"));
+    let log = async |record| client::write(cluster, &GATEWAYS, &Write { record, object: None }).await;
+    let send = async |rows: std::ops::Range<u64>| {
+        for row in rows {
+            let call = Change::Insert(Edge { src: row, dst: row + 1, weight: 1, time: 0 });
+            log(Record::Batch(Batch::numbered(source.clone(), row, [call]))).await;
+            world.sleep(A_WHILE / 2).await;
+        }
+    };
+    let import = Import { sources: vec![source.clone()], rows: 1_000_000, latest: None };
+    let began = log(Record::Source(SourceChange::BeginImport(import))).await;
+    send(0..1).await;
+    Fault::Starve(vec![any(&cluster.workers(), &mut world.rng())]).during(cluster, send(1..13)).await;
+    send(13..15).await;
+    log(Record::Source(SourceChange::EndImport { began })).await;
     undisturbed(load, epoch).await
 }
 

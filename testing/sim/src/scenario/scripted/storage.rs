@@ -1,18 +1,19 @@
 //! Scenarios in which the store or a log fails.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewater_engine::{ControlRecord, SkipError, Wanted, WorkerStatus};
+use tidewater_engine::{ControlRecord, Epoch, SkipError, Wanted, WorkerStatus};
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 
 use crate::checks::{FOREIGN_STORE, PATIENCE, Verdict, progress, recovery, require};
 use crate::client::{self, Question};
-use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Role, address, name};
-use crate::faults::{Disk, Fault, any};
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
+use crate::faults::{Disk, Fault, PRIVATE_STORE, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
@@ -20,13 +21,26 @@ use crate::world::{Condition, Effect, Logged, Parties, RECORDS_READ, SimLog};
 
 use super::{A_WHILE, undisturbed, warm_up};
 
-/// Supersteps go on while the store is dead, and checkpoints catch up afterwards.
+/// Supersteps go on while the store is dead, and checkpoints catch up afterwards. A worker that comes back meanwhile
+/// does not interrupt them for a recovery that would lack its checkpoint, and is taken in once the store is back.
 pub(crate) async fn dead_store(load: &Load) -> Verdict {
     let epoch = warm_up(load).await?.layout.epoch.number;
     load.stream.lock().has_imports = false;
     // An import that was on its way has to be read from the store.
     load.cluster.world.sleep(Duration::from_secs(1)).await;
     Fault::DeadStore.during(&load.cluster, undisturbed(load, epoch)).await?;
+    recovery(load).await?;
+
+    let cluster = &load.cluster;
+    let worker = any(&cluster.workers(), &mut cluster.world.rng());
+    cluster.crash(worker);
+    let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;
+    let returning = async {
+        cluster.node(worker).disk.objects.lock().clear();
+        cluster.boot(worker);
+        undisturbed(load, epoch).await
+    };
+    Fault::DeadStore.during(cluster, returning).await?;
     recovery(load).await
 }
 
@@ -36,10 +50,11 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
     warm_up(load).await?;
     let (worker, newcomer) = (any(&cluster.workers(), &mut rng), cluster.add(Role::Worker));
     let node = pick(&mut rng, [worker, worker, newcomer, COORDINATORS[0], COORDINATORS[1], GATEWAYS[1]]);
+    let is_copy = rng.bool();
     let going_on = async {
         cluster.boot(newcomer);
         if node == GATEWAYS[1] {
-            let key = "imports/unseen";
+            let key = "log/unseen";
             let outcome = cluster.reader(node).await.store().put(key, Bytes::new()).await;
             require!("left out", outcome.is_err(), "{key} was taken to be stored");
         }
@@ -47,6 +62,9 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
         world.sleep(A_WHILE * 2).await;
         let control = cluster.control();
+        if is_copy && is_one_of_two_machines(cluster, node) {
+            return tied(load, node).await;
+        }
         let saved = control.replica(0).checkpoints.first().map(|newest| newest.cutoff);
         require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
         let members = &control.replica(0).epoch.as_ref().expect("it has a checkpoint").members;
@@ -60,7 +78,121 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         require!("status", is_told, "of node {node} it says {status:?}");
         Ok(())
     };
-    Fault::PrivateStore { nodes: vec![node], is_copy: rng.bool() }.during(cluster, going_on).await?;
+    Fault::PrivateStore { nodes: vec![node], is_copy }.during(cluster, going_on).await?;
+    recovery(load).await
+}
+
+/// Two machines vote, and one of them has a copy of the store.
+pub(crate) async fn two_machines(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    // No chunk counts as stored during a tie.
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let node = cluster.workers().into_iter().find(|&node| is_one_of_two_machines(cluster, node));
+    let node = node.expect("one worker is not beside the coordinator");
+    let going_on = async {
+        load.during(cluster.world.sleep(A_WHILE * 4)).await;
+        tied(load, node).await
+    };
+    Fault::PrivateStore { nodes: vec![node], is_copy: true }.during(cluster, going_on).await?;
+    recovery(load).await
+}
+
+/// Nothing can tell which of two machines has the copy, so supersteps go on and the sound one is not put out.
+/// That nothing counts as saved meanwhile is judged at the end.
+async fn tied(load: &Load, on_copy: usize) -> Verdict {
+    let (cluster, control) = (&load.cluster, load.cluster.control());
+    cluster.world.observer.count("ties between two machines", 1_u64);
+    let is_put_out = |node: usize| control.worker_statuses.get(&name(node)) == Some(&WorkerStatus::ForeignStore);
+    let put_out = cluster.workers().into_iter().find(|&node| node != on_copy && is_put_out(node));
+    require!("left out", put_out.is_none(), "node {put_out:?} lost a tie to a copy");
+    load.stream.lock().has_imports = false;
+    progress(load, GATEWAYS[0]).await.map(drop)
+}
+
+/// Whether this node votes on the store, alone on its machine, and all the others that do are on one other machine.
+fn is_one_of_two_machines(cluster: &Cluster, node: usize) -> bool {
+    let control = cluster.control();
+    let votes = |other: &usize| {
+        *other == cluster.active_coordinator() || control.members().any(|member| member.name == name(*other))
+    };
+    let others = cluster.nodes_where(|_| true).into_iter().filter(|other| *other != node && votes(other));
+    let machines = BTreeSet::from_iter(others.map(|other| cluster.node(other).machine));
+    votes(&node) && machines.len() == 1 && !machines.contains(&cluster.node(node).machine)
+}
+
+/// Every node of the machine with the most workers has a copy of the store. Nothing counts as saved that only it holds.
+pub(crate) async fn private_machine(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let machine = cluster.node(any(&cluster.workers(), &mut world.rng())).machine;
+    for _ in 0..4 {
+        cluster.boot(cluster.add_on(Role::Worker, machine));
+    }
+    warm_up(load).await?;
+    recovery(load).await?;
+    let nodes = cluster.nodes_where(|node| node.machine == machine);
+    let going_on = async {
+        load.stream.lock().has_imports = false;
+        load.during(world.sleep(A_WHILE * 4)).await;
+        let control = cluster.control();
+        let is_elsewhere = |node: &Node| node.machine != machine && node.role == Role::Worker;
+        let mut sound = cluster.nodes_where(is_elsewhere).into_iter().map(name);
+        let put_out = sound.find(|name| control.worker_statuses.get(name) == Some(&WorkerStatus::ForeignStore));
+        require!("left out", put_out.is_none(), "{put_out:?} was outvoted by one machine");
+        Ok(())
+    };
+    Fault::PrivateStore { nodes, is_copy: true }.during(cluster, going_on).await?;
+    recovery(load).await
+}
+
+/// Every node gets the same empty store. The log has been trimmed, so nothing counts as saved until the old one is back.
+pub(crate) async fn replaced_store(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    while world.updates.last_trim().0 == 0 {
+        load.during(world.sleep(A_WHILE)).await;
+    }
+    let everyone = Fault::PrivateStore { nodes: cluster.nodes_where(|_| true), is_copy: false };
+    everyone.during(cluster, load.during(world.sleep(A_WHILE * 3))).await;
+    recovery(load).await
+}
+
+/// A leader with an empty store asks for a chunk until the others, who have gone on without it, have collected that.
+pub(crate) async fn collected_import(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+    let mut nodes = cluster.workers();
+    nodes.retain(|&node| name(node) == epoch.members[Epoch::LEADER].name);
+    let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new("collected").expect("it is a valid name"), 0, &[edge]);
+    let write = Write { record: Record::Bulk(chunk.clone()), object: Some((chunk, object)) };
+    let going_on = async {
+        world.within(PATIENCE, client::write(cluster, &GATEWAYS, &write)).await;
+        load.during(world.sleep(A_WHILE * 12)).await;
+    };
+    Fault::PrivateStore { nodes, is_copy: false }.during(cluster, going_on).await;
+    recovery(load).await
+}
+
+/// Both coordinators have a copy of the store, which may be somebody's only one. They delete nothing from it.
+pub(crate) async fn coordinators_on_a_copy(load: &Load) -> Verdict {
+    let world = &load.cluster.world;
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let copy = Arc::new(world.store.copy());
+    let keys = Vec::from_iter(copy.objects.lock().keys().cloned());
+    world.observer.count(PRIVATE_STORE, 1_u64);
+    world.set_private_store(Some((Parties::nodes(COORDINATORS), Arc::clone(&copy))));
+    load.during(world.sleep(A_WHILE * 4)).await;
+    world.set_private_store(None);
+    let deleted = keys.iter().find(|key| !copy.objects.lock().contains_key(*key));
+    require!("left out", deleted.is_none(), "{deleted:?} was deleted from a store that is not the cluster's");
     recovery(load).await
 }
 
@@ -87,13 +219,13 @@ pub(crate) async fn lost_import(load: &Load) -> Verdict {
     warm_up(load).await?;
     let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
     let (chunk, object) = BulkChunk::pack(Source::new("import").expect("it is a valid name"), 0, &[edge]);
-    cluster.history.objects.lock().insert(chunk.key(), object.clone());
+    cluster.history.objects.lock().insert(chunk.digest.to_string(), object.clone());
     client::write(cluster, &GATEWAYS, &Write { record: Record::Bulk(chunk.clone()), object: None }).await;
     world.sleep(A_WHILE).await;
-    let (halted, words) = (cluster.control().replica(0).halted.clone(), chunk.key());
+    let (halted, words) = (cluster.control().replica(0).halted.clone(), cluster.key_of(&chunk));
     require!("halts", halted.as_ref().is_some_and(|halt| halt.reason.contains(&words)), "it says {halted:?}");
     world.observer.take_warnings(&words);
-    world.store.objects.lock().insert(chunk.key(), object);
+    world.store.objects.lock().insert(cluster.key_of(&chunk), object);
     Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
     recovery(load).await
 }
@@ -112,7 +244,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
         _ => sound,
     };
     if kind == 2 {
-        world.store.objects.lock().insert(chunk.key(), object.slice(1..));
+        world.store.objects.lock().insert(cluster.key_of(&chunk), object.slice(1..));
     }
     let position = world.updates.push(world, &payload);
     let restart = async || Fault::Crash(cluster.nodes_where(|_| true), Disk::Lost).during(cluster, async {}).await;
@@ -132,7 +264,7 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     let outcomes = [client::skip(cluster, position + 1, true).await, client::skip(cluster, position, false).await];
     let is_careful = matches!(outcomes, [Err(SkipError::NotHaltedOn(_)), _]) && outcomes[1].is_ok() == (kind == 0);
     require!("skips", is_careful && client::skip(cluster, position, true).await.is_ok(), "it says {outcomes:?}");
-    world.store.objects.lock().insert(chunk.key(), object);
+    world.store.objects.lock().insert(cluster.key_of(&chunk), object);
     progress(load, GATEWAYS[0]).await?;
     world.observer.take_warnings(&format!("position {position} of the update log"));
     restart().await;

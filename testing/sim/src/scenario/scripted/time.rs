@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_engine::Wanted;
-use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time, clock_lead_max};
+use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time};
 
 use super::warm_up;
 use crate::checks::{PATIENCE, Verdict, progress, require};
@@ -37,7 +37,7 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
                 sent.push((id, now));
                 let edges = export(cluster, position.unwrap_or(0)).await;
                 let now = world.unix_time().as_secs() as Time;
-                let recent = sent.iter().filter(|&&(_, time)| time + window > now + clock_lead_max(window) + 1);
+                let recent = sent.iter().filter(|&&(_, time)| time + window > now + lead_max(window) + 1);
                 for (id, _) in recent {
                     require!("clocks", edges.iter().any(|edge| edge.dst == *id), "call {id} has gone early");
                 }
@@ -66,7 +66,7 @@ pub(crate) async fn full_window(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let now = || world.unix_time().as_secs() as Time;
     let first = now() - pick(&mut rng, [0, 86_400]);
-    let start = if rng.bool() { first } else { first + clock_lead_max(window(cluster)) };
+    let start = if rng.bool() { first } else { first + lead_max(window(cluster)) };
     export(cluster, call(cluster, GATEWAYS[0], 1, Some(start)).await.unwrap_or(0)).await;
 
     let (worker, liar) = (any(&cluster.workers(), &mut rng), any(&cluster.nodes_where(|_| true), &mut rng));
@@ -110,6 +110,11 @@ pub(crate) async fn trim_clock(load: &Load) -> Verdict {
 
 fn window(cluster: &Cluster) -> Time {
     cluster.setup.lock().settings.window.expect("this scenario has a window")
+}
+
+/// How early a call may be, as the manual says: a tenth of the window. These windows are far below ten hours.
+fn lead_max(window: Time) -> Time {
+    window.div_ceil(10)
 }
 
 fn source() -> Source {

@@ -1,0 +1,77 @@
+//! Writes that are declared as one import, so that the cluster computes once, after the last of them.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tidewater_api::StoredChunk;
+use tidewater_model::{Batch, Import, Position};
+use tokio::sync::Mutex;
+
+use crate::{Client, Error};
+
+/// A cluster that refuses rows for this long needs a superstep, and is holding that back for the import.
+const HELD_BACK_AFTER: Duration = Duration::from_secs(3);
+
+/// An import under way. It is declared before its first write, and should be [ended](Self::end) even after a failure,
+/// since the cluster otherwise waits for a timeout.
+pub struct Importer {
+    client: Client,
+    import: Import,
+    rows_sent: AtomicU64,
+    /// The position of the declaration, while the import is open.
+    began: Mutex<Option<Position>>,
+}
+
+impl Importer {
+    /// Sends nothing yet.
+    pub fn new(client: &Client, import: Import) -> Self {
+        Self { client: client.clone(), import, rows_sent: AtomicU64::new(0), began: Mutex::default() }
+    }
+
+    /// Returns once the whole batch is durable.
+    pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
+        self.send(batch.updates.len() as u64, |client, import| async move { client.write_as(batch, import).await })
+            .await
+    }
+
+    /// Gives a stored chunk of so many rows its place in the log.
+    pub async fn log_chunk(&self, chunk: &StoredChunk, rows: u64) -> Result<Position, Error> {
+        self.send(rows, |client, import| async move { client.log_chunk_as(chunk, import).await }).await
+    }
+
+    /// Lets the cluster compute. Another write would declare the rest of the rows as a new import.
+    pub async fn end(&self) -> Result<(), Error> {
+        if let Some(began) = self.began.lock().await.take() {
+            self.client.end_import(began).await?;
+        }
+        Ok(())
+    }
+
+    async fn send<Write: Future<Output = Result<Position, Error>>>(
+        &self,
+        rows: u64,
+        write: impl Fn(Client, Option<Position>) -> Write,
+    ) -> Result<Position, Error> {
+        let import = Some(self.begin().await?);
+        let position = match write(self.client.with_patience(HELD_BACK_AFTER), import).await {
+            Err(error) if error.is_temporary() => {
+                if matches!(&error, Error::Refused(problem) if problem.status == 429) {
+                    self.end().await?;
+                }
+                write(self.client.clone(), import).await?
+            }
+            outcome => outcome?,
+        };
+        self.rows_sent.fetch_add(rows, Ordering::Relaxed);
+        Ok(position)
+    }
+
+    async fn begin(&self) -> Result<Position, Error> {
+        let mut began = self.began.lock().await;
+        if let Some(position) = *began {
+            return Ok(position);
+        }
+        let rows = self.import.rows.saturating_sub(self.rows_sent.load(Ordering::Relaxed));
+        Ok(*began.insert(self.client.begin_import(Import { rows, ..self.import.clone() }).await?))
+    }
+}

@@ -1,0 +1,39 @@
+//! What a program may know about an owned vertex itself.
+
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::VertexId;
+use tidewater_programs::Vertex;
+
+/// Each fact is looked up only if the program asks for it.
+#[derive(Clone, Copy)]
+pub(super) struct OwnedVertex<'a> {
+    pub partition: &'a Partition,
+    pub slot: Slot,
+}
+
+impl Vertex for OwnedVertex<'_> {
+    #[inline]
+    fn id(&self) -> VertexId {
+        self.partition.id(self.slot)
+    }
+
+    #[inline]
+    fn is_flagged(&self) -> bool {
+        self.partition.is_flagged(self.slot)
+    }
+
+    #[inline]
+    fn is_cleared(&self) -> bool {
+        self.partition.is_cleared(self.slot)
+    }
+
+    #[inline]
+    fn degree(&self) -> usize {
+        self.partition.degree(self.slot)
+    }
+
+    #[inline]
+    fn out_degree(&self) -> u32 {
+        self.partition.out_degree(self.slot)
+    }
+}

@@ -1,0 +1,82 @@
+//! What a feed tells a monitor. None of it names a subscriber.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+/// A feed that is well hears from both its ends every few seconds, even when it has nothing to carry.
+const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+
+type ByPartition = Family<[(&'static str, i32); 1], Gauge<u64, AtomicU64>>;
+
+/// A feed's counts since it started, and its present state.
+#[derive(Default)]
+pub struct Figures {
+    pub(crate) records: Counter,
+    pub(crate) dead_letters: Counter,
+    pub(crate) alerts: Counter,
+    pub(crate) alert_gaps: Counter,
+    /// The partitions that a feed of calls has now.
+    pub(crate) partitions: Mutex<BTreeMap<i32, PartitionFigures>>,
+    last_round: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PartitionFigures {
+    pub read_below: u64,
+    pub end: u64,
+    /// The stretches of dead letters whose ids are open.
+    pub open_letters: u64,
+    /// In Unix seconds. Until a call has come, this is when the feed got the partition.
+    pub newest_call: u64,
+}
+
+impl Figures {
+    /// Takes note that the feed has heard from both Kafka and the cluster.
+    pub(crate) fn note_round(&self) {
+        *self.last_round.lock() = Some(Instant::now());
+    }
+
+    /// Whether the feed is carrying whatever there is to carry, or else why not.
+    pub fn health(&self) -> Result<(), String> {
+        match self.last_round.lock().map(|at| at.elapsed()) {
+            None => Err("starting".into()),
+            Some(silence) if silence < SILENCE_LIMIT => Ok(()),
+            Some(silence) => Err(format!("it has waited {} s for Kafka or the cluster", silence.as_secs())),
+        }
+    }
+
+    /// Adds the figures of a feed of calls, as they are now.
+    pub fn describe_calls(&self, registry: &mut Registry) {
+        registry.register("feed_records", "Records read from the topic", self.records.clone());
+        registry.register("feed_dead_letters", "Those that were set aside", self.dead_letters.clone());
+        let [lag, open_letters] = [(); 2].map(|()| ByPartition::default());
+        let partitions = self.partitions.lock();
+        for (&partition, figures) in &*partitions {
+            lag.get_or_create(&[("partition", partition)]).set(figures.end.saturating_sub(figures.read_below));
+            open_letters.get_or_create(&[("partition", partition)]).set(figures.open_letters);
+        }
+        registry.register("feed_lag_records", "Records in the topic that have not been read", lag);
+        registry.register("feed_open_letters", "Stretches of dead letters that could still be applied", open_letters);
+        if let Some(newest) = partitions.values().map(|figures| figures.newest_call).max() {
+            let age = ConstGauge::new(unix_time().saturating_sub(newest) as f64);
+            registry.register("feed_newest_call_age_seconds", "The age of the newest call that it applied", age);
+        }
+    }
+
+    /// Adds the figures of a feed of alerts.
+    pub fn describe_alerts(&self, registry: &mut Registry) {
+        registry.register("feed_alerts", "Alerts sent to the topic", self.alerts.clone());
+        registry.register("feed_alert_gaps", "Gaps that it has told", self.alert_gaps.clone());
+    }
+}
+
+pub(crate) fn unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}

@@ -1,0 +1,325 @@
+//! Reading a topic's partitions into one cluster, from where that cluster says.
+//!
+//! Every few seconds the feed *settles*: it makes sure that the topic is the same, closes the ids
+//! of offsets that have no record, and tells the cluster how far it has read. Wherever going on would drop a call, it
+//! stops instead.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::OwnedMessage;
+use rdkafka::{Message, Offset, TopicPartitionList};
+use tidewater_client::Client;
+use tidewater_model::BATCH_UPDATES_MAX;
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep_until};
+
+use crate::dead_letters::DeadLetters;
+use crate::figures::{PartitionFigures, unix_time};
+use crate::inserts::{Insert, write};
+use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, sift};
+use crate::ledger::{Ledger, Standing};
+use crate::mapping::Flaw;
+use crate::progress::Progress;
+use crate::topic::{Topic, TopicId};
+use crate::{CallFeed, Error, Figures};
+
+/// A successor reads again at most what came in this time.
+const SETTLE_EVERY: Duration = Duration::from_secs(5);
+const CLOSINGS_AT_ONCE: usize = 16;
+
+/// The partitions that a feed has.
+type Partitions = BTreeMap<i32, Progress>;
+
+pub(crate) struct Follower<'a> {
+    feed: &'a CallFeed,
+    client: &'a Client,
+    figures: &'a Figures,
+    /// Whether this feed's mapping has been tried on the dead letters that were there before it.
+    has_tried_letters: &'a Cell<bool>,
+    ledger: Ledger<'a>,
+    topic: Topic,
+    topic_id: TopicId,
+    consumer: Arc<StreamConsumer<Rebalances>>,
+    rebalances: watch::Receiver<()>,
+}
+
+impl<'a> Follower<'a> {
+    /// Claims the topic's sources, and makes sure that they are this very topic's.
+    pub async fn start(
+        feed: &'a CallFeed,
+        client: &'a Client,
+        figures: &'a Figures,
+        has_tried_letters: &'a Cell<bool>,
+    ) -> Result<Self, Error> {
+        let ledger = Ledger::new(client, &feed.source)?;
+        let topic = Topic::new(&feed.kafka, &feed.topic)?;
+        let topic_id = topic.id().await?;
+        let (notifier, rebalances) = watch::channel(());
+        let consumer = feed.kafka.consumer(&feed.group, Rebalances(notifier))?;
+        let follower = Self { feed, client, figures, has_tried_letters, ledger, topic, topic_id, consumer, rebalances };
+
+        let partitions = Vec::from_iter((0..).take(feed.kafka.existing_partitions(&feed.topic)?));
+        let claims = stream::iter(&partitions).map(Ok);
+        claims.try_for_each_concurrent(CLOSINGS_AT_ONCE, |&partition| follower.ledger.claim(partition)).await?;
+        if follower.ledger.bound_topic().await?.is_none() {
+            follower.begin_at_oldest(&partitions).await?;
+        }
+        if follower.ledger.bind(topic_id).await? != Some(topic_id) {
+            return Err(follower.made_anew());
+        }
+        Ok(follower)
+    }
+
+    pub async fn run(mut self) -> Result<Infallible, Error> {
+        let CallFeed { kafka, topic, group, source, .. } = self.feed;
+        let mut dead_letters = DeadLetters::new(kafka, &self.feed.dead_letters, source, self.topic_id)?;
+        self.figures.partitions.lock().clear();
+        self.consumer.subscribe(&[topic])?;
+        tracing::info!("following {topic} in the group {group}");
+
+        let consumer = Arc::clone(&self.consumer);
+        let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
+        let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
+        let mut resumed = Some(Partitions::new());
+        let mut deadline = Instant::now();
+        loop {
+            let mut records = Vec::new();
+            tokio::select! {
+                arrived = arrivals.next() => {
+                    let mut arrived = arrived.ok_or_else(|| Error::Kafka("the consumer has closed".into()))?;
+                    if arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count() > 0 {
+                        resumed = None;
+                    }
+                    records = sift(arrived)?;
+                }
+                _ = self.rebalances.changed() => resumed = None,
+                () = sleep_until(deadline) => {}
+            }
+            if self.rebalances.borrow_and_update().has_changed() {
+                resumed = None;
+            }
+            // This comes before the records, since after a long wait they may be another topic's.
+            if let Some(partitions) = &mut resumed
+                && (Instant::now() >= deadline || partitions.values().any(Progress::has_many_gaps))
+            {
+                resumed = self.settle(std::mem::take(partitions)).await?;
+                deadline = Instant::now() + SETTLE_EVERY;
+            }
+            if let Some(partitions) = &mut resumed {
+                self.apply(&records, &mut dead_letters, partitions).await?;
+            } else {
+                // Whatever has arrived came from the group's offsets, and will come again if it is needed.
+                resumed = Some(self.resume().await?);
+                deadline = Instant::now();
+            }
+        }
+    }
+
+    /// A topic that neither the cluster nor the group has read is taken from its oldest record, whatever came before.
+    async fn begin_at_oldest(&self, partitions: &[i32]) -> Result<(), Error> {
+        let mut wanted = TopicPartitionList::new();
+        partitions.iter().for_each(|&partition| _ = wanted.add_partition(&self.feed.topic, partition));
+        let committed = insist(|| self.consumer.committed_offsets(wanted.clone(), QUESTION_LIMIT)).await?;
+        if committed.elements().iter().all(|element| element.offset() == Offset::Invalid) {
+            for &partition in partitions {
+                let oldest = self.topic.offsets(partition).await?.start;
+                self.ledger.close_below(self.ledger.calls(partition), oldest).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves to where the cluster stands in each partition that the consumer has.
+    async fn resume(&self) -> Result<Partitions, Error> {
+        let topic = &self.feed.topic;
+        let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
+        let standings = self.ledger.standings(assigned.into_iter()).await?;
+        self.ensure_same_topic().await?;
+        let mut losses = Vec::new();
+        for (&partition, &Standing { read_below, .. }) in &standings {
+            let offsets = self.topic.offsets(partition).await?;
+            if read_below > offsets.end {
+                return Err(self.cut_short(partition, offsets.end, read_below));
+            }
+            if read_below < offsets.start {
+                losses.push((partition, read_below, offsets.start));
+            }
+        }
+        self.ensure_none_deleted(&losses)?;
+        let mut places = TopicPartitionList::new();
+        for (&partition, standing) in &standings {
+            places.add_partition_offset(topic, partition, Offset::Offset(standing.read_below.cast_signed()))?;
+        }
+        // Without partitions it may be waiting for some, and the library would take this for the answer.
+        if !standings.is_empty() {
+            block_in_place(|| self.consumer.assign(&places))?;
+        }
+        let mut figures = self.figures.partitions.lock();
+        figures.retain(|partition, _| standings.contains_key(partition));
+        for (&partition, &Standing { read_below, .. }) in &standings {
+            let new = PartitionFigures { newest_call: unix_time(), ..PartitionFigures::default() };
+            figures.entry(partition).or_insert(new).read_below = read_below;
+        }
+        let start = |(partition, standing): (i32, Standing)| (partition, Progress::starting_at(standing.read_below));
+        Ok(standings.into_iter().map(start).collect())
+    }
+
+    /// Gives the partitions back, unless the cluster has lost some of their calls, which must then be read again.
+    async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
+        self.ensure_same_topic().await?;
+        let standings = self.ledger.standings(partitions.keys().copied()).await?;
+        for (&partition, progress) in &partitions {
+            // Only a cluster whose folder was put back from a copy does this and keeps its identity.
+            if standings[&partition].read_below < progress.settled_below() {
+                tracing::warn!("the cluster has gone back in partition {partition}");
+                return Ok(None);
+            }
+        }
+        let closings = stream::iter(&mut partitions).map(Ok);
+        let closed = closings.try_for_each_concurrent(CLOSINGS_AT_ONCE, |(&partition, progress)| {
+            self.close(partition, progress, standings[&partition])
+        });
+        closed.await?;
+        self.figures.note_round();
+        Ok(Some(partitions))
+    }
+
+    async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
+        let read_below = progress.read_below();
+        let mut open_letters = standing.gaps.saturating_sub(progress.gaps().len() as u64);
+        // Older letters may be calls by this mapping, so they are kept until it has been tried on them.
+        let first = if self.has_tried_letters.get() { 0 } else { progress.first() };
+        if self.feed.give_up_after.is_some_and(|limit| open_letters > limit) && first < read_below {
+            tracing::warn!("giving up the dead letters from offset {first} to {read_below} of partition {partition}");
+            self.ledger.give_up(partition, first..read_below).await?;
+            if first == 0 {
+                open_letters = 0;
+            }
+        } else {
+            self.ledger.close_gaps(partition, progress.gaps()).await?;
+        }
+        // With no gap and no letter, the calls' own ids say how far the partition has been read.
+        if standing.read_below < read_below {
+            self.ledger.close_below(self.ledger.read_mark(partition), read_below).await?;
+        }
+        progress.settle();
+        self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
+        Ok(())
+    }
+
+    /// Writes each record, or sets it aside.
+    async fn apply(
+        &self,
+        records: &[OwnedMessage],
+        dead_letters: &mut DeadLetters,
+        partitions: &mut Partitions,
+    ) -> Result<(), Error> {
+        let sources =
+            BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
+        let mut inserts = Vec::new();
+        let mut flawed = Vec::new();
+        for record in records {
+            let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
+            let progress = progress_of(partitions, partition);
+            if offset < progress.read_below() {
+                self.ensure_same_topic().await?;
+                return Err(self.cut_short(partition, offset, progress.read_below()));
+            }
+            progress.note_record(offset);
+            match self.feed.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
+                Ok(call) => inserts.push(Insert { source: sources[&partition].clone(), offset, call, origin: record }),
+                Err(flaw) => flawed.push((record, flaw)),
+            }
+        }
+        let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
+        flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
+        dead_letters.send(&flawed).await?;
+        flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());
+
+        for element in self.consumer.position()?.elements() {
+            if let (Offset::Offset(offset), Some(progress)) =
+                (element.offset(), partitions.get_mut(&element.partition()))
+            {
+                progress.note_position(offset.cast_unsigned());
+            }
+        }
+        self.figures.records.inc_by(records.len() as u64);
+        self.figures.dead_letters.inc_by(flawed.len() as u64);
+        for (partition, figures) in &mut *self.figures.partitions.lock() {
+            figures.read_below = progress_of(partitions, *partition).read_below();
+            if let Some(&time) = newest_calls.get(partition) {
+                figures.newest_call = u64::from(time).min(unix_time());
+            }
+        }
+        if let Err(error) = self.commit(records) {
+            tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
+        }
+        Ok(())
+    }
+
+    fn commit(&self, records: &[OwnedMessage]) -> Result<(), KafkaError> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let last_offsets: BTreeMap<_, _> = records.iter().map(|record| (record.partition(), record.offset())).collect();
+        let mut next_offsets = TopicPartitionList::new();
+        for (partition, last) in last_offsets {
+            next_offsets.add_partition_offset(&self.feed.topic, partition, Offset::Offset(last + 1))?;
+        }
+        self.consumer.commit(&next_offsets, CommitMode::Async)
+    }
+
+    async fn ensure_same_topic(&self) -> Result<(), Error> {
+        if self.topic.id().await? == self.topic_id { Ok(()) } else { Err(self.made_anew()) }
+    }
+
+    /// Each loss is a partition, the offset that is needed, and the oldest that Kafka has.
+    fn ensure_none_deleted(&self, losses: &[(i32, u64, u64)]) -> Result<(), Error> {
+        if losses.is_empty() {
+            return Ok(());
+        }
+        let remedies = losses.iter().map(|&(partition, needed, oldest)| {
+            let mark = self.ledger.read_mark(partition);
+            format!("\n  tidewater sources close {mark} --below {oldest}    # offsets {needed} to {}", oldest - 1)
+        });
+        Err(Error::Stuck(format!(
+            "Kafka has deleted records of {} that the cluster lacks. To go on without their calls, run:{}",
+            self.feed.topic,
+            String::from_iter(remedies)
+        )))
+    }
+
+    fn made_anew(&self) -> Error {
+        let CallFeed { topic, source, .. } = self.feed;
+        Error::Stuck(format!(
+            "the cluster knows another topic as {source}: {topic} was made anew, or is in another Kafka. Its records \
+             would be taken for repeats, so give it a new --source"
+        ))
+    }
+
+    fn cut_short(&self, partition: i32, offset: u64, read_below: u64) -> Error {
+        Error::Stuck(format!(
+            "partition {partition} of {} has gone back to offset {offset}, but all ids below {read_below} are used, so \
+             new records would be taken for repeats. Give it a new --source, and close that source's ids below the \
+             first record that is new",
+            self.feed.topic
+        ))
+    }
+}
+
+/// The group has no offset for a partition, or the partition has no longer the one that was asked for.
+fn is_lost_place(error: &KafkaError) -> bool {
+    error.rdkafka_error_code() == Some(RDKafkaErrorCode::AutoOffsetReset)
+}
+
+fn progress_of(partitions: &mut Partitions, partition: i32) -> &mut Progress {
+    partitions.get_mut(&partition).expect("records come only from assigned partitions")
+}

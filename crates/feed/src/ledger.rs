@@ -1,0 +1,127 @@
+//! What a feed of calls keeps in the cluster. It is all in sources, so a backup holds it as of the same moment as the
+//! calls themselves.
+//!
+//! | Source | What its seen ids say |
+//! |---|---|
+//! | `kafka:NAME:PARTITION` | The call at this offset has been applied, or there is none. A dead letter's id stays open |
+//! | `kafka:NAME:PARTITION:read` | Every id below here that is still open is a dead letter's |
+//! | `kafka:NAME:PARTITION:lost` | Dead letters below here may have been given up, so a seen id does not prove a call |
+//! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use tidewater_client::{Client, SourceStatus};
+use tidewater_model::{BATCH_UPDATES_MAX, Source};
+
+use crate::topic::TopicId;
+use crate::{Error, persist};
+
+/// No topic has more partitions.
+pub(crate) const PARTITION_MAX: i32 = 999_999;
+
+/// The sources of one topic.
+pub(crate) struct Ledger<'a> {
+    client: &'a Client,
+    topic: Source,
+}
+
+/// What the cluster has of one partition.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Standing {
+    /// Every record below this has been applied or set aside.
+    pub read_below: u64,
+    /// The stretches of open ids below the highest that is seen.
+    pub gaps: u64,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(client: &'a Client, name: &str) -> Result<Self, Error> {
+        let unfit =
+            |_| Error::Setup("give the topic a source name of at most 46 letters, digits, dots or dashes".into());
+        Source::new(format!("kafka:{name}:{PARTITION_MAX}:read")).map_err(unfit)?;
+        Ok(Self { client, topic: Source::new(format!("kafka:{name}")).map_err(unfit)? })
+    }
+
+    /// The source of a partition's calls.
+    pub fn calls(&self, partition: i32) -> Source {
+        self.source(partition, "")
+    }
+
+    /// The source that says how far a partition has been read.
+    pub fn read_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":read")
+    }
+
+    fn lost_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":lost")
+    }
+
+    /// Takes a partition's sources, so that no other token can use up a quiet partition's ids.
+    pub async fn claim(&self, partition: i32) -> Result<(), Error> {
+        self.close_below(self.calls(partition), 0).await?;
+        self.close_below(self.lost_mark(partition), 0).await?;
+        self.close_below(self.read_mark(partition), 0).await
+    }
+
+    /// The topic whose offsets these ids are, once any feed has said.
+    pub async fn bound_topic(&self) -> Result<Option<TopicId>, Error> {
+        let listed = self.list().await?;
+        Ok(listed.get(&self.topic).and_then(|status| TopicId::new(status.lowest_open?)))
+    }
+
+    /// Says which topic's offsets these ids are, unless that has been said. Returns the one that they are.
+    pub async fn bind(&self, topic: TopicId) -> Result<Option<TopicId>, Error> {
+        if self.bound_topic().await?.is_none() {
+            self.close_below(self.topic.clone(), topic.get()).await?;
+        }
+        self.bound_topic().await
+    }
+
+    /// As of now, for each of these partitions.
+    pub async fn standings(&self, partitions: impl Iterator<Item = i32>) -> Result<BTreeMap<i32, Standing>, Error> {
+        let listed = self.list().await?;
+        let lowest_open = |source| listed.get(&source).map_or(0, |status| status.lowest_open.unwrap_or(u64::MAX));
+        let standing = |partition| Standing {
+            read_below: lowest_open(self.calls(partition)).max(lowest_open(self.read_mark(partition))),
+            gaps: listed.get(&self.calls(partition)).map_or(0, |status| status.gaps),
+        };
+        Ok(partitions.map(|partition| (partition, standing(partition))).collect())
+    }
+
+    /// Closes the ids of offsets at which a partition has no record.
+    pub async fn close_gaps(&self, partition: i32, gaps: &[RangeInclusive<u64>]) -> Result<(), Error> {
+        for runs in gaps.chunks(BATCH_UPDATES_MAX) {
+            persist(|| self.client.close_runs(self.calls(partition), runs)).await?;
+        }
+        Ok(())
+    }
+
+    /// Closes the ids of all dead letters among these offsets, which can then never be applied.
+    pub async fn give_up(&self, partition: i32, offsets: Range<u64>) -> Result<(), Error> {
+        self.close_below(self.lost_mark(partition), offsets.end).await?;
+        match offsets.start {
+            0 => self.close_below(self.calls(partition), offsets.end).await,
+            first => self.close_gaps(partition, &[first..=offsets.end - 1]).await,
+        }
+    }
+
+    /// The offset below which a partition's dead letters may have been given up.
+    pub async fn lost_below(&self, partition: i32) -> Result<u64, Error> {
+        let listed = self.list().await?;
+        Ok(listed.get(&self.lost_mark(partition)).map_or(0, |status| status.lowest_open.unwrap_or(u64::MAX)))
+    }
+
+    pub async fn close_below(&self, source: Source, below: u64) -> Result<(), Error> {
+        Ok(persist(|| self.client.close(source.clone(), below)).await.map(drop)?)
+    }
+
+    async fn list(&self) -> Result<BTreeMap<Source, SourceStatus>, Error> {
+        let listed = persist(|| self.client.sources(Some(self.topic.clone()), 0)).await?;
+        Ok(listed.into_iter().map(|status| (status.source.clone(), status)).collect())
+    }
+
+    fn source(&self, partition: i32, suffix: &str) -> Source {
+        Source::new(format!("{}:{partition}{suffix}", self.topic)).expect("the longest name was tried")
+    }
+}

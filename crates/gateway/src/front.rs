@@ -1,0 +1,36 @@
+//! What is done for every request, whatever its route.
+//!
+//! It is one layer, and not one for each step, because each layer boxes its future and clones all those within it.
+
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use crate::security::browsers::{Hosts, refuse_other_sites};
+use crate::state::GatewayState;
+use crate::{budget, identity};
+
+/// Times a request, charges it to its caller, checks where it comes from and is for, and names the cluster in its answer.
+pub async fn handle(State((state, hosts)): State<(GatewayState, Hosts)>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
+    let began = Instant::now();
+    let (cluster, security) = (state.cluster(), state.security());
+    let answer = async |request: Request| {
+        if !security.has_tokens()
+            && let Err(refusal) = refuse_other_sites(hosts, &request)
+        {
+            return refusal.into_response();
+        }
+        let mut response = match identity::ensure_same(&request, cluster) {
+            Ok(()) => next.run(request).await,
+            Err(refusal) => refusal.into_response(),
+        };
+        identity::name_cluster(&mut response, cluster);
+        response
+    };
+    let response = budget::meter(cluster, security, request, answer).await;
+    state.metrics().note_request(route, response.status().as_u16(), began.elapsed());
+    response
+}

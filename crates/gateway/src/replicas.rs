@@ -1,0 +1,104 @@
+//! What operators are told of each replica, in the status, the metrics and the console alike.
+
+use itertools::Itertools;
+use tidewater_api::ReplicaStatus;
+use tidewater_engine::{ControlState, Health, Reader, Traffic};
+
+/// It takes a living coordinator to log that a replica has stopped, so the gateway must see it keep up too.
+pub fn is_in_step(reader: &Reader, replica: usize, health: &Health) -> bool {
+    health.is_up_to_date() && reader.control().read(|state| state.is_in_step(replica))
+}
+
+pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStatus {
+    let summary = reader.latest_of(replica).map(|latest| latest.value).unwrap_or_default();
+    let in_step = is_in_step(reader, replica, health);
+    reader.control().read(|state| ReplicaStatus {
+        replica,
+        in_step,
+        shadow: state.replica(replica).is_shadow(),
+        disputed: state.replica(replica).dispute.is_some(),
+        agreed_cutoff: agreed_cutoff(state, replica),
+        health: crate::health::describe(health),
+        epoch: state.replica(replica).epoch_number(),
+        worker_count: state.replica(replica).members().len(),
+        supersteps: state.replica(replica).declarations,
+        superstep: summary.stamp.superstep,
+        cutoff: summary.stamp.cutoff,
+        cut: summary.cut(),
+        moves: summary.moves,
+        placing: summary.is_placing && state.orders.migration_bytes_per_s != Some(0),
+        bytes_by_kind: Traffic::ALL.iter().map(|kind| kind.name().into()).zip(summary.bytes_sent).collect(),
+        resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
+        busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
+        workers: Vec::new(),
+    })
+}
+
+/// The last meeting at which this replica's present epoch had the same digest as another replica.
+fn agreed_cutoff(state: &ControlState, replica: usize) -> Option<u64> {
+    let epoch = state.replica(replica).epoch_number();
+    let agreed = state.meetings.iter().rfind(|meeting| {
+        let own = meeting.arrivals.iter().chain(&meeting.shadow).find(|arrival| arrival.epoch == epoch);
+        own.is_some_and(|own| meeting.arrivals.iter().any(|it| it.replica != replica && it.digest == own.digest))
+    });
+    agreed.map(|meeting| meeting.cutoff)
+}
+
+/// What an operator must know about the replicas, if anything, though results may well be up to date.
+pub fn warning(replicas: &[ReplicaStatus]) -> Option<String> {
+    let disputed = replicas.iter().filter(|it| it.disputed).map(|it| it.replica).join(" and ");
+    if !disputed.is_empty() {
+        return Some(format!("RESULTS DIFFER between replicas, and nobody is answered from replica {disputed}"));
+    }
+    let (sound, others): (Vec<_>, Vec<_>) = replicas.iter().partition(|it| it.in_step && !it.shadow);
+    if replicas.len() < 2 || (sound.len() > 1 && others.iter().all(|it| it.shadow)) {
+        return None;
+    }
+    let reasons = others.iter().map(|it| match it.health.state {
+        _ if it.shadow => format!("; replica {} is a shadow", it.replica),
+        state if state.is_up_to_date() => format!("; replica {} has yet to reach a meeting in time", it.replica),
+        _ => format!("; in replica {}, {}", it.replica, it.health.detail),
+    });
+    Some(format!("ONLY {} OF {} REPLICAS IN STEP{}", sound.len(), replicas.len(), reasons.format("")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn replica(replica: usize, health: Health) -> ReplicaStatus {
+        ReplicaStatus {
+            replica,
+            in_step: health.is_up_to_date(),
+            shadow: false,
+            disputed: health == Health::Disputed,
+            agreed_cutoff: None,
+            health: crate::health::describe(&health),
+            epoch: 1,
+            worker_count: 1,
+            supersteps: 0,
+            superstep: 0,
+            cutoff: 0,
+            cut: 0.0,
+            moves: 0,
+            placing: false,
+            bytes_by_kind: [].into(),
+            resident_bytes: 0,
+            busy_ms: 0,
+            workers: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_shadow_does_not_count_as_in_step_and_a_difference_comes_before_all_else() {
+        let sound = |number| replica(number, Health::Running);
+        let shadow = ReplicaStatus { shadow: true, ..sound(2) };
+        assert_eq!(warning(&[replica(0, Health::Starting)]), None);
+        assert_eq!(warning(&[sound(0), sound(1), shadow.clone()]), None);
+        assert_eq!(warning(&[sound(0), shadow]).unwrap(), "ONLY 1 OF 2 REPLICAS IN STEP; replica 2 is a shadow");
+        let one_lost = warning(&[sound(0), sound(1), replica(2, Health::Starting)]).unwrap();
+        assert!(one_lost.starts_with("ONLY 2 OF 3 REPLICAS IN STEP; in replica 2, "), "{one_lost}");
+        let differing = warning(&[sound(0), replica(1, Health::Disputed), sound(2)]).unwrap();
+        assert!(differing.starts_with("RESULTS DIFFER") && differing.ends_with("replica 1"), "{differing}");
+    }
+}

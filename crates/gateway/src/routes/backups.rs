@@ -1,0 +1,100 @@
+//! What `tidewater backup` and `tidewater verify` need besides the log: a checkpoint that stays, and its objects.
+//!
+//! None of it needs a worker, so it works on a cluster that has halted.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use futures::future::OptionFuture;
+use serde::Deserialize;
+use tidewater_api::{BINARY, Hold, HoldEnd};
+use tidewater_engine::{FinishedBackup, checkpoint};
+use tidewater_host::{Store, StoreError};
+use tidewater_model::{Record, Time};
+use utoipa::IntoParams;
+
+use super::admin::in_time;
+use super::log::caught_up;
+use crate::cluster::{Cluster, START_WAIT};
+use crate::http::{Query, Upload};
+use crate::refusal::Refusal;
+use crate::security::Caller;
+use crate::writes::{Admitted, Writes};
+
+/// Hold the newest checkpoints
+///
+/// They and the log after them are kept until the hold is ended, or has not been renewed for five minutes.
+#[utoipa::path(post, path = "/v1/admin/holds", tag = "Administration", request_body = Hold,
+    responses((status = OK, description = "What is held", content_type = "application/vnd.tidewater")),
+)]
+pub async fn hold(
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let Hold { id, mark_end } = body.json(&headers).await?;
+    let control = caught_up(&cluster).await?;
+    let not_started = || Refusal::unavailable("the cluster has not started");
+    control.read(|state| state.cluster_settings()).ok_or_else(not_started)?;
+    let marker = if mark_end { Some(writes.admit_order(&caller, &Record::Advance(0)).await?) } else { None };
+    // A full disk calls for a backup, so neither append is insisted on. A log that takes no record acknowledges no
+    // update and commits no checkpoint, and an object that is collected all the same fails the backup.
+    if in_time(control.hold(id)).await == Ok(false) {
+        return Err(Refusal::busy("too many backups and verifications are under way"));
+    }
+    let marked = OptionFuture::from(marker.map(Admitted::append)).await;
+    let end = match marked {
+        Some(Ok(position)) => position,
+        _ => cluster.update_log().await?.end().await?,
+    };
+    let held = control.read(|state| state.held(id, end)).ok_or_else(not_started)?;
+    Ok(([(CONTENT_TYPE, BINARY)], held.encode()).into_response())
+}
+
+/// End a hold
+#[utoipa::path(post, path = "/v1/admin/holds/end", tag = "Administration", request_body = HoldEnd,
+    responses((status = OK, description = "It has ended")),
+)]
+pub async fn end_hold(
+    State(cluster): State<Arc<Cluster>>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<()>, Refusal> {
+    let HoldEnd { id, backed_up } = body.json(&headers).await?;
+    let reader = cluster.reader(START_WAIT).await?;
+    let control = reader.control();
+    let time = reader.agreed_time().unwrap_or_else(|| control.host().runtime.unix_time().as_secs() as Time);
+    in_time(control.end_hold(id, backed_up.map(|cutoff| FinishedBackup { cutoff, time }))).await.map(Json)
+}
+
+/// Which object.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ObjectKey {
+    /// Its key in the store.
+    key: String,
+}
+
+/// Download an object of a checkpoint
+#[utoipa::path(get, path = "/v1/admin/objects", tag = "Administration", params(ObjectKey),
+    responses((status = OK, description = "The object", content_type = "application/vnd.tidewater")),
+)]
+pub async fn object(
+    State(cluster): State<Arc<Cluster>>,
+    Query(ObjectKey { key }): Query<ObjectKey>,
+) -> Result<Response, Refusal> {
+    let store = cluster.store().await?;
+    if !checkpoint::is_key_of(cluster.known_id()?, &key) {
+        return Err(Refusal::malformed("that is not the key of an object of this cluster's checkpoints"));
+    }
+    match store.get(&key).await {
+        Err(missing @ StoreError::Missing(_)) => Err(Refusal::new(StatusCode::NOT_FOUND, missing)),
+        object => Ok(([(CONTENT_TYPE, BINARY)], object?).into_response()),
+    }
+}

@@ -1,0 +1,82 @@
+//! A ring as evidence: everything that the console shows of it, in one answer from one superstep.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::response::Response;
+use tidewater_api::{Community, Evidence, Stamped, Wanted};
+use tidewater_inquiry::{Inquiry, Scorers};
+use tidewater_model::VertexId;
+
+use super::inquiries::Score;
+use crate::http::{Id, Query};
+use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
+use crate::pins::{Pins, SharedPin};
+use crate::refusal::Refusal;
+use crate::security::audit::Action;
+use crate::security::{Caller, Security};
+use crate::stamps::stamped;
+
+/// A subscriber's community, as evidence
+///
+/// Its members, up to 1,024 of them, the calls among them and the reasons for every score. The audit log records it.
+#[utoipa::path(get, path = "/v1/subscribers/{id}/evidence", tag = "Reads", params(("id" = u64, Path), Score, Wanted),
+    responses((status = OK, description = "The evidence", body = Stamped<Evidence>)),
+)]
+pub async fn of_subscriber(
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
+    State(security): State<Arc<Security>>,
+    Extension(caller): Extension<Caller>,
+    Id(id): Id,
+    Query(score): Query<Score>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
+    let answer = async |shared: Arc<SharedPin>| {
+        let inquiry = score.open(&scorers, &shared)?;
+        gather(&inquiry, inquiry.label_of(id).await?, &security, &caller).await
+    };
+    pins.inquire(&caller.account, wanted, answer).await
+}
+
+/// The community with a label, as evidence
+#[utoipa::path(get, path = "/v1/rings/{label}/evidence", tag = "Reads", params(("label" = u64, Path), Score, Wanted),
+    responses((status = OK, description = "The evidence", body = Stamped<Evidence>)),
+)]
+pub async fn of_ring(
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
+    State(security): State<Arc<Security>>,
+    Extension(caller): Extension<Caller>,
+    Id(label): Id,
+    Query(score): Query<Score>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Response, Refusal> {
+    let answer =
+        async |shared: Arc<SharedPin>| gather(&score.open(&scorers, &shared)?, label, &security, &caller).await;
+    pins.inquire(&caller.account, wanted, answer).await
+}
+
+async fn gather(inquiry: &Inquiry, label: VertexId, security: &Security, caller: &Caller) -> Result<Response, Refusal> {
+    let _turn = caller.account.queue_for(Resource::Evidence).await;
+    let Community { label, ring, members, truncated, edges } = inquiry.community(label, INQUIRY_ITEMS_MAX).await?;
+    let members = inquiry.explain_all(members).await?;
+    let superstep = inquiry.stamp().superstep;
+    security.audit().record(caller, vec![Action::Evidence { label, members: members.len(), superstep }]).await?;
+    let layout = inquiry.pin().layout();
+    let evidence = Evidence {
+        cluster: layout.epoch.cluster,
+        program: layout.schemas[inquiry.program()].name.clone(),
+        model: inquiry.spec().model.as_ref().map(|model| model.digest().to_string()),
+        window_s: layout.epoch.settings.window,
+        exported_at: crate::unix_time(),
+        exported_by: caller.name.as_deref().map(String::from),
+        label,
+        ring,
+        members,
+        truncated,
+        edges,
+    };
+    Ok(stamped(inquiry.stamp(), evidence))
+}

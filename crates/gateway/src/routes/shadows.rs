@@ -1,0 +1,184 @@
+//! Trying programs, a model or a release on one replica, comparing it with the others, and promoting it.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use futures::TryStreamExt;
+use tidewater_api::{Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
+use tidewater_engine::{Catalog, Control, ControlState, Trial, TrialError};
+use tidewater_programs::{ModelFile, ProgramSpec};
+
+use super::admin::{ORDER_LIMIT, in_time};
+use crate::cluster::Cluster;
+use crate::comparison::Differences;
+use crate::http::{Upload, offload};
+use crate::limits::BATCH_BODY;
+use crate::refusal::Refusal;
+
+const COMPARED_BY_DEFAULT: u64 = 1_000_000;
+/// Enough of a model's digest to tell it from any other that a team has.
+const DIGEST_DIGITS: usize = 12;
+
+/// Show the served programs and the shadow
+#[utoipa::path(get, path = "/v1/admin/shadow", tag = "Administration",
+    responses((status = OK, description = "How things stand", body = Serving)),
+)]
+pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
+    let control = control(&cluster).await?;
+    in_time(control.catch_up()).await?;
+    Ok(Json(control.read(describe)))
+}
+
+/// Make a replica a shadow
+///
+/// It starts again with the programs or the model that are given, and no reader is answered from it. It takes the place
+/// of any earlier shadow, and waits for as long as it is the last replica in step.
+#[utoipa::path(post, path = "/v1/admin/shadow/start", tag = "Administration", request_body = ShadowOrder,
+    responses((status = OK, description = "How things now stand", body = Serving)),
+)]
+pub async fn start(
+    State(cluster): State<Arc<Cluster>>,
+    State(catalog): State<Arc<Catalog>>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Serving>, Refusal> {
+    let ShadowOrder { replica, programs, model } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let control = control(&cluster).await?;
+    in_time(control.catch_up()).await?;
+    let served = control.read(|state| state.served.programs.clone());
+    let resolve = move || {
+        let model = model.as_deref().map(ModelFile::new);
+        let Some(names) = programs else {
+            // A new model may be what mends a program that is off.
+            let mut served = served;
+            served.iter_mut().for_each(|spec| spec.is_off &= model.is_none() || spec.model.is_none());
+            return catalog.resolve(&served, model);
+        };
+        // A program that is served already keeps its model, unless it is given another.
+        let with_model = |name: &String| {
+            let spec = ProgramSpec::from(name.as_str());
+            ProgramSpec { model: served.iter().find(|it| it.name == spec.name).and_then(|it| it.model.clone()), ..spec }
+        };
+        catalog.resolve(&Vec::from_iter(names.iter().map(with_model)), model)
+    };
+    let programs = offload(resolve).await?.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    let replica = replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
+    in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
+    Ok(Json(control.read(describe)))
+}
+
+/// Have the shadow serve the present programs again
+#[utoipa::path(post, path = "/v1/admin/shadow/stop", tag = "Administration",
+    responses((status = OK, description = "How things now stand", body = Serving)),
+)]
+pub async fn stop(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
+    let control = control(&cluster).await?;
+    in_time(control.order_trial(None)).await??;
+    Ok(Json(control.read(describe)))
+}
+
+/// Answer readers from the shadow
+///
+/// If its programs are new, every superstep above `boundary` has them, and the other replicas start again with them.
+/// If they are the served ones, its results must be too.
+#[utoipa::path(post, path = "/v1/admin/shadow/promote", tag = "Administration",
+    responses((status = OK, description = "How things now stand", body = Serving)),
+)]
+pub async fn promote(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
+    let control = control(&cluster).await?;
+    in_time(control.promote()).await??;
+    Ok(Json(control.read(describe)))
+}
+
+/// Compare the shadow's results with the served ones
+///
+/// Both are held at one cutoff, so writers need not stop.
+#[utoipa::path(post, path = "/v1/admin/shadow/compare", tag = "Administration", request_body = ComparisonWanted,
+    responses((status = OK, description = "How they differ", body = Comparison)),
+)]
+pub async fn compare(
+    State(cluster): State<Arc<Cluster>>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Comparison>, Refusal> {
+    let ComparisonWanted { subscribers } = body.json(&headers).await?;
+    let reader = cluster.reader(ORDER_LIMIT).await?;
+    in_time(reader.control().catch_up()).await?;
+    let replica = reader.control().read(ControlState::shadow_in_step)?;
+    let [served, shadow] = reader.pin_beside_shadow(replica).await?;
+
+    let limit = subscribers.unwrap_or(COMPARED_BY_DEFAULT);
+    let mut differences = Differences::between(&served.layout().schemas, &shadow.layout().schemas);
+    let mut pages = served.results();
+    while differences.count() < limit
+        && let Some(mut page) = pages.try_next().await?
+    {
+        page.truncate((limit - differences.count()).try_into().unwrap_or(usize::MAX));
+        let found = shadow.lookup(&Vec::from_iter(page.iter().map(|result| result.id))).await?;
+        for (old, new) in page.iter().zip(found) {
+            new.inspect(|new| differences.add(old, new));
+        }
+    }
+    let [graph, shadow_graph] = [&served, &shadow].map(|pin| (pin.stamp().vertices, pin.summary().edge_checksum));
+    let unconverged = [("served", &served), ("shadow's", &shadow)].into_iter().flat_map(|(side, pin)| {
+        let schemas = pin.layout().schemas.iter().enumerate();
+        let unconverged = schemas.filter(|&(number, _)| !pin.stamp().has_converged(number));
+        unconverged.map(move |(_, schema)| format!("the {side} {}", schema.name))
+    });
+    Ok(Json(Comparison {
+        cutoff: served.stamp().cutoff,
+        same_graph: graph == shadow_graph,
+        vertices: served.stamp().vertices,
+        compared: differences.count(),
+        columns: differences.finish(),
+        unconverged: unconverged.collect(),
+    }))
+}
+
+/// Have a replica served again although its results have differed
+///
+/// It is served again after a recovery. The others stay halted until a worker of each is restarted, and then start from
+/// this one's checkpoints.
+#[utoipa::path(post, path = "/v1/admin/trust", tag = "Administration", request_body = Trust,
+    responses((status = OK, description = "The order, now in force", body = Trust)),
+)]
+pub async fn trust(
+    State(cluster): State<Arc<Cluster>>,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Trust>, Refusal> {
+    let order: Trust = body.json(&headers).await?;
+    let outcome = in_time(control(&cluster).await?.trust(order.replica)).await?;
+    outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    Ok(Json(order))
+}
+
+async fn control(cluster: &Cluster) -> Result<&Control, Refusal> {
+    Ok(cluster.reader(ORDER_LIMIT).await?.control())
+}
+
+fn describe(state: &ControlState) -> Serving {
+    let name = |spec: &ProgramSpec| {
+        let model = spec.model.as_ref().map(|model| format!(" (model {:.DIGEST_DIGITS$})", model.digest()));
+        format!("{spec}{}{}", model.unwrap_or_default(), if spec.is_off { Serving::OFF } else { "" })
+    };
+    let shadow = state.served.trial.as_ref().map(|trial| Shadow {
+        replica: trial.replica,
+        programs: trial.programs.iter().map(name).collect(),
+        in_step: state.shadow_in_step().is_ok(),
+        halted: state.halt_of(trial.replica).map(|halt| halt.reason.clone()),
+        agrees: state.does_shadow_agree(),
+    });
+    Serving { programs: state.served.programs.iter().map(name).collect(), boundary: state.served.boundary, shadow }
+}
+
+impl From<TrialError> for Refusal {
+    fn from(error: TrialError) -> Self {
+        match error {
+            TrialError::NotInStep(_) | TrialError::NotCompared => Self::unavailable(error),
+            _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What became of the flags, clears and unflags that the audit log shows as sent.
+//!
+//! A mark's line is written before its batch is logged, and only the leader knows later whether its id was new. So
+//! the outcome follows in lines of its own, and no write waits for them.
+
+use tidewater_api::MarkReason;
+use tidewater_engine::SkippedMarks;
+use tidewater_model::{Batch, Change, Position, Source, VertexId};
+
+use super::Action;
+use crate::refusal::Refusal;
+use crate::security::Caller;
+
+/// The marks of one request.
+pub struct SentMarks {
+    /// Tells this request's lines from those of others, which may have the same ids.
+    request: String,
+    reason: Option<String>,
+    marks: Vec<SentMark>,
+}
+
+struct SentMark {
+    /// Its place in its batch.
+    index: u32,
+    source: Source,
+    seq: u64,
+    change: Change,
+}
+
+/// Marks that are durable, and whose outcome is not in the file yet.
+pub(super) struct LoggedMarks {
+    pub caller: Caller,
+    pub position: Position,
+    pub sent: SentMarks,
+}
+
+impl SentMarks {
+    /// `None` if the batch has none. A reason is then refused, since nothing would keep it.
+    pub fn of(batch: &Batch, reason: Option<&str>) -> Result<Option<Self>, Refusal> {
+        let reason = reason.map(MarkReason::checked).transpose().map_err(Refusal::malformed)?;
+        let reason = reason.filter(|text| !text.is_empty());
+        let marks = batch.updates.iter().zip(0..).filter(|(update, _)| update.change.is_mark());
+        let marks = Vec::from_iter(marks.map(|(update, index)| SentMark {
+            index,
+            source: batch.sources[usize::from(update.source)].clone(),
+            seq: update.seq,
+            change: update.change,
+        }));
+        let request = || format!("{:012x}", getrandom::u64().expect("the system has random numbers") >> 16);
+        if marks.is_empty() && reason.is_some() {
+            return Err(Refusal::malformed("a reason is for a flag, clear or unflag, and this batch has none"));
+        }
+        Ok((!marks.is_empty()).then(|| Self { request: request(), reason, marks }))
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.marks.len()
+    }
+
+    /// A line for each.
+    pub fn actions(&self) -> Vec<Action<'_>> {
+        let actions = self.marks.iter().map(|mark| {
+            let line = MarkLine { reason: self.reason.as_deref(), ..self.line(mark) };
+            match mark.change {
+                Change::Flag(_) => Action::Flag(line),
+                Change::Clear(_) => Action::Clear(line),
+                _ => Action::Unflag(line),
+            }
+        });
+        actions.collect()
+    }
+
+    fn line<'a>(&'a self, mark: &'a SentMark) -> MarkLine<'a> {
+        MarkLine {
+            subscriber: mark.change.ends().0,
+            source: &mark.source,
+            seq: mark.seq,
+            request: &self.request,
+            reason: None,
+        }
+    }
+}
+
+impl LoggedMarks {
+    /// A line for each mark that was skipped, and one that counts the rest. There are none if the leader has forgotten.
+    pub(super) fn outcome(&self, known: &SkippedMarks) -> Vec<Action<'_>> {
+        let Some(indexes) = known.of(self.position) else { return Vec::new() };
+        let SentMarks { request, marks, .. } = &self.sent;
+        let skipped = marks.iter().filter(|mark| indexes.binary_search(&mark.index).is_ok());
+        let mut actions = Vec::from_iter(skipped.map(|mark| Action::Skipped(self.sent.line(mark))));
+        actions.push(Action::Applied { request, position: self.position, marks: marks.len() - actions.len() });
+        actions
+    }
+}
+
+/// The particulars of one mark.
+#[derive(serde::Serialize)]
+pub struct MarkLine<'a> {
+    subscriber: VertexId,
+    source: &'a Source,
+    seq: u64,
+    request: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+}

@@ -1,0 +1,473 @@
+//! Whether the workers have the memory for a write.
+//!
+//! Whatever is logged must be applied, by this epoch and by every later one. So each write is charged the most that it
+//! can make a worker hold, until a superstep has it and the workers have reported what it really took.
+//!
+//! No gateway knows what the others have taken, but the log does. A gateway takes a share of the room on trust, and
+//! counts what is in the log before it takes more. A stream that leaves plenty of room therefore never reads the log.
+//!
+//! A first import must be taken whole to be placed, and most of its rows repeat an edge. So it is charged for the graph
+//! that all waiting rows make together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use tidewater_engine::memory::{ASSUMED_LIMIT_BYTES, Demand, first_import_bytes_each, marks_max, room_for_marks};
+use tidewater_engine::{GraphSketch, Summary};
+use tidewater_host::{Log, LogReader};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, Record};
+
+use crate::entries::next_entry;
+use crate::limits::{TRUSTED_SHARES_OF_ROOM, UNSEEN_WRITES_ASSUMED};
+use crate::refusal::Refusal;
+
+/// One gateway's account of the workers' memory.
+#[derive(Default)]
+pub struct Room {
+    ledger: Mutex<Ledger>,
+    /// Kept while records wait, since more are sure to follow. It is at the position that has been counted.
+    reader: tokio::sync::Mutex<Option<(Position, Box<dyn LogReader>)>>,
+}
+
+/// What is known to be on its way to the workers.
+#[derive(Default)]
+struct Ledger {
+    logged: BTreeMap<Position, Charge>,
+    /// The sum of those, and of the writes that are being logged.
+    waiting: Charge,
+    /// The last cutoff.
+    applied: Position,
+    /// Up to here, other gateways' records are counted too.
+    counted: Position,
+    /// The bytes of this gateway's writes that are being logged, or that are beyond `counted`.
+    on_trust: u64,
+    /// Vertices that those records have been charged for, so that an import pays for each only once.
+    vertices: GraphSketch,
+    /// The edges of every waiting record that has a sketch, and of some that have been applied since.
+    waiting_graph: GraphSketch,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Charge {
+    /// On each worker.
+    bytes: u64,
+    /// The same without what its sketch stands for, if it has one.
+    bytes_beside_sketch: u64,
+    marks: u64,
+}
+
+/// Room that is set aside for a write, until it is logged or this is dropped.
+pub struct Reservation<'a> {
+    room: &'a Room,
+    charge: Charge,
+    sketch: Option<GraphSketch>,
+}
+
+/// The replica whose memory decides what is taken, given each one's last superstep and whether it is in step.
+///
+/// One with room is enough, and a fuller one is left to fall out of step. If none is in step, nobody knows which will
+/// be the one to go on, so the fullest decides.
+pub fn deciding(replicas: impl IntoIterator<Item = (Arc<Summary>, bool)>) -> Option<Arc<Summary>> {
+    let (in_step, others): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|(_, is_in_step)| *is_in_step);
+    let room = |(summary, _): &(Arc<Summary>, bool)| {
+        let bytes = summary.room_bytes(100).map_or(u64::MAX, |each| each.saturating_mul(summary.workers.len() as u64));
+        (!summary.is_memory_full, bytes)
+    };
+    let chosen = in_step.into_iter().max_by_key(room).or_else(|| others.into_iter().min_by_key(room));
+    chosen.map(|(summary, _)| summary)
+}
+
+impl Room {
+    /// Sets room aside, if the workers of `summary` have it beside all that was logged after it. There is no
+    /// reservation if the write takes nothing that is bounded. `is_placed` says that it is part of an import
+    /// which the workers will place as a whole.
+    pub async fn reserve(
+        &self,
+        demand: Demand,
+        sketch: Option<GraphSketch>,
+        is_placed: bool,
+        summary: &Summary,
+        log: &dyn Log,
+        sketch_key: u64,
+    ) -> Result<Option<Reservation<'_>>, Refusal> {
+        let workers = summary.workers.len() as u64;
+        let demand = sketch.as_ref().map_or(demand, |sketch| demand.with_vertices(sketch.vertices()));
+        let (room, limit) = match demand.room_in(summary).zip(summary.limit_bytes()) {
+            Some(limited) => limited,
+            // Marks never leave the window, so they are bounded even if nothing else is.
+            None if demand.marks > 0 => (room_for_marks(summary), ASSUMED_LIMIT_BYTES),
+            None => return Ok(None),
+        };
+        if summary.is_memory_full && demand.inserts > 0 {
+            return Err(Refusal::busy(
+                "the workers' memory is full (memory_limit), so inserts are refused until edges expire or workers \
+                 are added (batches without inserts are still taken)",
+            ));
+        }
+        if demand.bytes_each(workers) == 0 {
+            return Ok(None);
+        }
+        if demand.peak_bytes_each(workers) > room && demand.inserts > BATCH_UPDATES_MAX as u64 {
+            let (rows, fitting) = (demand.inserts, demand.inserts * room / demand.peak_bytes_each(workers));
+            let detail = format!(
+                "the workers' memory has room for about {fitting} rows at once (memory_limit), and this has {rows}; \
+                 send them in smaller chunks or in batches"
+            );
+            return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
+        }
+        let is_trusted = {
+            let mut ledger = self.ledger.lock();
+            ledger.forget_until(summary.stamp.cutoff);
+            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room)
+        };
+        if !is_trusted {
+            self.count(log, summary, sketch_key).await?;
+        }
+
+        let mut ledger = self.ledger.lock();
+        let charge = ledger.charge(demand, sketch.as_ref(), summary);
+        let (marks, marks_max) = (summary.marks() + ledger.waiting.marks, marks_max(limit, workers));
+        if charge.marks > 0 && marks + charge.marks > marks_max {
+            return Err(Refusal::busy(format!(
+                "{marks} numbers are flagged or cleared, and {} more would pass the budget of {marks_max} marks that \
+                 memory_limit allows (4GiB if none is set); unflag some, add workers, or raise the limit",
+                charge.marks
+            )));
+        }
+        let mut bytes = ledger.waiting.bytes + charge.bytes;
+        if is_placed && let Some(sketch) = &sketch {
+            let graph_bytes = first_import_bytes_each(&ledger.waiting_graph.union(sketch), workers, limit);
+            bytes = bytes.min(graph_bytes + ledger.waiting.bytes_beside_sketch + charge.bytes_beside_sketch);
+        }
+        if bytes > room && summary.limit_bytes().is_some() {
+            return Err(Refusal::busy(format!(
+                "this write and those that wait for a superstep may take {} KiB of each worker, and the workers' \
+                 memory has room for {} (memory_limit)",
+                bytes >> 10,
+                room >> 10
+            )));
+        }
+        ledger.waiting.add(charge);
+        ledger.on_trust += charge.bytes;
+        Ok(Some(Reservation { room: self, charge, sketch }))
+    }
+
+    /// Drops what is known of the records up to a superstep's cutoff.
+    pub fn forget_until(&self, cutoff: Position) {
+        self.ledger.lock().forget_until(cutoff);
+        if let Ok(mut reader) = self.reader.try_lock() {
+            reader.take_if(|(position, _)| *position <= cutoff);
+        }
+    }
+
+    /// Reads the log to its end, and charges what other gateways have put there.
+    async fn count(&self, log: &dyn Log, summary: &Summary, sketch_key: u64) -> Result<(), Refusal> {
+        let mut kept = self.reader.lock().await;
+        let end = log.end().await?;
+        loop {
+            let counted = self.ledger.lock().counted;
+            if counted >= end {
+                return Ok(());
+            }
+            // It is put back only if all went well.
+            let usable = kept.take().filter(|(position, _)| *position == counted);
+            let mut reader = usable.map_or_else(|| log.read_after(counted), |(_, reader)| reader);
+            let entry = next_entry(&mut *reader).await?;
+            *kept = Some((entry.position, reader));
+            let is_own = self.ledger.lock().logged.contains_key(&entry.position);
+            // One that cannot be read is never applied.
+            let record = if is_own { None } else { Record::decode(&entry.payload).ok() };
+            let sketch = record.as_ref().and_then(|record| GraphSketch::of_record(record, sketch_key));
+            let demand = record.map(|record| Demand::of(&record, entry.payload.len())).unwrap_or_default();
+            let mut ledger = self.ledger.lock();
+            let charge = ledger.charge(demand, sketch.as_ref(), summary);
+            ledger.note_counted(entry.position, charge, sketch);
+        }
+    }
+}
+
+impl Ledger {
+    fn charge(&self, demand: Demand, sketch: Option<&GraphSketch>, summary: &Summary) -> Charge {
+        let (workers, marks) = (summary.workers.len() as u64, demand.marks);
+        let Some(sketch) = sketch else {
+            return Charge {
+                bytes: demand.bytes_each(workers),
+                bytes_beside_sketch: demand.bytes_each(workers),
+                marks,
+            };
+        };
+        let new_vertices = self.vertices.union(sketch).vertices().saturating_sub(self.vertices.vertices());
+        let bytes = demand.with_vertices(new_vertices).bytes_each(workers);
+        Charge { bytes, bytes_beside_sketch: demand.bytes_each_beside_sketch(workers), marks }
+    }
+
+    fn keep(&mut self, position: Position, charge: Charge, sketch: Option<GraphSketch>) {
+        self.logged.insert(position, charge);
+        if let Some(sketch) = sketch {
+            self.vertices.merge(&sketch);
+            self.waiting_graph.merge(&sketch);
+        }
+    }
+
+    fn can_trust(&self, charge: Charge, room: u64) -> bool {
+        let left = room.saturating_sub(self.waiting.bytes);
+        // However many gateways there are, the positions of this one's writes show how many records they have logged.
+        let uncounted = self.logged.last_key_value().map_or(0, |(last, _)| last.saturating_sub(self.counted));
+        (self.on_trust + charge.bytes) * TRUSTED_SHARES_OF_ROOM <= left
+            && (uncounted + UNSEEN_WRITES_ASSUMED).saturating_mul(charge.bytes) <= left
+    }
+
+    fn forget_until(&mut self, cutoff: Position) {
+        while let Some(entry) = self.logged.first_entry().filter(|entry| *entry.key() <= cutoff) {
+            let (position, charge) = entry.remove_entry();
+            self.waiting.remove(charge);
+            if position > self.counted {
+                self.on_trust -= charge.bytes;
+            }
+        }
+        self.counted = self.counted.max(cutoff);
+        if cutoff > self.applied {
+            // Those vertices may have left the window since, so they are paid for again.
+            self.vertices = GraphSketch::default();
+            self.applied = cutoff;
+            if self.logged.is_empty() {
+                self.waiting_graph = GraphSketch::default();
+            }
+        }
+    }
+
+    fn note_counted(&mut self, position: Position, charge: Charge, sketch: Option<GraphSketch>) {
+        if position <= self.counted {
+            return;
+        }
+        self.counted = position;
+        if let Some(own) = self.logged.get(&position) {
+            self.on_trust -= own.bytes;
+        } else {
+            self.keep(position, charge, sketch);
+            self.waiting.add(charge);
+        }
+    }
+}
+
+impl Charge {
+    fn add(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.bytes_beside_sketch += other.bytes_beside_sketch;
+        self.marks += other.marks;
+    }
+
+    fn remove(&mut self, other: Self) {
+        self.bytes -= other.bytes;
+        self.bytes_beside_sketch -= other.bytes_beside_sketch;
+        self.marks -= other.marks;
+    }
+}
+
+impl Reservation<'_> {
+    /// Keeps the room until a superstep has this position.
+    pub fn logged_at(mut self, position: Position) {
+        let mut ledger = self.room.ledger.lock();
+        // Otherwise it has been read from the log, or applied, before the log answered.
+        if position > ledger.counted {
+            ledger.keep(position, std::mem::take(&mut self.charge), self.sketch.take());
+        }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let mut ledger = self.room.ledger.lock();
+        ledger.waiting.remove(self.charge);
+        ledger.on_trust -= self.charge.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_engine::{Stamp, WorkerReport};
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::hash::mix;
+    use tidewater_model::{Batch, BulkChunk, Change, Edge, Source};
+
+    use super::*;
+
+    const KEY: u64 = 7;
+
+    /// Workers that use so many MiB of 1,000 each.
+    fn summary(workers: usize, resident_mebibytes: u64, cutoff: Position) -> Summary {
+        let worker = WorkerReport { resident_mebibytes, limit_mebibytes: Some(1000), ..WorkerReport::default() };
+        let (stamp, is_memory_full) = (Stamp { cutoff, ..Stamp::default() }, resident_mebibytes >= 800);
+        Summary { stamp, is_memory_full, workers: vec![worker; workers], ..Summary::default() }
+    }
+
+    fn batch(change: Change) -> Record {
+        Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, [change; 10_000]))
+    }
+
+    fn inserts() -> Record {
+        chunk(0, 10_000, None)
+    }
+
+    /// A chunk, with a sketch if its rows are to be drawn from so many subscribers.
+    fn chunk(first: u64, rows: u64, subscribers: Option<u64>) -> Record {
+        let sketch = subscribers.map(|count| {
+            let call = |row| Edge { src: mix(2 * row) % count, dst: mix(2 * row + 1) % count, weight: 1, time: 0 };
+            GraphSketch::of_edges((first..first + rows).map(call), KEY).into_bytes()
+        });
+        let (empty, _) = BulkChunk::pack(Source::new("a").unwrap(), first, &[]);
+        Record::Bulk(BulkChunk { rows, latest: Some(0), sketch: sketch.unwrap_or_default(), ..empty })
+    }
+
+    async fn write(room: &Room, record: &Record, summary: &Summary, log: &dyn Log) -> Result<(), Refusal> {
+        write_as(false, room, record, summary, log).await
+    }
+
+    async fn write_as(
+        is_placed: bool,
+        room: &Room,
+        record: &Record,
+        summary: &Summary,
+        log: &dyn Log,
+    ) -> Result<(), Refusal> {
+        let sketch = GraphSketch::of_record(record, KEY);
+        let reservation = room.reserve(Demand::of(record, 0), sketch, is_placed, summary, log, KEY).await?;
+        let position = log.append(record.encode()).await?;
+        reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn gateways_share_the_room_and_get_it_back_with_each_superstep() {
+        let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 4]>::default());
+        let (record, mut taken) = (inserts(), 0);
+        let fitting = (340 << 20) / Demand::of(&record, 0).bytes_each(1);
+        for _ in 0..2 {
+            let (summary, before) = (summary(1, 500, taken), taken);
+            for room in rooms.iter().cycle().take(2 * fitting as usize) {
+                taken += u64::from(write(room, &record, &summary, &*log).await.is_ok());
+            }
+            assert_eq!(taken - before, fitting);
+        }
+    }
+
+    #[tokio::test]
+    async fn forty_gateways_take_the_room_once() {
+        let record = inserts();
+        for (workers, writes_in_a_row) in [(1, 1), (20, 1), (20, 50)] {
+            let (log, summary) = (MemoryCluster::default().host().updates, summary(workers, 500, 0));
+            let rooms = Vec::from_iter((0..40).map(|_| Room::default()));
+            let fitting = (340 << 20) / Demand::of(&record, 0).bytes_each(workers as u64);
+            let mut taken = 0;
+            for number in 0..4 * fitting as usize {
+                taken +=
+                    u64::from(write(&rooms[number / writes_in_a_row % 40], &record, &summary, &*log).await.is_ok());
+            }
+            // A gateway that has been idle learns of the others only from the position of its first write.
+            let first_writes = if writes_in_a_row > 1 { 40 } else { 0 };
+            assert!((fitting..=fitting + first_writes).contains(&taken), "{taken} were taken, and {fitting} fit");
+        }
+    }
+
+    /// A hundredth of three billion edges among 400M subscribers, on workers of the size that the sizing guide gives.
+    #[tokio::test]
+    async fn a_first_import_that_fits_is_taken_whole_and_one_with_as_many_rows_of_strangers_is_not() {
+        const ROWS: u64 = 100_000;
+        for (subscribers, fits) in [(4_000_000, true), (u64::MAX, false)] {
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let (summary, mut taken) = (summary(11, 25, 0), 0);
+            while taken < 300 {
+                let record = chunk(taken * ROWS, ROWS, Some(subscribers));
+                if write(&rooms[taken as usize % 2], &record, &summary, &*log).await.is_err() {
+                    break;
+                }
+                taken += 1;
+            }
+            assert!(if fits { taken == 300 } else { taken < 110 }, "{taken} chunks were taken");
+        }
+    }
+
+    /// The full size is 400M subscribers and 2.4 billion pairs of them, on 56 workers of 4 GiB.
+    #[tokio::test]
+    async fn a_first_import_is_charged_for_its_graph_and_only_large_workers_count_on_its_being_placed() {
+        // Every chunk has the whole graph's sketch, and a thousandth of its calls.
+        let sketch_of = |vertices: u64, pairs: u64| {
+            let rank = |count: u64, register: u64| {
+                let uniform = (mix(count + register) >> 11) as f64 / (1_u64 << 53) as f64;
+                (count as f64 / 4096.0 / -uniform.ln()).log2().ceil() as u8
+            };
+            let ranks = [vertices, pairs].into_iter().flat_map(|count| (0..4096).map(move |it| rank(count, it)));
+            Vec::from_iter(ranks.chain(8_000_000_u64.to_le_bytes()).chain([0; 128 * size_of::<u64>()]))
+        };
+        let chunks_taken = async |scale: u64, pairs: u64, is_placed: bool| {
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let mut summary = summary(56, 25, 0);
+            summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(4096 / scale));
+            let Record::Bulk(chunk) = chunk(0, 1 << 20, None) else { unreachable!() };
+            let record = Record::Bulk(BulkChunk { sketch: sketch_of(400_000_000 / scale, pairs / scale), ..chunk });
+            let mut taken = 0;
+            while taken < 1_000 && write_as(is_placed, &rooms[taken % 2], &record, &summary, &*log).await.is_ok() {
+                taken += 1;
+            }
+            taken
+        };
+        assert_eq!(chunks_taken(1, 2_400_000_000, true).await, 1_000);
+        assert!(chunks_taken(1, 5_000_000_000, true).await < 400, "it would not fit");
+        assert!(chunks_taken(1, 2_400_000_000, false).await < 400, "it would not be placed");
+        assert!(chunks_taken(4, 2_400_000_000, true).await < 100, "it would not fit by hash");
+    }
+
+    #[tokio::test]
+    async fn repeated_rows_do_not_hide_a_first_imports_hub() {
+        const LEAVES: u64 = 2_500;
+        let chunks_taken = async |callee: fn(u64) -> u64| {
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let mut summary = summary(16, 25, 0);
+            summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(128));
+            for taken in 0..600 {
+                let new = (taken * LEAVES..(taken + 1) * LEAVES).map(|leaf| (1 << 40 | leaf, callee(1 << 40 | leaf)));
+                let repeats = (0..15 * LEAVES).map(|row| (row % 997, 1_000 + row % 997));
+                let calls = new.chain(repeats).map(|(src, dst)| Edge { src, dst, weight: 1, time: 0 });
+                let Record::Bulk(chunk) = chunk(0, 16 * LEAVES, None) else { unreachable!() };
+                let record =
+                    Record::Bulk(BulkChunk { sketch: GraphSketch::of_edges(calls, KEY).into_bytes(), ..chunk });
+                if write_as(true, &rooms[taken as usize % 2], &record, &summary, &*log).await.is_err() {
+                    return taken;
+                }
+            }
+            600
+        };
+        assert_eq!(chunks_taken(|leaf| leaf + 1).await, 600);
+        // A worker of this size holds a hub of about 750,000.
+        let leaves = chunks_taken(|_| 7).await * LEAVES;
+        assert!((400_000..750_000).contains(&leaves), "{leaves}");
+    }
+
+    #[tokio::test]
+    async fn full_workers_take_expiries_and_marks_within_their_budget_but_no_inserts() {
+        let (log, room) = (MemoryCluster::default().host().updates, Room::default());
+        let mut full = summary(1, 800, 0);
+        let refusal = async |record, summary: &Summary| write(&room, &record, summary, &*log).await.err();
+        assert!(refusal(inserts(), &full).await.unwrap().detail.contains("memory is full"));
+        full.workers[0].marks = marks_max(1000 << 20, 1) - 15_000;
+        assert_eq!(refusal(batch(Change::Flag(1)), &full).await, None);
+        assert!(refusal(batch(Change::Clear(1)), &full).await.unwrap().detail.contains("marks"));
+        for change in [Change::Unflag(1), Change::Expire { src: 1, dst: 2 }] {
+            assert_eq!(refusal(batch(change), &summary(1, 1100, 0)).await, None);
+        }
+    }
+
+    #[test]
+    fn the_roomiest_replica_in_step_decides_or_else_the_fullest() {
+        let decide = |replicas: [(u64, bool); 2]| {
+            let replicas = replicas.map(|(resident, is_in_step)| (Arc::new(summary(2, resident, 0)), is_in_step));
+            deciding(replicas).unwrap().workers[0].resident_mebibytes
+        };
+        assert_eq!(decide([(300, true), (900, true)]), 300);
+        assert_eq!(decide([(300, true), (900, false)]), 300);
+        assert_eq!(decide([(300, false), (900, true)]), 900);
+        assert_eq!(decide([(300, false), (900, false)]), 900);
+    }
+}

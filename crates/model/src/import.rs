@@ -1,0 +1,95 @@
+//! What an importer tells the cluster besides its rows: that it has begun, and what its files look like.
+//!
+//! Neither changes the graph. The first decides when results show, and the second is kept for later importers, so that
+//! they can tell a new file from one that has grown or been edited.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Source, Time};
+
+/// The declaration of an import, which is known from then on by the position of this record.
+///
+/// Nothing checks it against the rows that follow, so it must never decide what is applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    /// The sources of its rows. Declaring one of them again ends the import that it was part of.
+    pub sources: Vec<Source>,
+    /// About how many rows are to come.
+    pub rows: u64,
+    /// The time of its latest call, if that is known. Calls that have left the window by then do not steer placement.
+    pub latest: Option<Time>,
+}
+
+impl Import {
+    /// The most sources that one import may have.
+    pub const SOURCES_MAX: usize = 10_000;
+}
+
+/// What is remembered of a file. Its rows are the ids of one source, counted from 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFile {
+    /// What it was called when it was last imported. This is only for messages.
+    pub name: String,
+    /// Its first version and its latest few, shortest first. Each begins with the one before.
+    pub versions: Vec<FileVersion>,
+    /// Samples of its latest version. Only the [`SAMPLED_MAX`](Self::SAMPLED_MAX) latest files keep theirs.
+    pub samples: Option<FileSamples>,
+}
+
+/// The first so many rows of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// How many.
+    pub rows: u64,
+    /// A hash of their calls, in order.
+    pub hash: [u64; 2],
+}
+
+/// A file's rows, sampled in two ways.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSamples {
+    /// By caller, callee and time, which stay the same in another format or with other weights.
+    pub calls: RowSample,
+    /// By the rows as they are written, which stay the same under another mapping.
+    pub lines: RowSample,
+}
+
+/// The hashes of a few rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSample {
+    /// The smallest distinct hashes, in order. They are a random sample that does not depend on the rows' order.
+    pub smallest: Vec<u64>,
+    /// Of a few rows near the beginning, unless the file is short.
+    pub first: Vec<u64>,
+    /// Likewise near the end.
+    pub last: Vec<u64>,
+}
+
+impl RowSample {
+    /// How many of the smallest hashes are kept.
+    pub const SMALLEST: usize = 64;
+    /// How many are kept from each end.
+    pub const AT_EACH_END: usize = 4;
+
+    fn is_bounded(&self) -> bool {
+        self.smallest.len() <= Self::SMALLEST && self.first.len().max(self.last.len()) <= Self::AT_EACH_END
+    }
+}
+
+impl KnownFile {
+    /// The longest name.
+    pub const NAME_BYTES_MAX: usize = 100;
+    /// The most versions that are kept of one file.
+    pub const VERSIONS_MAX: usize = 8;
+    /// How many files keep their samples, which take about 1.3 KB each in every checkpoint.
+    pub const SAMPLED_MAX: usize = 1_000;
+    /// The most files that one record may describe.
+    pub const PER_RECORD_MAX: usize = 400;
+
+    /// Whether it has a version, and nothing in it is larger than it may be.
+    pub fn is_well_formed(&self) -> bool {
+        self.name.len() <= Self::NAME_BYTES_MAX
+            && (1..=Self::VERSIONS_MAX).contains(&self.versions.len())
+            && self.samples.iter().all(|samples| samples.calls.is_bounded() && samples.lines.is_bounded())
+    }
+}

@@ -1,0 +1,55 @@
+//! What can be wrong with one record, and with a whole file.
+
+use crate::Place;
+
+/// What is wrong with a record. It names fields and never quotes them, so it is fit for any log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Flaw {
+    #[error("it is not {0}")]
+    Unreadable(&'static str),
+    #[error("the quotation mark that opens its field {0} is not closed on the same line, just before the next field")]
+    Quotes(usize),
+    #[error("it has {found} columns, not {expected}")]
+    Columns { found: usize, expected: usize },
+    #[error("it has no `{0}`")]
+    Missing(String),
+    #[error("`{field}` is not {expected}")]
+    Invalid { field: String, expected: &'static str },
+    #[error("its time is too far ahead of the cluster's clock")]
+    Early,
+}
+
+impl Flaw {
+    /// The field at fault, unless the record could not be divided into fields.
+    pub fn field(&self) -> Option<&str> {
+        match self {
+            Self::Missing(field) | Self::Invalid { field, .. } => Some(field),
+            _ => None,
+        }
+    }
+}
+
+/// Why a file or a mapping cannot be used at all. The caller knows the file's name, and adds it.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Parquet(#[from] parquet::errors::ParquetError),
+    #[error("there is no column `{name}` among {:.500}; name the right one with --{option}", columns.join(", "))]
+    NoColumn { name: String, option: &'static str, columns: Vec<String> },
+    #[error("more than one column is called `{0}`")]
+    AmbiguousColumn(String),
+    #[error("the column `{0}` must hold numbers, text or timestamps")]
+    ColumnType(String),
+    #[error("it is in UTF-16; save it as UTF-8")]
+    Utf16,
+    #[error("it is a JSON array; write one object a line, as `jq -c '.[]'` does")]
+    JsonArray,
+    #[error("it is empty, without even a header")]
+    Empty,
+    #[error("{0}: {1}")]
+    Row(Place, Flaw),
+}

@@ -1,0 +1,37 @@
+//! The one reader of call records, for `import`, the feed, `run` and `train`.
+//!
+//! A [`Mapping`] says which fields make a call and how they are written. A [`Decoder`] applies it to one line of CSV or
+//! JSON, and a [`CallFile`] to a whole file, which may also be gzipped or Parquet. Each row yields a call or a
+//! [`Flaw`], so a row is never left out unless the caller chooses that.
+//!
+//! ```
+//! use tidewater_records::{Decoder, Encoding, Mapping};
+//!
+//! let mapping = Mapping { src: "caller".into(), numbering: "GB".parse()?, ..Mapping::default() };
+//! let decoder = Decoder::new(mapping, Encoding::csv(["cell", "caller", "dst", "time"]))?;
+//! let call = decoder.call(b"7,07700 900123,+44 7700 900456,2024-05-01T12:00:00Z", None)?;
+//! assert_eq!((call.src, call.dst, call.time), (447_700_900_123, 447_700_900_456, 1_714_564_800));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod csv;
+mod decoder;
+mod error;
+mod file;
+mod lines;
+mod list;
+mod mapping;
+mod numbering;
+mod parquet;
+pub mod strict;
+#[cfg(test)]
+mod tests;
+mod time;
+
+pub use decoder::{Decoder, Encoding};
+pub use error::{Error, Flaw};
+pub use file::{CallFile, Place, Row};
+pub use list::read_numbers;
+pub use mapping::{Mapping, Weight};
+pub use numbering::{Numbering, UnknownRegion};
+pub use time::{TimeFormat, TimePattern, TimeUnit, UtcOffset};

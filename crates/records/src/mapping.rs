@@ -1,0 +1,161 @@
+//! Which fields make a call, and the rules for their values. Each format only finds the [`Value`]s.
+
+use tidewater_model::{Edge, Time, VertexId};
+
+use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
+use crate::time::seconds;
+use crate::{Error, Flaw, Numbering, TimeFormat};
+
+/// Which fields of a record make a call, and how they are written. In JSON, a dot leads into a nested object.
+#[derive(Clone, Debug)]
+pub struct Mapping {
+    /// The caller.
+    pub src: String,
+    /// The one called.
+    pub dst: String,
+    /// The number of calls.
+    pub weight: Weight,
+    /// When. By default `time`, unless a record lacks that and came with a time of its own.
+    pub time: Option<String>,
+    /// How subscribers are written.
+    pub numbering: Numbering,
+    /// How times are written.
+    pub time_format: TimeFormat,
+}
+
+/// How many calls a record stands for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Weight {
+    /// Its `weight` if it has one, and otherwise 1.
+    #[default]
+    Usual,
+    /// This field, which must be there, so that a misspelt name does not pass for a default.
+    Field(String),
+    /// 1, whatever it says.
+    Ignored,
+}
+
+/// One field of one record.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Value<'a> {
+    Missing,
+    Text(&'a [u8]),
+    Integer(i128),
+    /// Seconds since 1970, in UTC or else by a local clock.
+    Timestamp {
+        seconds: i64,
+        is_utc: bool,
+    },
+}
+
+impl<'a> Value<'a> {
+    #[inline]
+    pub(crate) fn text(text: &'a [u8]) -> Self {
+        match text.trim_ascii() {
+            [] => Self::Missing,
+            text => Self::Text(text),
+        }
+    }
+}
+
+impl Default for Mapping {
+    fn default() -> Self {
+        Self {
+            src: "src".into(),
+            dst: "dst".into(),
+            weight: Weight::Usual,
+            time: None,
+            numbering: Numbering::default(),
+            time_format: TimeFormat::default(),
+        }
+    }
+}
+
+impl Mapping {
+    /// The fields for the caller, the callee, the weight and the time. Other arrays of four are in this order too.
+    pub(crate) fn names(&self) -> [Option<&str>; 4] {
+        let weight = match &self.weight {
+            Weight::Usual => Some("weight"),
+            Weight::Field(name) => Some(name.as_str()),
+            Weight::Ignored => None,
+        };
+        [Some(&self.src), Some(&self.dst), weight, Some(self.time.as_deref().unwrap_or("time"))]
+    }
+
+    /// Where each field is among these columns. Upper and lower case are the same, unless a name matches exactly.
+    pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; 4], Error> {
+        let is_needed = [true, true, self.weight != Weight::Usual, self.time.is_some() || !has_own_times];
+        let mut indexes = [None; 4];
+        for (field, option) in ["src", "dst", "weight", "time"].into_iter().enumerate() {
+            let Some(name) = self.names()[field] else { continue };
+            let is_exact = columns.iter().any(|column| column == name);
+            let matches = |column: &String| if is_exact { column == name } else { column.eq_ignore_ascii_case(name) };
+            indexes[field] = columns.iter().position(matches);
+            if indexes[field] != columns.iter().rposition(matches) {
+                return Err(Error::AmbiguousColumn(name.into()));
+            }
+            if indexes[field].is_none() && is_needed[field] {
+                return Err(Error::NoColumn { name: name.into(), option, columns: columns.to_vec() });
+            }
+        }
+        Ok(indexes)
+    }
+
+    #[inline]
+    pub(crate) fn call(&self, values: [Value<'_>; 4], own_time: Option<Time>) -> Result<Edge, Flaw> {
+        let flaw = |field: usize| {
+            move |expected| {
+                let name = self.names()[field].unwrap_or_default().into();
+                match values[field] {
+                    Value::Missing => Flaw::Missing(name),
+                    _ => Flaw::Invalid { field: name, expected },
+                }
+            }
+        };
+        Ok(Edge {
+            src: self.subscriber(values[0]).map_err(flaw(0))?,
+            dst: self.subscriber(values[1]).map_err(flaw(1))?,
+            weight: self.weight(values[2]).map_err(flaw(2))?,
+            time: self.time(values[3], own_time).map_err(flaw(3))?,
+        })
+    }
+
+    #[inline]
+    fn subscriber(&self, value: Value<'_>) -> Result<VertexId, &'static str> {
+        const EXPECTED: &str = "a whole number from 0 to 2^64-1";
+        match (value, self.numbering) {
+            (Value::Text(text), _) => self.numbering.parse(text),
+            (Value::Integer(number @ 0..), Numbering::National(_)) => {
+                self.numbering.parse(number.to_string().as_bytes())
+            }
+            (Value::Integer(id), _) => id.try_into().map_err(|_| EXPECTED),
+            (Value::Missing | Value::Timestamp { .. }, _) => Err(EXPECTED),
+        }
+    }
+
+    #[inline]
+    fn weight(&self, value: Value<'_>) -> Result<u32, &'static str> {
+        let weight = match value {
+            Value::Missing if !matches!(self.weight, Weight::Field(_)) => return Ok(DEFAULT_WEIGHT),
+            Value::Text(text) => whole_number(text),
+            Value::Integer(weight) => weight.try_into().ok(),
+            Value::Missing | Value::Timestamp { .. } => None,
+        };
+        match weight {
+            Some(weight) if WEIGHTS.contains(&weight) => Ok(weight as u32),
+            _ => Err("a number of calls from 1 to 2^32-1 (give --ignore-weights to count each row as one call)"),
+        }
+    }
+
+    #[inline]
+    fn time(&self, value: Value<'_>, own_time: Option<Time>) -> Result<Time, &'static str> {
+        match (value, own_time) {
+            (Value::Text(text), _) => self.time_format.parse(text),
+            (Value::Integer(count), _) => self.time_format.count(count),
+            (Value::Timestamp { seconds: utc, is_utc: true }, _) => seconds(utc),
+            (Value::Timestamp { seconds: local, is_utc: false }, _) => self.time_format.local(local),
+            (Value::Missing, Some(time)) if self.time.is_none() => Ok(time),
+            (Value::Missing, _) => Err("a time"),
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Calls as Parquet. Only the columns that the mapping names are decoded.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::{ByteArray, DataType};
+use parquet::errors::ParquetError;
+use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use parquet::schema::types::ColumnDescriptor;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+
+use crate::mapping::Value;
+use crate::{Error, Mapping, Place, Row};
+
+const PAGE_ROWS: usize = 1 << 14;
+
+pub(crate) struct ParquetRows {
+    reader: SerializedFileReader<File>,
+    mapping: Mapping,
+    indexes: [Option<usize>; 4],
+    /// Of the whole file. A row's other columns are not decoded, so this and its number stand for how it is written.
+    file_hash: u64,
+    next_group: usize,
+    columns: [Option<Column>; 4],
+    /// How many rows of the present group have not been decoded.
+    undecoded: usize,
+    page_rows: usize,
+    /// How many rows have been returned: of the present page, and in all.
+    returned_of_page: usize,
+    returned: u64,
+}
+
+/// One column of one row group.
+struct Column {
+    name: String,
+    reader: ColumnReader,
+    kind: Kind,
+    /// The definition level of a value that is not null.
+    defined: i16,
+    page: Vec<Cell>,
+}
+
+enum Cell {
+    Number(Value<'static>),
+    Text(ByteArray),
+}
+
+/// What a column's numbers mean.
+#[derive(Clone, Copy)]
+enum Kind {
+    Plain,
+    Unsigned,
+    Timestamp { ticks_per_second: i64, is_utc: bool },
+}
+
+impl ParquetRows {
+    pub(crate) fn open(file: File, mapping: &Mapping) -> Result<Self, Error> {
+        let file_hash = hash_of(&file)?;
+        let reader = SerializedFileReader::new(file)?;
+        let schema = reader.metadata().file_metadata().schema_descr();
+        let names = Vec::from_iter(schema.columns().iter().map(|column| column.path().string()));
+        Ok(Self {
+            indexes: mapping.locate(&names, false)?,
+            reader,
+            mapping: mapping.clone(),
+            file_hash,
+            next_group: 0,
+            columns: Default::default(),
+            undecoded: 0,
+            page_rows: 0,
+            returned_of_page: 0,
+            returned: 0,
+        })
+    }
+
+    pub(crate) fn next_row(&mut self) -> Result<Option<Row>, Error> {
+        if self.returned_of_page == self.page_rows && !self.read_page()? {
+            return Ok(None);
+        }
+        self.returned_of_page += 1;
+        self.returned += 1;
+        Ok(Some(Row {
+            place: Place::Row(self.returned),
+            call: self.mapping.call(self.values(), None),
+            is_unfinished: false,
+            fingerprint: xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash),
+        }))
+    }
+
+    pub(crate) fn text(&self) -> String {
+        let text = |value| match value {
+            Value::Missing => String::new(),
+            Value::Text(text) => String::from_utf8_lossy(text).into(),
+            Value::Integer(number) => number.to_string(),
+            Value::Timestamp { seconds, .. } => seconds.to_string(),
+        };
+        self.values().map(text).join(",")
+    }
+
+    fn values(&self) -> [Value<'_>; 4] {
+        self.columns.each_ref().map(|column| match column.as_ref().map(|it| &it.page[self.returned_of_page - 1]) {
+            Some(Cell::Number(value)) => *value,
+            Some(Cell::Text(text)) => Value::text(text.data()),
+            None => Value::Missing,
+        })
+    }
+
+    fn read_page(&mut self) -> Result<bool, Error> {
+        while self.undecoded == 0 {
+            if self.next_group == self.reader.num_row_groups() {
+                return Ok(false);
+            }
+            let group = self.reader.get_row_group(self.next_group)?;
+            for (column, index) in self.columns.iter_mut().zip(self.indexes) {
+                *column = index.map(|index| Column::open(&*group, index)).transpose()?;
+            }
+            self.undecoded = group.metadata().num_rows().try_into().map_err(ParquetError::from)?;
+            self.next_group += 1;
+        }
+        self.page_rows = PAGE_ROWS.min(self.undecoded);
+        self.undecoded -= self.page_rows;
+        self.returned_of_page = 0;
+        self.columns.iter_mut().flatten().try_for_each(|column| column.read(self.page_rows))?;
+        Ok(true)
+    }
+}
+
+fn hash_of(file: &File) -> std::io::Result<u64> {
+    let mut input = BufReader::with_capacity(1 << 20, file);
+    let mut hasher = Xxh3Default::new();
+    loop {
+        let bytes = input.fill_buf()?;
+        if bytes.is_empty() {
+            return Ok(hasher.digest());
+        }
+        hasher.update(bytes);
+        let length = bytes.len();
+        input.consume(length);
+    }
+}
+
+impl Kind {
+    fn of(column: &ColumnDescriptor) -> Option<Self> {
+        use ConvertedType::*;
+        let timestamp = |ticks_per_second, is_utc| Some(Self::Timestamp { ticks_per_second, is_utc });
+        match (column.converted_type(), column.logical_type_ref()) {
+            _ if column.max_rep_level() > 0 => None,
+            (_, Some(LogicalType::Timestamp(time))) => match time.unit {
+                TimeUnit::MILLIS => timestamp(1_000, time.is_adjusted_to_u_t_c),
+                TimeUnit::MICROS => timestamp(1_000_000, time.is_adjusted_to_u_t_c),
+                TimeUnit::NANOS => timestamp(1_000_000_000, time.is_adjusted_to_u_t_c),
+            },
+            (TIMESTAMP_MILLIS, _) => timestamp(1_000, true),
+            (TIMESTAMP_MICROS, _) => timestamp(1_000_000, true),
+            (INT_8 | INT_16 | INT_32 | INT_64 | UTF8, _) | (NONE, None) => Some(Self::Plain),
+            (UINT_8 | UINT_16 | UINT_32 | UINT_64, _) => Some(Self::Unsigned),
+            _ => None,
+        }
+    }
+
+    fn cell(self, signed: i64, unsigned: u64) -> Cell {
+        Cell::Number(match self {
+            Self::Plain => Value::Integer(signed.into()),
+            Self::Unsigned => Value::Integer(unsigned.into()),
+            Self::Timestamp { ticks_per_second, is_utc } => {
+                Value::Timestamp { seconds: signed.div_euclid(ticks_per_second), is_utc }
+            }
+        })
+    }
+}
+
+impl Column {
+    fn open(group: &dyn RowGroupReader, index: usize) -> Result<Self, Error> {
+        let column = group.metadata().column(index).column_descr();
+        let name = column.path().string();
+        let kind = Kind::of(column).ok_or_else(|| Error::ColumnType(name.clone()))?;
+        Ok(Self { name, reader: group.get_column_reader(index)?, kind, defined: column.max_def_level(), page: vec![] })
+    }
+
+    fn read(&mut self, rows: usize) -> Result<(), Error> {
+        let Self { kind, defined, .. } = *self;
+        self.page = match &mut self.reader {
+            ColumnReader::Int32ColumnReader(reader) => {
+                cells(reader, rows, defined, |value| kind.cell(value.into(), value.cast_unsigned().into()))?
+            }
+            ColumnReader::Int64ColumnReader(reader) => {
+                cells(reader, rows, defined, |value| kind.cell(value, value.cast_unsigned()))?
+            }
+            // Spark's timestamps.
+            ColumnReader::Int96ColumnReader(reader) => cells(reader, rows, defined, |value| {
+                Cell::Number(Value::Timestamp { seconds: value.to_seconds(), is_utc: true })
+            })?,
+            // pandas turns a column of integers into these if one is missing.
+            ColumnReader::DoubleColumnReader(reader) => cells(reader, rows, defined, double)?,
+            ColumnReader::ByteArrayColumnReader(reader) => cells(reader, rows, defined, Cell::Text)?,
+            _ => return Err(Error::ColumnType(self.name.clone())),
+        };
+        if self.page.len() != rows {
+            return Err(ParquetError::EOF(format!("the column `{}` is shorter than the file says", self.name)).into());
+        }
+        Ok(())
+    }
+}
+
+/// Only a whole number below 2^53 is sure not to have been rounded. Any other is judged as text, with its point.
+fn double(value: f64) -> Cell {
+    if value.fract() == 0.0 && value.abs() < (1_u64 << f64::MANTISSA_DIGITS) as f64 {
+        Cell::Number(Value::Integer(value as i128))
+    } else {
+        Cell::Text(format!("{value:.3}").as_str().into())
+    }
+}
+
+/// The next rows of a column, nulls included.
+fn cells<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    rows: usize,
+    defined: i16,
+    cell: impl Fn(T::T) -> Cell,
+) -> Result<Vec<Cell>, ParquetError> {
+    let (mut values, mut levels) = (Vec::new(), Vec::new());
+    reader.read_records(rows, Some(&mut levels), None, &mut values)?;
+    let mut values = values.into_iter().map(cell);
+    if defined == 0 {
+        return Ok(values.collect());
+    }
+    let next = |level| if level == defined { values.next() } else { Some(Cell::Number(Value::Missing)) };
+    Ok(levels.into_iter().map_while(next).collect())
+}

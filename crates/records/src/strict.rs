@@ -1,0 +1,23 @@
+//! The plainest form of each field, which is all that the gateway takes. Files and feeds take these and more.
+
+use std::ops::RangeInclusive;
+
+use tidewater_model::Time;
+
+/// The weights that a call may have.
+pub const WEIGHTS: RangeInclusive<u64> = 1..=u32::MAX as u64;
+/// The weight of a call that gives none.
+pub const DEFAULT_WEIGHT: u32 = 1;
+/// The times that a call may have, in Unix seconds.
+pub const TIMES: RangeInclusive<u64> = 0..=Time::MAX as u64;
+
+/// Decimal digits, and nothing else: no sign, space or fraction.
+#[inline]
+pub fn whole_number(text: &[u8]) -> Option<u64> {
+    if text.is_empty() {
+        return None;
+    }
+    text.iter().try_fold(0_u64, |value, &byte| {
+        value.checked_mul(10)?.checked_add(byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?)
+    })
+}

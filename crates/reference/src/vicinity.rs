@@ -1,0 +1,179 @@
+//! One subscriber's `suspicion`, from no more of the graph than it depends on.
+
+use tidewater_model::VertexId;
+use tidewater_model::hash::Map;
+
+use crate::suspicion::{Round, Seen};
+use crate::{Suspect, Trees};
+
+const SMALL_CONTACTS_MAX: usize = 64;
+const SCORED_CONTACTS_MAX: usize = 1024;
+
+/// The calls between a subscriber and one contact.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Calls {
+    pub other: VertexId,
+    pub made: u64,
+    pub received: u64,
+}
+
+/// What must be learned before a result can be worked out any further. Each list is in order, with no repeats.
+#[derive(Clone, Debug, Default)]
+pub struct Unknowns {
+    /// Subscribers whose number of contacts is needed.
+    pub degrees: Vec<VertexId>,
+    /// Subscribers whose contacts are needed. None is a hub.
+    pub contacts: Vec<VertexId>,
+}
+
+/// The part of a graph that has been learned so far, and the results that follow from it. Nobody in it is cleared.
+///
+/// A subscriber that a round does not score depends only on repeated contacts, which keeps the part small.
+///
+/// ```
+/// use tidewater_reference::{Calls, Trees, Vicinity};
+///
+/// // Subscribers 0 and 1 call each other, and nobody else.
+/// let trees = Trees::built_in();
+/// let mut vicinity = Vicinity::new(&trees, |_| false);
+/// while let Err(unknowns) = vicinity.results(&[0], trees.rounds()) {
+///     unknowns.degrees.iter().for_each(|&id| vicinity.learn_degree(id, 1));
+///     for id in unknowns.contacts {
+///         vicinity.learn_contacts(id, vec![Calls { other: 1 - id, made: 1, received: 1 }]);
+///     }
+/// }
+/// assert_eq!(vicinity.contacts_learned(), 2);
+/// ```
+pub struct Vicinity<'a, Flags> {
+    rounds: Vec<Round<'a>>,
+    is_flagged: Flags,
+    degrees: Map<VertexId, usize>,
+    /// Each list is in order of id.
+    contacts: Map<VertexId, Vec<Calls>>,
+    contacts_learned: usize,
+    /// By round, from 1. `None` while a result waits for something in `unknowns`.
+    results: Map<(usize, VertexId), Option<Suspect>>,
+    unknowns: Unknowns,
+}
+
+impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
+    /// One that knows no contacts yet.
+    pub fn new(trees: &'a Trees, is_flagged: Flags) -> Self {
+        Self {
+            rounds: trees.each_round().collect(),
+            is_flagged,
+            degrees: Map::default(),
+            contacts: Map::default(),
+            contacts_learned: 0,
+            results: Map::default(),
+            unknowns: Unknowns::default(),
+        }
+    }
+
+    /// A subscriber has so many contacts.
+    pub fn learn_degree(&mut self, id: VertexId, degree: usize) {
+        self.degrees.insert(id, degree);
+    }
+
+    /// These are all of a subscriber's contacts.
+    pub fn learn_contacts(&mut self, id: VertexId, mut contacts: Vec<Calls>) {
+        contacts.sort_unstable_by_key(|contact| contact.other);
+        self.contacts_learned += contacts.len();
+        self.degrees.insert(id, contacts.len());
+        self.contacts.insert(id, contacts);
+    }
+
+    /// The length of all the lists that have been learned.
+    pub fn contacts_learned(&self) -> usize {
+        self.contacts_learned
+    }
+
+    /// Takes a subscriber's level after a round on trust. Later rounds' scores follow from that, but not their labels.
+    pub fn assume_level(&mut self, id: VertexId, round: usize, level: u64) {
+        self.results.insert((round, id), Some(Suspect { community: id, score: 64 * level, earlier_level: 0 }));
+    }
+
+    /// Everyone whose level after a round has been worked out, with that level.
+    pub fn levels(&self, round: usize) -> impl Iterator<Item = (VertexId, u64)> {
+        let of_round = self.results.iter().filter(move |&(&(it, _), _)| it == round);
+        of_round.filter_map(|(&(_, id), result)| Some((id, result.as_ref()?.level())))
+    }
+
+    /// Some subscribers' results after a round, or what to learn before asking again.
+    pub fn results(&mut self, ids: &[VertexId], round: usize) -> Result<Vec<Suspect>, Unknowns> {
+        let results = all(ids.iter().map(|&id| self.result(id, round)));
+        self.results.retain(|_, result| result.is_some());
+        results.ok_or_else(|| {
+            let mut unknowns = std::mem::take(&mut self.unknowns);
+            for list in [&mut unknowns.degrees, &mut unknowns.contacts] {
+                list.sort_unstable();
+                list.dedup();
+            }
+            unknowns
+        })
+    }
+
+    fn result(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
+        if round == 0 {
+            return Some(Suspect::unscored(id, 0));
+        }
+        if let Some(&result) = self.results.get(&(round, id)) {
+            return result;
+        }
+        let result = self.work_out(id, round);
+        self.results.insert((round, id), result);
+        result
+    }
+
+    fn work_out(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
+        let degree = self.degree(id)?;
+        if degree > SCORED_CONTACTS_MAX {
+            return Some(Suspect::unscored(id, 0));
+        }
+        let (contacts, own) = (self.contacts_of(id)?.to_vec(), self.result(id, round - 1));
+        let repeated = contacts.iter().filter(|it| it.made + it.received >= 2);
+        let repeated = all(repeated.map(|it| self.result(it.other, round - 1)))?;
+        let own = own?;
+        if round > 1 && own.level() == 0 && repeated.iter().all(|it| it.level() < 5) {
+            return Some(Suspect::unscored(id, 0));
+        }
+        let seen = all(contacts.iter().map(|contact| self.see(contact, &contacts, round - 1)))?;
+        Some(self.rounds[round - 1].step(id, (self.is_flagged)(id), own, seen))
+    }
+
+    /// What a subscriber with these `contacts` sees of one of them, after a round.
+    fn see(&mut self, contact: &Calls, contacts: &[Calls], round: usize) -> Option<Seen> {
+        let (result, degree) = (self.result(contact.other, round), self.degree(contact.other)?);
+        let mut common = 0;
+        if degree.max(contacts.len()) <= SMALL_CONTACTS_MAX {
+            let is_shared = |id: &VertexId| contacts.binary_search_by_key(id, |it| it.other).is_ok();
+            let shared = Vec::from_iter(self.contacts_of(contact.other)?.iter().map(|it| it.other).filter(is_shared));
+            for third in shared {
+                common += u64::from(self.degree(third)? <= SMALL_CONTACTS_MAX);
+            }
+        }
+        Some(Seen::new([contact.made, contact.received], common, degree, (self.is_flagged)(contact.other), result?))
+    }
+
+    fn degree(&mut self, id: VertexId) -> Option<usize> {
+        let degree = self.degrees.get(&id).copied();
+        if degree.is_none() {
+            self.unknowns.degrees.push(id);
+        }
+        degree
+    }
+
+    fn contacts_of(&mut self, id: VertexId) -> Option<&[Calls]> {
+        let contacts = self.contacts.get(&id);
+        if contacts.is_none() {
+            self.unknowns.contacts.push(id);
+        }
+        contacts.map(Vec::as_slice)
+    }
+}
+
+/// Goes on past an item that is missing, so that one pass finds out as many unknowns as it can.
+fn all<T>(items: impl Iterator<Item = Option<T>>) -> Option<Vec<T>> {
+    Vec::from_iter(items).into_iter().collect()
+}

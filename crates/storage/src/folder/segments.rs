@@ -1,0 +1,153 @@
+//! The row of segments in a folder. They are numbered from 1, and each one's header says where the one before it ends.
+//!
+//! A file can be created only once under a name, so all processes agree on that end without any lock.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use tidewater_host::LogError;
+use tidewater_model::Position;
+
+use super::segment::{Commit, Segment, new_header, unavailable};
+
+#[derive(Clone)]
+pub(super) struct Segments {
+    folder: PathBuf,
+    segment_bytes: u64,
+}
+
+impl Segments {
+    pub fn open(folder: &Path, segment_bytes: u64) -> io::Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        fs::create_dir_all(&folder)?;
+        let segments = Self { folder, segment_bytes };
+        if segments.numbers().map_err(io::Error::other)?.is_empty() {
+            // Any of these folders may be new. One that we may not read is not ours to sync.
+            segments.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
+            segments.create(1, 0)?;
+        }
+        Ok(segments)
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The last segment that starts at or before a position, and whether it is the newest.
+    pub fn holding(&self, position: Position) -> Result<(Segment, bool), LogError> {
+        let numbers = self.numbers()?;
+        let (mut begun, mut later) = (0, numbers.len());
+        let mut found = None;
+        while begun < later {
+            let middle = begun.midpoint(later);
+            let segment = self.segment(numbers[middle])?;
+            if segment.start().position < position {
+                found = Some(segment);
+                begun = middle + 1;
+            } else {
+                later = middle;
+            }
+        }
+        Ok((found.ok_or(LogError::Trimmed(position))?, begun == numbers.len()))
+    }
+
+    /// The newest segment, once its name is as durable as what will be written in it.
+    pub fn newest_for_writing(&self) -> Result<Segment, LogError> {
+        let segment = self.newest()?;
+        self.sync()?;
+        Ok(segment)
+    }
+
+    /// The position of the last durable record.
+    pub fn end(&self) -> Result<Position, LogError> {
+        loop {
+            let segment = self.newest()?;
+            match segment.settle()? {
+                Commit::After(end) | Commit::Full(end) => return Ok(end.position),
+                Commit::Sealed(_) => self.end_of_sealed(&segment).map(drop)?,
+            }
+        }
+    }
+
+    /// Starts the segment after one that ends at `position`, unless another process has.
+    pub fn continue_after(&self, segment: &Segment, position: Position) -> Result<(), LogError> {
+        if self.is_newest(segment)? {
+            self.create(segment.number() + 1, position).map_err(|error| unavailable(&self.folder, &error))?;
+        }
+        Ok(())
+    }
+
+    /// Where a sealed segment ends, which this decides if nobody has. It is unknown once a trim has taken the segment.
+    ///
+    /// Whatever was whole in the file when it was sealed lies before that end.
+    pub fn end_of_sealed(&self, sealed: &Segment) -> Result<Option<Position>, LogError> {
+        if self.is_newest(sealed)? {
+            self.continue_after(sealed, sealed.sync_whole_records()?)?;
+        }
+        let next = sealed.number() + 1;
+        let successor = if self.numbers()?.contains(&next) { Some(self.segment(next)?) } else { None };
+        // Trims go in order, so until this one is taken, the file after it is the one that was first made.
+        if sealed.is_removed()? {
+            return Ok(None);
+        }
+        let successor = successor.ok_or_else(|| sealed.untrustworthy("the segment after it is missing"))?;
+        self.sync()?;
+        Ok(Some(successor.start().position))
+    }
+
+    pub fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        for pair in self.numbers()?.windows(2) {
+            if self.segment(pair[1])?.start().position >= position {
+                break;
+            }
+            match fs::remove_file(self.path(pair[0])) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(unavailable(&self.folder, &error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// In order.
+    fn numbers(&self) -> Result<Vec<u64>, LogError> {
+        let list = || fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
+        let names = list().map_err(|error| unavailable(&self.folder, &error))?;
+        let mut numbers: Vec<u64> =
+            names.iter().filter_map(|name| name.to_str()?.strip_suffix(".log")?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn segment(&self, number: u64) -> Result<Segment, LogError> {
+        Segment::open(self.path(number), number)
+    }
+
+    fn newest(&self) -> Result<Segment, LogError> {
+        let gone = || LogError::Untrustworthy(format!("{} has been emptied", self.folder.display()));
+        self.segment(self.numbers()?.pop().ok_or_else(gone)?)
+    }
+
+    fn is_newest(&self, segment: &Segment) -> Result<bool, LogError> {
+        Ok(self.numbers()?.last().is_some_and(|&newest| newest <= segment.number()))
+    }
+
+    /// Makes a segment appear whole, and never over one that another process made first.
+    fn create(&self, number: u64, after: Position) -> io::Result<()> {
+        let mut draft = tempfile::Builder::new().make_in(&self.folder, |path| File::create_new(path))?;
+        draft.write_all(&new_header(after, self.segment_bytes))?;
+        draft.as_file().sync_all()?;
+        match draft.persist_noclobber(self.path(number)) {
+            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
+            _ => Ok(()),
+        }
+    }
+
+    fn sync(&self) -> Result<(), LogError> {
+        File::open(&self.folder).and_then(|folder| folder.sync_all()).map_err(|error| unavailable(&self.folder, &error))
+    }
+
+    fn path(&self, number: u64) -> PathBuf {
+        self.folder.join(format!("{number:020}.log"))
+    }
+}

@@ -1,0 +1,81 @@
+//! What analysts can ask about the score.
+
+use async_trait::async_trait;
+use serde::Serialize;
+use tidewater_api::Reason;
+use tidewater_inquiry::{Inquiry, InquiryError, Json, ScoreSchema, Scorer};
+use tidewater_model::VertexId;
+use tidewater_programs::Row;
+
+use crate::features::Contact;
+use crate::reasons::Subject;
+use crate::rows::{RingRow, SubscriberRow};
+use crate::standing::{HUB_DEGREE, SCORE_MAX, Standing};
+use crate::{Model, Suspicion};
+
+/// The [`Scorer`] of [`Suspicion`]. It explains a score by the model of the superstep that gave it.
+#[derive(Clone, Copy, Debug)]
+pub struct SuspicionScorer;
+
+#[derive(Serialize)]
+struct Explanation {
+    id: VertexId,
+    #[serde(flatten)]
+    row: SubscriberRow,
+    degree: usize,
+    ring: Option<RingRow>,
+    reasons: Vec<Reason>,
+}
+
+#[async_trait]
+impl Scorer for SuspicionScorer {
+    fn schema(&self) -> ScoreSchema {
+        ScoreSchema {
+            program: Suspicion::NAME,
+            community: "community",
+            score: "score",
+            score_max: SCORE_MAX.into(),
+            mark: "flagged",
+            plain_columns: 5,
+            plain_ring_columns: 4,
+            member_degree_max: HUB_DEGREE,
+        }
+    }
+
+    fn describe_ring(&self, summary: &Row) -> Json {
+        Box::new(RingRow::from_row(*summary))
+    }
+
+    async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError> {
+        let result = inquiry.find(id).await?;
+        let row = SubscriberRow::from_row(inquiry.row(&result));
+        let degree = inquiry.pin().contacts(&[&result], 0, 0).await?[0].degree;
+        let own = standing(row, degree);
+        let wanted = if own.is_exempt() { 0 } else { degree };
+        let neighbours = inquiry.pin().contacts(&[&result], 0, wanted).await?.remove(0).contacts;
+        let results = inquiry.results_of(neighbours.iter().map(|neighbour| neighbour.id).collect()).await?;
+        let pages = inquiry.pin().contacts(&Vec::from_iter(&results), 0, 0).await?;
+        let contacts = neighbours.iter().zip(results.iter().zip(pages)).map(|(neighbour, (result, page))| {
+            let standing = standing(SubscriberRow::from_row(inquiry.row(result)), page.degree);
+            (neighbour.id, Contact { weights: neighbour.calls, common: neighbour.common.into(), standing })
+        });
+
+        let (subject, model) = (Subject::new(own, contacts.collect()), model_of(inquiry)?);
+        if u64::from(subject.score(&model)) != row.score {
+            return Err(InquiryError::Inconsistent("the last round does not give the score again"));
+        }
+        let ring = inquiry.ring(row.community).await?.map(RingRow::from_row);
+        Ok(Box::new(Explanation { id, row, degree, ring, reasons: subject.reasons(&model, limit) }))
+    }
+}
+
+/// What a subscriber showed in the last round.
+fn standing(row: SubscriberRow, degree: usize) -> Standing {
+    Standing::new(degree, row.flagged, row.cleared).at_level(row.level as u8)
+}
+
+fn model_of(inquiry: &Inquiry) -> Result<Model, InquiryError> {
+    let Some(file) = &inquiry.spec().model else { return Ok(Model::built_in()) };
+    let model = file.text().ok().and_then(|text| text.parse().ok());
+    model.ok_or(InquiryError::Inconsistent("this gateway's release cannot read the workers' model"))
+}

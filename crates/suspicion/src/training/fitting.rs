@@ -1,0 +1,81 @@
+//! Fitting the rounds in order, each to the levels that the rounds before it give.
+
+use rayon::prelude::*;
+use tidewater_model::hash::mix_all;
+
+use super::boosting::{self, Example, Label, Pace, chance};
+use crate::forest::{self, Tree};
+use crate::network::TASK_MIN;
+use crate::standing::{NOTABLE_LEVEL_IN_TRAINING, Standing};
+use crate::{Model, ModelError, Network};
+
+/// An example on which the trees so far are wrong by this much is always drawn.
+const ERROR_ALWAYS_DRAWN: f32 = 0.1;
+/// A round with fewer examples of fraud gets no new trees.
+const FRAUD_MIN: usize = 5;
+
+/// A network with some of its flags hidden, and what there is to learn of each subscriber in it.
+pub(super) struct View<'a> {
+    pub network: &'a Network,
+    pub standings: Vec<Standing>,
+    pub label: Box<dyn Fn(usize) -> Option<Label> + Send + Sync + 'a>,
+}
+
+/// How much to fit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Recipe<'a> {
+    /// How many trees each round gains. The last number serves for any further rounds.
+    pub trees: &'a [usize],
+    pub pace: Pace,
+    /// Of the subscribers that the trees already get right, about so many stand for the rest.
+    pub easy_examples: usize,
+    /// The examples are drawn again after so many new trees, which will have changed which are hard.
+    pub redraws: &'a [usize],
+}
+
+/// Adds trees to each round of a model, and calls `progress` after each round.
+pub(super) fn fit(
+    mut views: Vec<View>,
+    base: &Model,
+    recipe: Recipe,
+    progress: &dyn Fn(),
+) -> Result<Model, ModelError> {
+    let mut rounds = Vec::new();
+    for round in 1..=base.rounds() {
+        let mut trees = base.trees(round).to_vec();
+        let (had, added) = (trees.len(), recipe.trees[round.min(recipe.trees.len()) - 1]);
+        for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain([added]) {
+            let examples = examples(&views, round, &trees, recipe.easy_examples);
+            if examples.iter().filter(|it| it.label.suggests_fraud()).count() >= FRAUD_MIN {
+                boosting::boost(examples, &mut trees, had + count, recipe.pace);
+            }
+        }
+        if round < base.rounds() {
+            views.par_iter_mut().for_each(|view| {
+                drop(view.network.advance(round, NOTABLE_LEVEL_IN_TRAINING, &trees, &mut view.standings))
+            });
+        }
+        rounds.push(trees);
+        progress();
+    }
+    Model::new(rounds)
+}
+
+/// A sample of those whom a round scores. The more that the trees so far get one wrong, the likelier it is to be drawn.
+fn examples(views: &[View], round: usize, trees: &[Tree], easy_examples: usize) -> Vec<Example> {
+    let easy_share = easy_examples as f32 / views.iter().map(|view| view.standings.len()).sum::<usize>() as f32;
+    let example = |number: usize, view: &View, subscriber: usize| {
+        let label = (view.label)(subscriber)?;
+        let features = view.network.features(round, NOTABLE_LEVEL_IN_TRAINING, subscriber, &view.standings)?;
+        let points = forest::points(trees, &features);
+        let error = if label.suggests_fraud() { 1.0 } else { chance(points) };
+        let share = (error / ERROR_ALWAYS_DRAWN).max(easy_share).min(1.0);
+        let draw = mix_all([number, round, trees.len(), subscriber].map(|it| it as u64)) as f32 / u64::MAX as f32;
+        (draw <= share).then_some(Example { features, label: Label { weight: label.weight / share, ..label }, points })
+    };
+    let of_view = |(number, view): (usize, &View)| {
+        let subscribers = (0..view.standings.len()).into_par_iter().with_min_len(TASK_MIN);
+        subscribers.filter_map(|subscriber| example(number, view, subscriber)).collect::<Vec<_>>()
+    };
+    views.par_iter().enumerate().flat_map_iter(of_view).collect()
+}

@@ -1,0 +1,121 @@
+//! Learning from networks whose fraud is all known.
+
+use tidewater_model::VertexId;
+
+use super::blocks::Blocks;
+use super::boosting::{Label, Pace};
+use super::fitting::{Recipe, View, fit};
+use super::quality::{Quality, Tally};
+use super::{Evidence, FOLDS};
+use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::{Model, ModelError};
+
+/// What one network's outcomes add to a model.
+const TUNING: Recipe =
+    Recipe { trees: &[48, 32, 24, 24, 32], pace: Pace { rate: 0.3, depth: 4 }, easy_examples: 100_000, redraws: &[8] };
+/// Before its first tree, a new model gives everyone these points in the first round, and in the later ones.
+const PRIOR_POINTS: [i16; 2] = [-400, -240];
+
+/// A network with its outcomes. Its *rings* are the connected parts of the graph of its fraud.
+pub struct Labelled {
+    evidence: Evidence,
+    is_fraud: Vec<bool>,
+}
+
+impl Labelled {
+    /// `is_fraud` gives each subscriber's outcome, except that a cleared number is honest.
+    pub fn new(evidence: impl Into<Evidence>, is_fraud: impl Fn(VertexId) -> bool) -> Self {
+        let evidence = evidence.into();
+        let ids = evidence.network.ids().iter().enumerate();
+        Self { is_fraud: ids.map(|(s, &id)| is_fraud(id) && !evidence.network.is_cleared(s)).collect(), evidence }
+    }
+
+    /// Its calls and marks.
+    pub fn evidence(&self) -> &Evidence {
+        &self.evidence
+    }
+
+    /// How many of its subscribers are fraud.
+    pub fn fraud(&self) -> usize {
+        self.is_fraud.iter().filter(|&&is_fraud| is_fraud).count()
+    }
+
+    /// How well a model does here. That says nothing of a model that was trained here.
+    pub fn quality(&self, model: &Model) -> Quality {
+        self.quality_of(&self.scores(model))
+    }
+
+    /// How well [`Labelled::tune`] does on groups that it has not been told about. Each fold of the network is scored
+    /// by a model that learned from the others. It calls `progress` after each round of each of [`FOLDS`] models.
+    pub fn trial(&self, base: &Model, progress: &dyn Fn()) -> Result<Quality, ModelError> {
+        let blocks = Blocks::new(&self.evidence.network, |subscriber| self.is_fraud[subscriber]);
+        let (folds, mut scores) = (blocks.folds(FOLDS), vec![0; self.is_fraud.len()]);
+        for fold in 0..FOLDS {
+            let is_taught = |subscriber: usize| folds[subscriber] != fold;
+            let of_fold = self.scores(&fit(self.views(1.0, &is_taught), base, TUNING, progress)?);
+            (0..scores.len()).filter(|&it| !is_taught(it)).for_each(|it| scores[it] = of_fold[it]);
+        }
+        Ok(self.quality_of(&scores))
+    }
+
+    /// Adds trees to a model, and calls `progress` after each round.
+    pub fn tune(&self, base: &Model, progress: &dyn Fn()) -> Result<Model, ModelError> {
+        fit(self.views(1.0, &|_| true), base, TUNING, progress)
+    }
+
+    /// The network as it is, and with some weight as it would be without its true flags, where every ring is an
+    /// example of an unflagged one.
+    fn views<'a>(&'a self, unflagged_weight: f32, is_taught: &'a (dyn Fn(usize) -> bool + Sync)) -> Vec<View<'a>> {
+        let network = &self.evidence.network;
+        let view = |(hides_flags, weight): (bool, f32)| View {
+            network,
+            standings: network.standings(|subscriber| hides_flags && self.is_fraud[subscriber]),
+            label: Box::new(move |subscriber| {
+                let weight = weight * self.evidence.weight(subscriber)?;
+                is_taught(subscriber).then_some(Label::certain(self.is_fraud[subscriber], weight))
+            }),
+        };
+        [(false, 1.0), (true, unflagged_weight)].into_iter().filter(|&(_, weight)| weight > 0.0).map(view).collect()
+    }
+
+    fn scores(&self, model: &Model) -> Vec<u16> {
+        self.evidence.network.scores_from(model, self.evidence.network.standings(|_| false))
+    }
+
+    fn quality_of(&self, scores: &[u16]) -> Quality {
+        let (network, has_flag) = (&self.evidence.network, self.members_of_flagged_rings());
+        let [mut honest, mut with_flag, mut without_flag] = std::array::from_fn(|_| Tally::default());
+        for (subscriber, &score) in scores.iter().enumerate().filter(|&(it, _)| !network.is_flagged(it)) {
+            let tally = match (self.is_fraud[subscriber], has_flag[subscriber]) {
+                (false, _) => &mut honest,
+                (true, true) => &mut with_flag,
+                (true, false) => &mut without_flag,
+            };
+            tally.add(score, self.evidence.weight(subscriber));
+        }
+        Quality::new(&honest, &with_flag, &without_flag)
+    }
+
+    fn members_of_flagged_rings(&self) -> Vec<bool> {
+        let network = &self.evidence.network;
+        let mut is_reached = vec![false; self.is_fraud.len()];
+        let mut waiting = Vec::from_iter((0..is_reached.len()).filter(|&it| network.is_flagged(it)));
+        while let Some(subscriber) = waiting.pop() {
+            if self.is_fraud[subscriber] && !std::mem::replace(&mut is_reached[subscriber], true) {
+                waiting.extend(network.links(subscriber).iter().map(|link| link.other()));
+            }
+        }
+        is_reached
+    }
+}
+
+/// Makes a model from nothing, with so many trees in each round, and calls `progress` after each round. It needs
+/// hundreds of different networks. The same arguments give the same model on any machine.
+pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: &dyn Fn()) -> Result<Model, ModelError> {
+    let prior = |round: usize| Tree { splits: [Split::default(); DEPTH], leaves: [PRIOR_POINTS[round.min(1)]; LEAVES] };
+    let base = Model::new((0..trees.len()).map(|round| vec![prior(round)]).collect())?;
+    let trees = Vec::from_iter(trees.iter().map(|count| count.saturating_sub(1)));
+    let pace = Pace { rate: 0.3, depth: DEPTH };
+    let views = networks.iter().flat_map(|labelled| labelled.views(0.25, &|_| true)).collect();
+    fit(views, &base, Recipe { trees: &trees, pace, easy_examples: 300_000, redraws: &[4, 24] }, progress)
+}

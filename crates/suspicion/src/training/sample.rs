@@ -1,0 +1,159 @@
+//! Taking a sample of a network that is too large to hold, in three readings of its calls.
+//!
+//! Calls that are drawn at random would lose the triangles, and a region would cut its rings. So the sample is of
+//! *subjects*, each with all its calls and all its contacts' calls, which makes its first round exact and its later
+//! ones nearly so. The subjects are some marked numbers, their contacts, and people at random. Each has a weight, so
+//! that together they stand for the whole network. Everyone else in the sample is only someone's contact.
+
+use std::collections::BTreeSet;
+
+use tidewater_model::hash::{Map, mix};
+use tidewater_model::{Edge, VertexId};
+
+use super::Evidence;
+use crate::standing::HUB_DEGREE;
+
+/// One marked number is drawn for so many people at random. With its contacts, it makes about a dozen subjects.
+const PEOPLE_PER_MARK: usize = 25;
+
+impl Evidence {
+    /// A sample with about `people` subjects at random, and half as many again around marks. `read` shows every call
+    /// to the function that it is given, and is called three times. The memory needed depends only on `people`.
+    pub fn sample<Error>(
+        people: usize,
+        [flagged, cleared]: [&[VertexId]; 2],
+        mut read: impl FnMut(&mut dyn FnMut(Edge)) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        let marks = BTreeSet::from_iter(flagged.iter().chain(cleared).copied());
+        let mut drawn = Vec::from_iter(marks.iter().copied());
+        drawn.sort_unstable_by_key(|&id| mix(!id));
+        drawn.truncate(people.div_ceil(PEOPLE_PER_MARK));
+        let marks_share = if marks.is_empty() { 1.0 } else { drawn.len() as f64 / marks.len() as f64 };
+
+        let (mut around_marks, mut random) = (Contacts::of(drawn), LowestHashes::new(people));
+        read(&mut |edge| {
+            around_marks.add(edge);
+            [edge.src, edge.dst].into_iter().for_each(|id| random.add(id));
+        })?;
+        let random_weight = (marks_share / random.share()).max(1.0) as f32;
+        let mut weights = Map::from_iter(random.hashes.into_iter().map(|(_, id)| (id, random_weight)));
+        weights.extend(around_marks.with_contacts().into_iter().map(|id| (id, 1.0)));
+        // A mark has had its chance to be drawn, and must not have a second as a contact or at random.
+        weights.retain(|id, _| !marks.contains(id) || around_marks.0.contains_key(id));
+
+        let mut around_subjects = Contacts::of(weights.keys().copied());
+        read(&mut |edge| around_subjects.add(edge))?;
+        let mut calls = Calls::of(around_subjects.with_contacts());
+        read(&mut |edge| calls.add(edge))?;
+
+        let edges = calls.weights.into_iter().map(|((src, dst), weight)| Edge { src, dst, weight, time: 0 });
+        let Self { network, .. } = Self::new(edges.collect(), flagged, cleared);
+        let weights = network.ids().iter().map(|id| weights.get(id).copied().unwrap_or(0.0)).collect();
+        Ok(Self { network, weights: Some(weights) })
+    }
+}
+
+/// The contacts of some numbers, until one turns out to be a hub, whose contacts say nothing.
+struct Contacts(Map<VertexId, BTreeSet<VertexId>>);
+
+impl Contacts {
+    fn of(ids: impl IntoIterator<Item = VertexId>) -> Self {
+        Self(ids.into_iter().map(|id| (id, BTreeSet::new())).collect())
+    }
+
+    fn add(&mut self, Edge { src, dst, .. }: Edge) {
+        for (own, other) in [(src, dst), (dst, src)] {
+            if let Some(contacts) = self.0.get_mut(&own).filter(|contacts| contacts.len() <= HUB_DEGREE) {
+                contacts.insert(other);
+            }
+        }
+    }
+
+    /// Some come more than once.
+    fn with_contacts(&self) -> Vec<VertexId> {
+        self.0.values().filter(|it| it.len() <= HUB_DEGREE).flatten().chain(self.0.keys()).copied().collect()
+    }
+}
+
+/// The calls of some numbers. Of a hub's, only enough are kept to show that it is one.
+struct Calls {
+    degrees: Map<VertexId, usize>,
+    weights: Map<(VertexId, VertexId), u32>,
+}
+
+impl Calls {
+    fn of(ids: Vec<VertexId>) -> Self {
+        Self { degrees: ids.into_iter().map(|id| (id, 0)).collect(), weights: Map::default() }
+    }
+
+    fn add(&mut self, Edge { src, dst, weight, .. }: Edge) {
+        let degrees = [src, dst].map(|id| self.degrees.get(&id).copied());
+        if src == dst || degrees == [None, None] {
+            return;
+        }
+        if !self.weights.contains_key(&(src, dst)) && !self.weights.contains_key(&(dst, src)) {
+            if degrees.into_iter().flatten().all(|degree| degree > HUB_DEGREE) {
+                return;
+            }
+            [src, dst].into_iter().for_each(|id| _ = self.degrees.entry(id).and_modify(|degree| *degree += 1));
+        }
+        let calls = self.weights.entry((src, dst)).or_default();
+        *calls = calls.saturating_add(weight);
+    }
+}
+
+/// The numbers with the lowest hashes, which are a sample at random whatever their calls.
+struct LowestHashes {
+    hashes: BTreeSet<(u64, VertexId)>,
+    count: usize,
+    /// Every number whose hash is lower is in the sample.
+    limit: u64,
+}
+
+impl LowestHashes {
+    fn new(count: usize) -> Self {
+        Self { hashes: BTreeSet::new(), count, limit: u64::MAX }
+    }
+
+    fn add(&mut self, id: VertexId) {
+        if mix(id) < self.limit && self.hashes.insert((mix(id), id)) && self.hashes.len() > self.count {
+            self.limit = self.hashes.pop_last().expect("one was just added").0;
+        }
+    }
+
+    /// The share of all numbers that is in the sample.
+    fn share(&self) -> f64 {
+        self.limit as f64 / u64::MAX as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_workload::{Model, Share, World};
+
+    use super::*;
+    use crate::Network;
+
+    #[test]
+    fn subjects_have_the_features_that_they_have_in_the_whole_network_and_stand_for_it() {
+        let world = World::new(Model::new(100_000, 1)).unwrap();
+        let (edges, flags) = (Vec::from_iter(world.base(Share::WHOLE)), world.flags(Share::WHOLE));
+        let read = |visit: &mut dyn FnMut(Edge)| {
+            edges.iter().copied().for_each(visit);
+            Ok::<_, ()>(())
+        };
+        let sample = Evidence::sample(flags.len() * PEOPLE_PER_MARK / 2, [&flags, &[]], read).unwrap();
+        let (part, whole) = (&sample.network, Network::new(edges, &flags, &[]));
+        let standings = [part, &whole].map(|network| network.standings(|_| false));
+
+        let subjects = Vec::from_iter((0..part.ids().len()).filter(|&it| sample.weight(it).is_some()));
+        for &subject in &subjects {
+            let in_whole = whole.ids().binary_search(&part.ids()[subject]).unwrap();
+            assert_eq!(part.features(1, 0, subject, &standings[0]), whole.features(1, 0, in_whole, &standings[1]));
+        }
+        assert!(subjects.len() < 4_000 && sample.counts()[1] == flags.len().div_ceil(2));
+        let weight: f32 = subjects.iter().filter_map(|&it| sample.weight(it)).sum();
+        let share = weight / whole.ids().len() as f32;
+        assert!((0.45..0.55).contains(&share), "half of the flags stand for {share} of the network");
+    }
+}

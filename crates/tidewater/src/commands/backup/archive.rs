@@ -1,0 +1,292 @@
+//! A backup where it is kept: in a folder, or under a prefix on S3.
+//!
+//! | | |
+//! |---|---|
+//! | `manifest` | What the backup is, and the SHA-256 of each of its objects. It is written last |
+//! | `backup-RUN/checkpoint/` | The graph and the ids seen |
+//! | `backup-RUN/records/`, `backup-RUN/imports/` | The log since, and the chunks that it names |
+//! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
+//!
+//! Each run of the command writes under a name of its own. So a backup that is being replaced stays whole until the new
+//! manifest takes the place of its own.
+
+use std::collections::BTreeMap;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewater_engine::leader::Sequencer;
+use tidewater_engine::{Cause, Checkpoint, Held, Segment, SwitchOff};
+use tidewater_host::{Store, StoreError};
+use tidewater_model::format::Format;
+use tidewater_model::hash::{Digest, checksum};
+use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
+use tidewater_storage::{StoreSpec, open_store};
+
+use crate::settings::Written;
+
+const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", version: 3 };
+const MANIFEST_KEY: &str = "manifest";
+pub const SETTINGS: &str = "settings.toml";
+pub const MODEL: &str = "model.json";
+pub const OBJECTS_AT_ONCE: usize = 8;
+const ATTEMPTS: u32 = 5;
+
+/// It has none of the engine's own types, so that a change to those leaves old backups readable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub cluster: ClusterId,
+    /// The same log makes another graph under another window, so a restore must have the same one.
+    pub window: Option<Time>,
+    /// The highest superstep when it was begun.
+    pub superstep: Superstep,
+    /// The last position that it holds.
+    pub cutoff: Position,
+    /// Without one, its log begins at position 1.
+    pub saved: Option<Saved>,
+    /// The positions that it lacks.
+    pub skipped: BTreeMap<Position, Omission>,
+    /// The programs that the cluster had switched off.
+    pub switched_off: Vec<SwitchedOff>,
+    /// The folder that its objects are in, and their names there.
+    pub run: String,
+    pub objects: BTreeMap<String, Digest>,
+}
+
+/// A program that is off, and why.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwitchedOff {
+    program: String,
+    cause: String,
+    detail: String,
+}
+
+impl From<SwitchOff> for SwitchedOff {
+    fn from(SwitchOff { program, cause, detail }: SwitchOff) -> Self {
+        Self { program, cause: cause.name().into(), detail }
+    }
+}
+
+impl From<&SwitchedOff> for SwitchOff {
+    fn from(off: &SwitchedOff) -> Self {
+        let cause = Cause::ALL.into_iter().find(|cause| cause.name() == off.cause);
+        Self { program: off.program.clone(), cause: cause.unwrap_or(Cause::Order), detail: off.detail.clone() }
+    }
+}
+
+/// A backup's checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    workers: Vec<String>,
+    base: u64,
+    head: u64,
+    pub cutoff: Position,
+}
+
+impl Saved {
+    pub fn of(Checkpoint { epoch, base, head, cutoff }: &Checkpoint) -> Self {
+        let workers = epoch.members.iter().map(|member| member.name.clone()).collect();
+        Self { workers, base: *base, head: *head, cutoff: *cutoff }
+    }
+
+    pub fn in_cluster(&self, cluster: ClusterId) -> Checkpoint {
+        Checkpoint::restored(cluster, &self.workers, self.base..=self.head, self.cutoff)
+    }
+}
+
+pub fn checkpoint_name(name: &str) -> String {
+    format!("checkpoint/{name}")
+}
+
+pub fn segment_name(first: Position) -> String {
+    format!("records/{first}")
+}
+
+pub fn chunk_name(chunk: &BulkChunk) -> String {
+    format!("imports/{}", chunk.digest)
+}
+
+/// A place for one backup.
+pub struct Archive {
+    store: Arc<dyn Store>,
+    pub place: Written<StoreSpec>,
+}
+
+impl Archive {
+    /// A folder is made if need be, for its owner alone, since a backup holds every call.
+    pub fn create(place: Written<StoreSpec>) -> Result<Self> {
+        if let StoreSpec::Folder(folder) = &*place {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+            made.with_context(|| format!("cannot use {place} as the folder of a backup"))?;
+        }
+        Self::open(place)
+    }
+
+    pub fn open(place: Written<StoreSpec>) -> Result<Self> {
+        if let StoreSpec::Folder(folder) = &*place {
+            ensure!(folder.is_dir(), "there is no backup in {place}, which is not a folder");
+        }
+        Ok(Self { store: open_store(&place, &tokio::runtime::Handle::current())?, place })
+    }
+
+    /// The manifest as it is stored, sound or not, if there is one.
+    pub async fn stored_manifest(&self) -> Result<Option<Bytes>> {
+        match persist(async || self.store.get(MANIFEST_KEY).await).await {
+            Err(StoreError::Missing(_)) => Ok(None),
+            stored => Ok(Some(stored.with_context(|| format!("cannot read {}", self.place))?)),
+        }
+    }
+
+    /// Refuses to replace a sound backup with one that would lack some of its updates. A nightly job always says
+    /// `--overwrite`, and goes on running after the cluster has been lost and started anew.
+    pub fn ensure_superseded(&self, stored: &[u8], held: &Held, cutoff: Position) -> Result<()> {
+        let Ok(old) = MANIFEST.decode::<Manifest>(stored) else { return Ok(()) };
+        let is_ancestor = old.cluster == held.cluster || held.restored_from == Some(Digest::of(stored));
+        ensure!(
+            is_ancestor && old.cutoff <= cutoff,
+            "the backup in {} is of cluster {} to position {}, and may hold updates that one of cluster {} to position \
+             {cutoff} would lack; choose another --out, or delete that backup yourself",
+            self.place,
+            old.cluster,
+            old.cutoff,
+            held.cluster
+        );
+        Ok(())
+    }
+
+    pub async fn put(&self, run: &str, name: &str, object: Bytes) -> Result<()> {
+        let key = format!("{run}/{name}");
+        let outcome = persist(async || self.store.put(&key, object.clone()).await).await;
+        outcome.with_context(|| format!("cannot write to {}", self.place))
+    }
+
+    /// Makes these objects the backup that is here, and then deletes those of the one that `replaced` describes.
+    pub async fn commit(&self, manifest: &Manifest, replaced: Option<Bytes>) -> Result<()> {
+        let place = &self.place;
+        ensure!(self.stored_manifest().await? == replaced, "another backup has been written to {place} meanwhile");
+        let outcome = persist(async || self.store.put(MANIFEST_KEY, MANIFEST.encode(manifest)).await).await;
+        outcome.with_context(|| format!("cannot write to {place}"))?;
+        if let Some(old) = replaced.and_then(|bytes| MANIFEST.decode::<Manifest>(&bytes).ok()) {
+            self.discard(&old.run).await;
+        }
+        Ok(())
+    }
+
+    /// Deletes a run's objects, as far as it can, unless they are the backup that is here.
+    pub async fn discard(&self, run: &str) {
+        let is_other = |bytes: Bytes| MANIFEST.decode::<Manifest>(&bytes).is_ok_and(|manifest| manifest.run != run);
+        if self.stored_manifest().await.is_ok_and(|stored| stored.is_none_or(is_other)) {
+            let keys = stream::iter(self.store.list(run).await.unwrap_or_default());
+            keys.for_each_concurrent(OBJECTS_AT_ONCE, async |key| drop(self.store.delete(&key).await)).await;
+        }
+    }
+
+    /// The backup that is here, once all of it has been read and found sound.
+    pub async fn read(self) -> Result<Backup> {
+        let place = self.place.clone();
+        let stored = self.stored_manifest().await?;
+        let stored = stored.with_context(|| format!("there is no finished backup in {place}: it has no manifest"))?;
+        let checking = async {
+            let manifest = MANIFEST.decode(&stored)?;
+            let log = self.check(&manifest).await?;
+            anyhow::Ok(Backup { archive: self, digest: Digest::of(&stored), manifest, log })
+        };
+        checking.await.with_context(|| format!("the backup in {place} cannot be used"))
+    }
+
+    /// Reads every object, and finds that together they are a checkpoint and each record after it.
+    pub async fn check(&self, manifest: &Manifest) -> Result<LogParts> {
+        let mut sequencer = Sequencer::default();
+        if let Some(saved) = &manifest.saved {
+            let checkpoint = saved.in_cluster(manifest.cluster);
+            let get = async |name: &str| self.get(manifest, &checkpoint_name(name)).await;
+            let check = async |name: &str| anyhow::Ok(checkpoint.take_in(name, &get(name).await?).map(drop)?);
+            stream::iter(manifest.checkpoint_names().map(Ok)).try_for_each_concurrent(OBJECTS_AT_ONCE, check).await?;
+            sequencer = checkpoint.sequencer(&get(&checkpoint.sequencer_name()).await?)?;
+        }
+        let mut log = LogParts::default();
+        let mut position = manifest.saved_cutoff();
+        while position < manifest.cutoff {
+            let first = position + 1;
+            log.segments.push(first);
+            for bytes in Segment::decode(first, &self.get(manifest, &segment_name(first)).await?)?.records {
+                position += 1;
+                sequencer.reach(position, checksum(0, &bytes));
+                if let Record::Bulk(chunk) = Record::decode(&bytes)? {
+                    chunk.unpack(&self.get(manifest, &chunk_name(&chunk)).await?)?;
+                    log.chunks.push(chunk);
+                }
+            }
+        }
+        log.checksum = sequencer.log_checksum();
+        for name in [SETTINGS, MODEL].into_iter().filter(|name| manifest.objects.contains_key(*name)) {
+            self.get(manifest, name).await?;
+        }
+        Ok(log)
+    }
+
+    async fn get(&self, manifest: &Manifest, name: &str) -> Result<Bytes> {
+        let key = format!("{}/{name}", manifest.run);
+        let digest = manifest.objects.get(name).with_context(|| format!("its manifest does not list {key}"))?;
+        let object = match persist(async || self.store.get(&key).await).await {
+            Err(StoreError::Missing(_)) => anyhow::bail!("{key} is missing"),
+            object => object?,
+        };
+        ensure!(Digest::of(&object) == *digest, "{key} is damaged: its checksum does not match");
+        Ok(object)
+    }
+}
+
+impl Manifest {
+    pub fn saved_cutoff(&self) -> Position {
+        self.saved.as_ref().map_or(0, |saved| saved.cutoff)
+    }
+
+    /// What the checkpoint itself calls its objects.
+    pub fn checkpoint_names(&self) -> impl Iterator<Item = &str> {
+        self.objects.keys().filter_map(|name| name.strip_prefix(&checkpoint_name("")))
+    }
+}
+
+/// What a backup's log is made of.
+#[derive(Default)]
+pub struct LogParts {
+    /// The first position of each segment.
+    pub segments: Vec<Position>,
+    pub chunks: Vec<BulkChunk>,
+    /// The running checksum that a leader will have at its end.
+    pub checksum: u64,
+}
+
+/// A backup that has been checked.
+pub struct Backup {
+    archive: Archive,
+    /// Of the manifest, and so of everything.
+    pub digest: Digest,
+    pub manifest: Manifest,
+    pub log: LogParts,
+}
+
+impl Backup {
+    /// It is checked again, in case the backup has changed since.
+    pub async fn get(&self, name: &str) -> Result<Bytes> {
+        let outcome = self.archive.get(&self.manifest, name).await;
+        outcome.with_context(|| format!("the backup in {} cannot be used", self.archive.place))
+    }
+}
+
+/// Rides out a brief outage of a store.
+pub async fn persist<T>(call: impl AsyncFn() -> Result<T, StoreError>) -> Result<T, StoreError> {
+    for attempt in 1..ATTEMPTS {
+        match call().await {
+            Err(StoreError::Unavailable(_)) => tokio::time::sleep(Duration::from_millis(100 << attempt)).await,
+            outcome => return outcome,
+        }
+    }
+    call().await
+}

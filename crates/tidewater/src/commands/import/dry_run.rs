@@ -1,0 +1,63 @@
+//! `tidewater import --dry-run`: how the files would be read.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use indicatif::HumanCount;
+use tidewater_model::{Edge, Time};
+
+use super::file::{CheckedFile, Rules, Summary};
+use super::sample::Probes;
+use super::{RowsLeftOut, progress_bar};
+use crate::output::table;
+
+const ROWS_SHOWN: usize = 10;
+
+pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
+    // Bad rows are counted to the end, and not only the first reported.
+    let rules = Rules { keeps_rejects: true, ..rules };
+    let mut left_out = Vec::new();
+    for path in paths {
+        let first_rows = first_rows(path, &rules).with_context(|| path.display().to_string())?;
+        println!("{}\n{first_rows}", path.display());
+        let progress =
+            progress_bar(path.metadata()?.len(), "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
+        let file = CheckedFile::check(path.clone(), &rules, &Probes::default(), &progress)?;
+        drop(progress);
+        let Summary { rows, self_calls, times } = file.summary();
+        let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
+        println!(
+            "{} good rows{times}. {} are calls from a number to itself.\n",
+            HumanCount(rows),
+            HumanCount(self_calls)
+        );
+        left_out.extend(file.left_out(None));
+    }
+    println!("Nothing was imported, and the files were not compared with any that a cluster has had.");
+    if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
+}
+
+fn first_rows(path: &Path, rules: &Rules) -> Result<String> {
+    let mut file = rules.fields.open(path)?;
+    let mut rows = Vec::new();
+    while rows.len() < ROWS_SHOWN
+        && let Some(row) = file.next_row()?
+    {
+        let place = row.place.to_string();
+        rows.push(match row.call {
+            Ok(Edge { src, dst, weight, time }) => {
+                [place, src.to_string(), dst.to_string(), weight.to_string(), utc(time)]
+            }
+            Err(flaw) => {
+                let bad = flaw.field().map_or("bad row".into(), |field| format!("bad `{field}`"));
+                [place, bad, String::new(), String::new(), String::new()]
+            }
+        });
+    }
+    Ok(table(["", "Caller", "Callee", "Calls", "Time"], rows))
+}
+
+fn utc(time: Time) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time.into())).to_string()
+}

@@ -1,0 +1,142 @@
+//! `tidewater shadow`: trying programs, a model or a release on one replica, before anybody is answered from them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use indicatif::HumanCount;
+use tidewater_client::{Client, ColumnDifference, Comparison, Serving, ShadowOrder};
+
+use crate::connection::Connection;
+use crate::files::read_model_file;
+use crate::output::{Output, table};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CATCHING_UP_LIMIT: Duration = Duration::from_secs(1800);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Arguments {
+    /// Make one replica a shadow, and wait until it has caught up
+    ///
+    /// With neither --programs nor --model it runs what is served. That is how to try a release: start a shadow, and
+    /// then upgrade its workers.
+    Start {
+        /// What it is to compute [default: the served programs]
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        programs: Option<Vec<String>>,
+        /// A model from `tidewater train`, for the one program that takes a model
+        #[arg(long, value_name = "FILE")]
+        model: Option<PathBuf>,
+        /// Which replica [default: the last]
+        #[arg(long, value_name = "N")]
+        replica: Option<usize>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Show what is served, and what is on trial
+    Status(Common),
+    /// Show how the shadow's results differ from the served ones, at one cutoff
+    Compare {
+        /// The most subscribers to look at [default: 1000000]
+        #[arg(long, value_name = "N")]
+        subscribers: Option<u64>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Answer readers from the shadow, from one superstep on
+    Promote(Common),
+    /// Give the trial up, and have the shadow serve the present programs again
+    Stop(Common),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Start { programs, model, replica, common: Common { output, connection } } => {
+            let model = model.map(|path| anyhow::Ok(read_model_file(&path)?.text()?)).transpose()?;
+            let client = connection.client()?;
+            client.start_shadow(&ShadowOrder { replica, programs, model }).await?;
+            let waiting = tokio::time::timeout(CATCHING_UP_LIMIT, caught_up(&client)).await;
+            output.print(&waiting.context("the order stands, but the shadow has not caught up yet")??, describe)
+        }
+        Arguments::Status(Common { output, connection }) => {
+            output.print(&connection.client()?.serving().await?, describe)
+        }
+        Arguments::Compare { subscribers, common: Common { output, connection } } => {
+            output.print(&connection.client()?.compare_shadow(subscribers).await?, describe_comparison)
+        }
+        Arguments::Promote(Common { output, connection }) => {
+            output.print(&connection.client()?.promote_shadow().await?, describe)
+        }
+        Arguments::Stop(Common { output, connection }) => {
+            output.print(&connection.client()?.stop_shadow().await?, describe)
+        }
+    }
+}
+
+async fn caught_up(client: &Client) -> Result<Serving> {
+    loop {
+        let serving = client.serving().await?;
+        let shadow = serving.shadow.as_ref().context("somebody else has ended the trial")?;
+        if let Some(reason) = &shadow.halted {
+            bail!("the shadow has halted: {reason}. `tidewater shadow stop` makes it serve again");
+        }
+        if shadow.in_step {
+            return Ok(serving);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe(Serving { programs, boundary, shadow }: &Serving) -> String {
+    let served = format!("Every superstep after {boundary} is served with {}.", programs.join(", "));
+    let Some(shadow) = shadow else { return format!("{served} There is no shadow.") };
+    let state = match (&shadow.halted, shadow.in_step, shadow.agrees) {
+        (Some(reason), ..) => format!("has halted: {reason}"),
+        (_, false, _) => "is not in step yet".into(),
+        (_, _, Some(true)) => "is in step, and its results are the served ones".into(),
+        (_, _, Some(false)) => "is in step, and its results differ".into(),
+        (_, _, None) => "is in step".into(),
+    };
+    format!("{served}\nReplica {} is a shadow with {}. It {state}.", shadow.replica, shadow.programs.join(", "))
+}
+
+fn describe_comparison(comparison: &Comparison) -> String {
+    let Comparison { cutoff, same_graph, vertices, compared, columns, unconverged } = comparison;
+    let name = |it: &ColumnDifference| match it.served_program == it.shadow_program {
+        true => format!("{} {}", it.served_program, it.column),
+        false => format!("{} to {} {}", it.served_program, it.shadow_program, it.column),
+    };
+    let graphs = if *same_graph { "are the same" } else { "DIFFER, so one of the two is at fault" };
+    let (compared, vertices) = (HumanCount(*compared), HumanCount(*vertices));
+    let mut parts =
+        vec![format!("Compared {compared} of {vertices} subscribers at cutoff {cutoff}. The graphs {graphs}.")];
+    parts.extend(unconverged.iter().map(|program| format!("NOT converged within its limit: {program}")));
+    let rows = columns.iter().map(|it| {
+        let [higher, lower, served, shadow] = it.shift.as_ref().map_or_else(Default::default, |shift| {
+            let [higher, lower] =
+                [shift.higher, it.different - shift.higher].map(|count| HumanCount(count).to_string());
+            [higher, lower, format!("{:.2}", shift.served_mean), format!("{:.2}", shift.shadow_mean)]
+        });
+        [name(it), HumanCount(it.different).to_string(), higher, lower, served, shadow]
+    });
+    parts.push(table(["column", "different", "higher", "lower", "served mean", "shadow mean"], rows));
+    for column in columns {
+        if let Some(shift) = column.shift.as_ref().filter(|shift| !shift.largest.is_empty()) {
+            let rows = shift.largest.iter().map(|it| [it.id, it.served, it.shadow].map(|number| number.to_string()));
+            parts.push(format!(
+                "The largest changes in {}:\n{}",
+                name(column),
+                table(["id", "served", "shadow"], rows)
+            ));
+        }
+    }
+    parts.join("\n\n")
+}

@@ -1,0 +1,49 @@
+//! A local cluster that comes from a backup. It keeps the backup's settings, as the defaults of every later start.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use tidewater_engine::{Catalog, Control};
+
+use super::folder::Folder;
+use crate::commands::backup::archive::{Backup, MODEL, SETTINGS};
+use crate::commands::restore::{ensure_unused, restore};
+use crate::settings::Settings;
+
+const SETTINGS_FILE: &str = "data/restored-settings.toml";
+const MODEL_FILE: &str = "data/restored-model.json";
+
+pub async fn restore_into(folder: &Folder, control: &Control, backup: &Backup) -> Result<()> {
+    ensure_unused(control, backup).await?;
+    for (name, file) in [(SETTINGS, SETTINGS_FILE), (MODEL, MODEL_FILE)] {
+        folder.remove(file)?;
+        if backup.manifest.objects.contains_key(name) {
+            let (path, text) = (folder.join(file), backup.get(name).await?);
+            let written = fs::write(&path, text).and_then(|()| fs::File::open(&path)?.sync_all());
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    let cluster = restore(control, backup).await?;
+    tracing::info!("restored the backup to position {}, as cluster {cluster}", backup.manifest.cutoff);
+    Ok(())
+}
+
+/// These settings, with the gaps filled from the backup's, if the cluster came from one.
+pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog) -> Result<Settings> {
+    let (file, model) = (folder.join(SETTINGS_FILE), folder.join(MODEL_FILE));
+    let programs = given.engine.programs.clone();
+    let mut settings = given.over_file(file.exists().then_some(&*file))?;
+    if settings.engine.model.is_some() && !model.exists() {
+        // The backup's programs take no model, so one that is given brings its own, as in any other cluster.
+        settings.engine.programs = programs;
+    }
+    if settings.engine.model.is_none() && model.exists() {
+        settings.engine.model = Some(model);
+        // The programs that were given may be ones that take no model.
+        let without = crate::settings::Engine { model: None, ..settings.engine.clone() };
+        if without.programs(catalog)?.iter().all(|program| program.model.is_none()) {
+            settings.engine = without;
+        }
+    }
+    Ok(settings)
+}

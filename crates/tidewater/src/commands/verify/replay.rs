@@ -1,0 +1,98 @@
+//! The graph as of a cutoff, built by the reference: from the whole log, or if that is trimmed, from a checkpoint on.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_client::{Client, Error, Log};
+use tidewater_engine::{Checkpoint, Held};
+use tidewater_model::{Edge, Position, Record, Time};
+use tidewater_reference::{Graph, Snapshot};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use crate::commands::backup::hold::{Unusable, download};
+
+const TRIMMED_STATUS: u16 = 410;
+/// Waking the thread that replays the log costs more than replaying a small record, so it is given many at once.
+const UPDATES_PER_HANDOVER: u64 = 1 << 15;
+
+pub struct Replayed {
+    pub graph: Snapshot,
+    /// The cutoff of the checkpoint that was taken on trust, if one was.
+    pub trusted: Option<Position>,
+    /// The positions that operators have skipped.
+    pub skipped: Vec<Position>,
+}
+
+pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Replayed> {
+    let (graph, trusted, log) = match client.log(cutoff).await {
+        Err(Error::Refused(problem)) if problem.status == TRIMMED_STATUS => {
+            let (graph, saved) = load_oldest(client, held, cutoff).await?;
+            (graph, Some(saved), client.log_after(saved, cutoff).await)
+        }
+        log => (Graph::new(held.settings.window), None, log),
+    };
+    let after = trusted.unwrap_or(0);
+    let (graph, later) = apply(graph, log.context("cannot read the log")?, after).await?;
+    let skipped = held.skipped.range(..=after).map(|(position, _)| *position).chain(later).collect();
+    Ok(Replayed { graph, trusted, skipped })
+}
+
+/// The oldest checkpoint is the one that leaves the least to be taken on trust.
+async fn load_oldest(client: &Client, held: &Held, cutoff: Position) -> Result<(Graph, Position)> {
+    for checkpoint in held.checkpoints.iter().rev().filter(|checkpoint| checkpoint.cutoff <= cutoff) {
+        match load(client, checkpoint.clone(), held.settings.window).await {
+            Err(error) if error.is::<Unusable>() => eprintln!("Going on to a newer checkpoint: {error}"),
+            graph => return Ok((graph?, checkpoint.cutoff)),
+        }
+    }
+    anyhow::bail!("the log has been trimmed, and no checkpoint from position {cutoff} or before can be read")
+}
+
+async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> Result<Graph> {
+    let objects = Mutex::new(BTreeMap::new());
+    let keep = async |name: &str, object| {
+        objects.lock().expect("nothing panics with the lock").insert(name.to_owned(), object);
+        Ok(())
+    };
+    download(client, &checkpoint, keep).await?;
+    let objects = objects.into_inner()?;
+    spawn_blocking(move || {
+        let sequencer = checkpoint.sequencer(&objects[&checkpoint.sequencer_name()])?;
+        let mut graph = Graph::new(window);
+        graph.skip_to(checkpoint.cutoff, sequencer.stream_time(), sequencer.seen());
+        checkpoint.changes(&objects, window, |change| graph.change(change))?;
+        Ok(graph)
+    })
+    .await?
+}
+
+/// Applies the records after `position`. Returns the graph, and those of them that were skipped.
+async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
+    let (sender, mut receiver) = mpsc::channel::<Vec<(Record, Vec<Edge>)>>(2);
+    let snapshot = spawn_blocking(move || {
+        while let Some(records) = receiver.blocking_recv() {
+            records.iter().for_each(|(record, chunk_edges)| graph.apply(record, chunk_edges));
+        }
+        graph.snapshot()
+    });
+    let (mut records, mut skipped) = (Vec::new(), Vec::new());
+    let mut updates = 0;
+    while let Some((record, chunk_edges)) = log.next_record().await.context("cannot read the log")? {
+        position += 1;
+        if let Record::Omitted(omission) = &record {
+            ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
+            skipped.push(position);
+        }
+        updates += record.updates().max(1);
+        records.push((record, chunk_edges));
+        if updates >= UPDATES_PER_HANDOVER {
+            sender.send(std::mem::take(&mut records)).await?;
+            updates = 0;
+        }
+    }
+    sender.send(records).await?;
+    drop(sender);
+    Ok((snapshot.await?, skipped))
+}

@@ -1,0 +1,129 @@
+//! Computing a program from scratch on this machine, for `run` and `verify`.
+//!
+//! A program that ships has a reference, which shares no code with it. Any other is run plainly, which checks all that
+//! the engine does with it, but takes the program itself on trust.
+
+use anyhow::Result;
+use tidewater_engine::Catalog;
+use tidewater_model::{Change, VertexId};
+use tidewater_programs::{ProgramSpec, Row, Schema, plain};
+use tidewater_reference::{self as reference, Snapshot, Trees};
+
+/// One program, ready to be computed.
+#[derive(Clone)]
+pub struct OneMachine {
+    pub schema: Schema,
+    way: Way,
+}
+
+#[derive(Clone)]
+enum Way {
+    Reference(reference::Program),
+    Plain(Catalog, ProgramSpec),
+}
+
+/// What it comes to.
+pub enum Computed {
+    Reference(reference::Results),
+    /// With the number of columns.
+    Plain(plain::Results, usize),
+}
+
+impl OneMachine {
+    pub fn new(catalog: &Catalog, spec: ProgramSpec) -> Result<Self> {
+        let resolved = catalog.resolve(&[spec], None)?;
+        let (schema, spec) = (catalog.schemas(&resolved)?.remove(0), &resolved[0]);
+        // A user's program may have taken the name of one that ships.
+        let is_shipped = catalog.type_of(&spec.name) == tidewater_builtin::catalog().type_of(&spec.name);
+        let way = match (spec.to_string().parse(), &spec.model) {
+            (Ok(reference::Program::Suspicion(_)), Some(model)) if is_shipped => {
+                Way::Reference(reference::Program::Suspicion(Trees::parse(&model.text()?)?))
+            }
+            (Ok(program), _) if is_shipped => Way::Reference(program),
+            _ => Way::Plain(catalog.clone(), spec.clone()),
+        };
+        Ok(Self { schema, way })
+    }
+
+    pub fn columns(&self) -> Vec<&str> {
+        self.schema.columns.iter().map(|column| column.name.as_str()).collect()
+    }
+
+    pub fn run(&self, graph: &Snapshot) -> Result<Computed> {
+        let (catalog, spec) = match &self.way {
+            Way::Reference(program) => return Ok(Computed::Reference(program.run(graph))),
+            Way::Plain(catalog, spec) => (catalog, spec),
+        };
+        let marks = graph.vertices().iter().enumerate().filter_map(|(index, &id)| {
+            graph.flagged()[index].then_some(Change::Flag(id)).or(graph.cleared()[index].then_some(Change::Clear(id)))
+        });
+        let graph = plain::Graph::of(graph.edges().iter().copied().map(Change::Insert).chain(marks));
+        Ok(Computed::Plain(catalog.run_plainly(spec, &graph, usize::MAX)?, self.schema.columns.len()))
+    }
+}
+
+impl Computed {
+    /// By ascending id.
+    pub fn rows(&self) -> Box<dyn ExactSizeIterator<Item = (VertexId, &[u64])> + '_> {
+        match self {
+            Self::Reference(results) => Box::new(results.rows()),
+            Self::Plain(results, columns) => Box::new(results.rows.iter().map(|(&id, row)| (id, &row[..*columns]))),
+        }
+    }
+
+    /// The summaries of the ranked groups, highest first.
+    pub fn ranking(&self) -> Vec<Row> {
+        match self {
+            Self::Reference(results) => results.ranking().collect(),
+            Self::Plain(results, _) => results.ranking.clone(),
+        }
+    }
+
+    pub fn has_converged(&self) -> bool {
+        match self {
+            Self::Reference(results) => results.has_converged(),
+            Self::Plain(results, _) => results.has_converged,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_programs::{ConvergingContext, ConvergingProgram, Vertex, Wcc, row};
+
+    use super::*;
+
+    struct OwnWcc;
+
+    impl ConvergingProgram for OwnWcc {
+        type Value = u8;
+
+        fn schema(&self) -> Schema {
+            Wcc.schema()
+        }
+
+        fn start(&self, _: &impl Vertex) -> u8 {
+            0
+        }
+
+        fn step(&self, _: &impl ConvergingContext<u8>) -> u8 {
+            0
+        }
+
+        fn row(&self, _: u8) -> Row {
+            row([42])
+        }
+    }
+
+    #[test]
+    fn a_users_program_is_not_mistaken_for_the_shipped_one_whose_name_it_has() {
+        let mut graph = reference::Graph::new(None);
+        graph.change(Change::Flag(7));
+        let shipped = tidewater_builtin::catalog();
+        for (catalog, label) in [(shipped.clone(), 7), (shipped.with_converging("wcc", |_| Ok(OwnWcc)), 42)] {
+            let computed = OneMachine::new(&catalog, "wcc".into()).unwrap().run(&graph.snapshot()).unwrap();
+            assert_eq!(Vec::from_iter(computed.rows()), [(7, &[label][..])]);
+            assert_eq!(matches!(computed, Computed::Reference(_)), label == 7);
+        }
+    }
+}

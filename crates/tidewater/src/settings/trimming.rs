@@ -1,0 +1,87 @@
+//! Whether the update log is trimmed, if the settings do not say.
+//!
+//! Trimming leaves acknowledged updates in the store alone. So by default it is done only where the store is known to
+//! be at least as safe as the log.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use tidewater_storage::{LogSpec, StoreSpec};
+
+use super::Settings;
+use super::values::Period;
+
+/// Long enough to outlast most mishaps with the store, and at 200,000 updates a second under 20 GB of log.
+pub const DEFAULT_TRIM_AFTER: Duration = Duration::from_secs(3600);
+
+/// How long updates stay in the log once checkpoints hold them. `None` is for ever.
+#[derive(Clone, Copy, Debug)]
+pub struct TrimAfter(pub Option<Duration>);
+
+impl FromStr for TrimAfter {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "never" => Ok(Self(None)),
+            _ => text.parse().map(|Period(time)| Self(Some(time))).map_err(|why| format!("{why}, or never")),
+        }
+    }
+}
+
+impl Settings {
+    /// What was given, or else the default for this log and store.
+    pub fn trim_after(&self) -> Option<Duration> {
+        let default = self.doubt_about_store().is_none().then_some(DEFAULT_TRIM_AFTER);
+        self.engine.trim_after.as_ref().map_or(default, |given| given.0)
+    }
+
+    /// Tells the operator whether the log is trimmed, and why.
+    pub fn announce_trimming(&self) {
+        match (self.trim_after().map(humantime::format_duration), self.doubt_about_store()) {
+            (Some(time), None) => {
+                tracing::info!("updates leave the log {time} after checkpoints have come to hold them")
+            }
+            (Some(time), Some(doubt)) => tracing::warn!(
+                "updates leave the log {time} after checkpoints have come to hold them, as `trim_after` asks, \
+                 and are then only as safe as the store: {doubt}"
+            ),
+            (None, Some(doubt)) => tracing::warn!(
+                "the log is not trimmed, and will grow without end: {doubt}. \
+                 If the store does keep three synced copies, set `trim_after`"
+            ),
+            (None, None) => tracing::warn!("the log is not trimmed, and will grow without end: `trim_after` is never"),
+        }
+    }
+
+    fn doubt_about_store(&self) -> Option<&'static str> {
+        match (self.cluster.log.as_deref()?, self.cluster.store.as_deref()?) {
+            // That log is one copy, and no store has fewer.
+            (LogSpec::Folder(_), _) => None,
+            (LogSpec::Kafka(_), StoreSpec::Folder(_)) => Some("Kafka keeps three copies, and a folder may be only one"),
+            (LogSpec::Kafka(_), store) if store.is_amazon() => None,
+            (LogSpec::Kafka(_), _) => {
+                Some("Kafka keeps three copies, and it is not known how many this S3 server keeps")
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_the_log_is_trimmed_only_into_a_store_that_is_as_safe() {
+        let trims = |log: &str, store: &str, given: &str| {
+            let text = format!("[cluster]\nlog = '{log}'\nstore = '{store}'\n[engine]\n{given}");
+            Settings::parse(&text).unwrap().trim_after().is_some()
+        };
+        let own_server = "s3://bucket?endpoints=http://s3:8333";
+        assert!(trims("/log", "/store", "") && trims("/log", own_server, ""));
+        assert!(trims("kafka://k:9092", "s3://bucket?endpoints=https://s3.eu-west-2.amazonaws.com", ""));
+        assert!(!trims("kafka://k:9092", "/store", "") && !trims("kafka://k:9092", own_server, ""));
+        assert!(trims("kafka://k:9092", "/store", "trim_after = '2d'"));
+        assert!(!trims("/log", "/store", "trim_after = 'never'"));
+    }
+}

@@ -1,0 +1,49 @@
+//! Wrong clocks, of a sender and of a real gateway.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidewater_harness::{Ports, Process};
+
+use super::*;
+
+const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/blackbox/blackbox/wrong_clock.c");
+const YEAR: u64 = 365 * 86_400;
+
+fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs()
+}
+
+#[tokio::test]
+async fn a_call_may_be_early_by_a_tenth_of_a_short_window_and_no_more() {
+    let cluster = start(&["--workers", "2", "--window", "3000s"]).await;
+    assert_eq!(post_rows(&cluster, &format!("a,1,insert,1,2,1,{}", now() + 290)).await.status, 200);
+    // The request has 100 s in which to arrive.
+    let early = post_rows(&cluster, &format!("a,2,insert,1,2,1,{}", now() + 400)).await;
+    early.assert_refused(422, "over 300 s ahead");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_gateway_whose_clock_is_a_year_ahead_dates_and_judges_calls_by_the_clusters() {
+    let cluster = start(&["--workers", "2", "--window", "7d"]).await;
+    let (ports, library) = (Ports::reserve(), cluster.dir().join("wrong_clock.so"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&library).status().unwrap().success());
+    let address = format!("127.0.0.1:{}", ports.at(0));
+    let mut gateway = Command::new(BINARY);
+    gateway.args(["gateway", "--config", "tidewater.toml", "--audit", "skewed.audit", "--listen", &address]);
+    gateway.current_dir(cluster.dir()).env("LD_PRELOAD", library).env("CLOCK_OFFSET", YEAR.to_string());
+    let _gateway = Process::spawn(&mut gateway);
+
+    let client = Client::new([format!("http://{address}")]).unwrap().with_patience(PATIENCE);
+    let is_known_to_be_wrong = async || !client.status(Wanted::default()).await.unwrap().value.wrong_clocks.is_empty();
+    eventually("the gateway finds its clock wrong", is_known_to_be_wrong).await;
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let send = |row: String| {
+        let request = http.post(format!("http://{address}/v1/updates")).header("content-type", "text/csv");
+        Reply::to(request.body(format!("{CSV_HEADER}{row}")))
+    };
+    send(format!("a,1,insert,1,2,1,{}", now() + YEAR)).await.assert_refused(422, "check the sender's clock");
+    assert_eq!(send("a,2,insert,3,4,1,".into()).await.status, 200);
+    let edges = edges(&cluster).await;
+    assert!(matches!(&edges[..], [edge] if edge[3].abs_diff(now()) < YEAR / 100), "{edges:?}");
+}

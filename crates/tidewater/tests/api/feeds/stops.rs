@@ -1,0 +1,138 @@
+//! A feed that cannot go on without dropping calls stops, and says what to do.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_stops_rather_than_drop_a_call() {
+    let kafka = Kafka::start();
+    in_parallel(0..5, async |scene| match scene {
+        0 => on_a_topic_that_was_made_anew(&kafka).await,
+        1 => on_records_that_kafka_has_deleted(&kafka).await,
+        2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
+        3 => letters_are_given_up_only_once_tried_and_are_then_not_called_recovered(&kafka).await,
+        _ => on_more_letters_than_can_stay_open(&kafka).await,
+    });
+}
+
+const MAPPING: &str = "--src from.number --dst to";
+
+#[track_caller]
+fn assert_stops(feed: &mut Process, words: &str) {
+    assert_eq!(feed.wait().code(), Some(78), "a supervisor must not restart it");
+    assert!(feed.output().contains(words), "{}", feed.output());
+}
+
+/// The new topic is longer than the old, so its offsets alone do not give it away.
+async fn on_a_topic_that_was_made_anew(kafka: &Kafka) {
+    kafka.create("anew", PARTITIONS).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |options| kafka.feed(&cluster, &format!("calls --topic anew {MAPPING} --group {options}"));
+    let mut running = feed("running");
+    kafka.send("anew", "none", calls(0..30).chain(["not a call".into()])).await;
+    await_calls(&cluster, 30).await;
+    kafka.reader("anew-dead-letters")().await;
+
+    kafka.admin().delete_topics(&["anew"], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    kafka.create("anew", PARTITIONS).await;
+    assert_stops(&mut running, "made anew");
+    kafka.send("anew", "none", calls(30..120)).await;
+    assert_stops(&mut feed("restarted"), "made anew");
+    let _renamed = feed("renamed --source second");
+    assert_eq!(await_calls(&cluster, 120).await, 120);
+}
+
+async fn on_records_that_kafka_has_deleted(kafka: &Kafka) {
+    kafka.create("brief", PARTITIONS).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |group| kafka.feed(&cluster, &format!("calls --topic brief {MAPPING} --group {group}"));
+    let delete_below = async |offset| {
+        let mut offsets = TopicPartitionList::new();
+        offsets.add_partition_offset("brief", 0, Offset::Offset(offset)).unwrap();
+        kafka.admin().delete_records(&offsets, &AdminOptions::new()).await.unwrap();
+    };
+    // What was gone before any feed began is no loss.
+    kafka.send("brief", "none", calls(0..30)).await;
+    delete_below(5).await;
+    let mut running = feed("running");
+    assert_eq!(await_calls(&cluster, 25).await, 25);
+
+    // A fetch that is already waiting takes the first batch that comes, so the loss begins after that one.
+    kill_process(running.pid(), Signal::STOP).unwrap();
+    for first in [30, 60, 90] {
+        kafka.send("brief", "none", calls(first..first + 30)).await;
+    }
+    delete_below(35).await;
+    kill_process(running.pid(), Signal::CONT).unwrap();
+    let remedy = "sources close kafka:brief:0:read --below 35";
+    assert_stops(&mut running, remedy);
+    assert_stops(&mut feed("restarted"), remedy);
+
+    run(&cluster, &Vec::from_iter(remedy.split(' '))).unwrap();
+    let _mended = feed("mended");
+    kafka.send("brief", "none", calls(999..1_000)).await;
+    eventually("it goes on", async || edges(&cluster).await.iter().any(|edge| edge[0] == 447_700_900_999)).await;
+}
+
+async fn on_a_letter_that_kafka_will_not_take(kafka: &Kafka) {
+    kafka.create("bulky", PARTITIONS).await;
+    let small = NewTopic::new("small", 1, TopicReplication::Fixed(1)).set("max.message.bytes", "1000");
+    kafka.admin().create_topics([&small], &AdminOptions::new()).await.unwrap();
+    let cluster = start(&["--workers", "1"]).await;
+    kafka.send("bulky", "none", [json!({"from": {"number": 1}, "to": 2, "note": "x".repeat(2_000)}).to_string()]).await;
+    assert_stops(&mut kafka.feed(&cluster, "calls --topic bulky --dead-letters small"), "max.message.bytes");
+    let _mended = kafka.feed(&cluster, &format!("calls --topic bulky {MAPPING} --group mended"));
+    await_calls(&cluster, 1).await;
+}
+
+/// Every other record lacks the field that the first mapping wants, so each leaves a gap.
+async fn on_more_letters_than_can_stay_open(kafka: &Kafka) {
+    kafka.create("halved", PARTITIONS).await;
+    let cluster = start(&["--workers", "1", "--gaps-per-source", "20000"]).await;
+    let total = 90_000 * PARTITIONS as u64;
+    let record = |number| json!({"from": {"number": 1}, "to": 2, "src": (number % 2 == 0).then_some(1)}).to_string();
+    kafka.send("halved", "lz4", (0..total).map(record)).await;
+    assert_stops(&mut kafka.feed(&cluster, "calls --topic halved --dst to"), "--give-up-after");
+    let _mended = kafka.feed(&cluster, &format!("calls --topic halved {MAPPING} --group mended"));
+    assert_eq!(await_calls(&cluster, total).await, total);
+}
+
+async fn letters_are_given_up_only_once_tried_and_are_then_not_called_recovered(kafka: &Kafka) {
+    for topic in ["mixed", "mixed-dead-letters"] {
+        kafka.create(topic, PARTITIONS).await;
+    }
+    // A feed that fetches one batch at a time is slow to get past these, and meanwhile has the time to give letters up.
+    let producer: FutureProducer = kafka.config().set("linger.ms", "0").create().unwrap();
+    for partition in (0..PARTITIONS).cycle().take(150) {
+        let older = FutureRecord::<(), _>::to("mixed-dead-letters").partition(partition).payload("older");
+        producer.send(older, PATIENCE).await.unwrap();
+    }
+    let cluster = start(&["--workers", "1"]).await;
+    let properties = cluster.dir().join("slow.properties");
+    fs::write(&properties, "max.partition.fetch.bytes=1\nfetch.min.bytes=1000000\nfetch.wait.max.ms=100").unwrap();
+    let slowly = format!("--kafka kafka://{}?properties={}", kafka.address, properties.display());
+    let feed = |options: &str| kafka.feed(&cluster, &format!("calls --topic mixed --group {options}"));
+    let record = |number| json!({"from": {"number": 1}, "to": 2, "src": (number % 2 == 0).then_some(1)}).to_string();
+    let await_sources = async |suffix: &str, lowest_open| {
+        let has_reached = async || {
+            let mut sources = cluster.client().sources(None, 0).await.unwrap();
+            sources.retain(|it| it.source.as_str().ends_with(suffix) && it.lowest_open == Some(lowest_open));
+            sources.len() == PARTITIONS as usize
+        };
+        eventually("the feed to settle", has_reached).await;
+    };
+
+    kafka.send("mixed", "none", (0..600).map(record)).await;
+    let mistaken = feed("mistaken --dst to");
+    await_sources(":read", 200).await;
+    drop(mistaken);
+    let mended = feed(&format!("mended {MAPPING} --give-up-after 10 {slowly}"));
+    wait_for("the letters to be tried", || mended.output().contains(" other records").then_some(()));
+    assert_eq!(edges(&cluster).await[0][2], 600);
+    drop(mended);
+
+    kafka.send("mixed", "none", (0..600).map(record)).await;
+    let _hasty = feed("hasty --dst to --give-up-after 10");
+    await_sources(":lost", 400).await;
+    let mut recovery = kafka.feed(&cluster, &format!("calls --topic mixed-dead-letters --recover {MAPPING}"));
+    assert!(!recovery.wait().success() && recovery.output().contains("may have given up"), "{}", recovery.output());
+}

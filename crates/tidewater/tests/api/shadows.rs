@@ -1,0 +1,140 @@
+//! Changing what a cluster with replicas computes.
+
+use std::fs;
+use std::time::Duration;
+
+use tidewater_client::{AlertEvent, Status, Subscription};
+
+use super::models::{ring_and_victims, shortened_model};
+use super::*;
+
+pub async fn status_once(cluster: &Cluster, holds: impl Fn(&Status) -> bool) -> Status {
+    let client = cluster.client();
+    let waiting = async {
+        loop {
+            let status = client.status(Wanted::LATEST).await.unwrap().value;
+            if holds(&status) {
+                return status;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.unwrap()
+}
+
+fn are_all_in_step(status: &Status) -> bool {
+    status.replicas.iter().all(|replica| replica.in_step)
+}
+
+/// The first program of the supersteps that show each of some writes.
+async fn programs_after_writes(cluster: &Cluster, name: &str) -> Vec<String> {
+    let mut programs = Vec::new();
+    for number in 0..20 {
+        let position = apply(cluster, &format!("{name}{number}"), &[Change::Unflag(1)]).await;
+        programs
+            .push(cluster.client().status(Wanted::including(position)).await.unwrap().value.programs.remove(0).name);
+    }
+    programs.dedup();
+    programs
+}
+
+#[tokio::test]
+async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
+    let options = ["--workers", "2", "--replicas", "2", "--programs", "fraud"];
+    let mut cluster = start(&options).await;
+    apply(&cluster, "calls", &ring_and_victims()).await;
+    fs::write(cluster.dir().join("model.json"), shortened_model()).unwrap();
+    assert!(run(&cluster, &["shadow", "promote"]).unwrap_err().contains("no replica is a shadow"));
+    assert!(run(&cluster, &["shadow", "start", "--model", "model.json"]).unwrap_err().contains("0 of the programs"));
+
+    let started = run(&cluster, &["shadow", "start", "--programs", "suspicion", "--model", "model.json"]).unwrap();
+    assert!(started.contains("Replica 1 is a shadow with suspicion"), "{started}");
+    assert_eq!(programs_after_writes(&cluster, "a").await, ["fraud"]);
+    let epoch = status_once(&cluster, are_all_in_step).await.replicas[0].epoch;
+    cluster.node("worker-0").kill();
+    status_once(&cluster, |status| status.replicas[0].epoch > epoch && are_all_in_step(status)).await;
+    assert_eq!(programs_after_writes(&cluster, "b").await, ["fraud"], "a recovery keeps the served programs");
+
+    let comparison = run(&cluster, &["shadow", "compare"]).unwrap();
+    for words in ["2,412 of 2,412", "The graphs are the same", "The largest changes in fraud to suspicion score"] {
+        assert!(comparison.contains(words), "{comparison}");
+    }
+    let boundary = cluster.client().promote_shadow().await.unwrap().boundary;
+    let first = cluster.client().status(Wanted::after(boundary)).await.unwrap();
+    assert_eq!(first.value.programs[0].name, "suspicion");
+    status_once(&cluster, are_all_in_step).await;
+    assert_eq!(programs_after_writes(&cluster, "c").await, ["suspicion"]);
+    assert!(run(&cluster, &["verify"]).unwrap().contains("suspicion"));
+
+    // The same settings as before do not undo it, and new ones are served from the start.
+    for (programs, served) in [("fraud", "suspicion"), ("cdlp", "cdlp")] {
+        cluster.supervisor().stop();
+        cluster.resume(&[&options[..5], &[programs]].concat());
+        assert_eq!(programs_after_writes(&cluster, programs).await, [served]);
+    }
+}
+
+#[tokio::test]
+async fn programs_that_are_changed_in_the_settings_take_over_once_with_no_other_step() {
+    let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "fraud"]).await;
+    status_once(&cluster, |status| status.replicas.len() == 2 && are_all_in_step(status)).await;
+    let file = cluster.dir().join("tidewater.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(r#"["fraud"]"#, r#"["cdlp"]"#)).unwrap();
+    ["coordinator-0", "coordinator-1"].iter().for_each(|name| cluster.node(name).kill());
+
+    let (mut seen, mut round) = (vec!["fraud".to_owned()], 0);
+    let watching = async {
+        while seen.len() == 1 || !are_all_in_step(&status_once(&cluster, |_| true).await) {
+            round += 1;
+            seen.extend(programs_after_writes(&cluster, &format!("r{round}-")).await);
+            seen.dedup();
+        }
+    };
+    tokio::time::timeout(PATIENCE, watching).await.unwrap();
+    seen.extend(programs_after_writes(&cluster, "last").await);
+    seen.dedup();
+    assert_eq!(seen, ["fraud", "cdlp"]);
+}
+
+#[tokio::test]
+async fn a_feed_that_names_no_program_follows_the_score_that_reads_show() {
+    let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "fraud"]).await;
+    let client = cluster.client();
+    let position = apply(&cluster, "calls", &ring_and_victims()).await;
+    let start = client.status(Wanted::including(position)).await.unwrap().superstep;
+    let subscription = Subscription { column: Some("flagged".into()), ..Subscription::at(1) };
+    let mut feed = client.alerts_for::<serde_json::Value>(subscription, start);
+    feed.next().await.unwrap();
+    status_once(&cluster, |status| status.replicas.len() == 2 && are_all_in_step(status)).await;
+    run(&cluster, &["shadow", "start", "--programs", "suspicion,fraud"]).unwrap();
+    let boundary = client.promote_shadow().await.unwrap().boundary;
+    let first_alert = async {
+        while feed.next().await.unwrap().superstep() <= boundary {}
+        apply(&cluster, "flags", &[Change::Flag(1)]).await;
+        loop {
+            if let AlertEvent::Alerts { mut alerts, .. } = feed.next().await.unwrap() {
+                return alerts.remove(0);
+            }
+        }
+    };
+    let alert = tokio::time::timeout(PATIENCE, first_alert).await.unwrap();
+    assert!(alert.get("level").is_some(), "{alert} is not of `suspicion`");
+}
+
+#[tokio::test]
+async fn a_lone_replica_cannot_be_a_shadow() {
+    let cluster = start(&["--workers", "1"]).await;
+    assert!(run(&cluster, &["shadow", "start"]).unwrap_err().contains("--replicas 2"));
+}
+
+#[tokio::test]
+async fn a_comparison_names_a_program_that_has_not_converged_and_leaves_the_unreachable_out_of_its_means() {
+    let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "bfs:source=1"]).await;
+    apply(&cluster, "chain", &[insert(1, 2, 1, 70), insert(2, 3, 1, 70), insert(3, 4, 1, 70)]).await;
+    status_once(&cluster, are_all_in_step).await;
+    run(&cluster, &["shadow", "start", "--programs", "bfs:source=1:limit=1"]).unwrap();
+    let comparison = run(&cluster, &["shadow", "compare"]).unwrap();
+    for words in ["NOT converged within its limit: the shadow's bfs", " 1.50 ", " 0.50"] {
+        assert!(comparison.contains(words), "{comparison}");
+    }
+}

@@ -1,0 +1,51 @@
+//! A cluster that trims its log: what it deletes, and that it can still be verified.
+
+use std::fs;
+
+use tidewater_model::BulkChunk;
+
+use super::restore::files;
+use super::*;
+
+/// Calls are spread over the window, so that parts of a checkpoint's edges end after it. Each batch is half repeats.
+fn batch(number: u64) -> Batch {
+    let change = |seq: u64| match seq % 50 {
+        0 => Change::Flag(seq % 43),
+        1 => Change::Clear(seq % 43),
+        _ => insert(seq % 13, 20 + seq % 17, 1 + seq as u32 % 3, (seq / 20) as u32),
+    };
+    Batch::numbered(Source::new("switch").unwrap(), number * 20, (number * 20..number * 20 + 40).map(change))
+}
+
+#[tokio::test]
+async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_recover() {
+    let options = ["--workers=2", "--window=140s", "--trim-after=10ms", "--checkpoint-interval=100ms"];
+    let mut cluster = start(&options).await;
+    let client = cluster.client();
+    fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,0\n").unwrap();
+    run(&cluster, &["import", "--bulk", "calls"]).unwrap();
+    let (chunk, object) = BulkChunk::pack(Source::new("unlogged").unwrap(), 0, &[]);
+    let unlogged = client.store_chunk(&chunk, object).await.unwrap();
+    let store = cluster.dir().join("data/store");
+    let chunks = || files(&store).iter().filter(|file| file.to_str().unwrap().contains("/imports/")).count();
+    assert_eq!(chunks(), 2);
+
+    let mut sent = 0;
+    eventually("the chunks to be collected", async || {
+        client.write(&batch(sent)).await.unwrap();
+        sent += 1;
+        chunks() == 0
+    })
+    .await;
+    assert!(client.log_chunk(&unlogged).await.unwrap_err().to_string().contains("store it first"));
+    let verdict = run(&cluster, &["verify"]).unwrap();
+    assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");
+
+    fs::write(cluster.dir().join("later"), format!("src,dst,weight,time\n902,903,3,{sent}\n")).unwrap();
+    run(&cluster, &["import", "--bulk", "later"]).unwrap();
+    let expected = edges(&cluster).await;
+    cluster.crash();
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.resume(&options);
+    assert_eq!(edges(&cluster).await, expected);
+}

@@ -1,0 +1,56 @@
+//! Two replicas, each harmed in turn.
+
+use tidewater_checker::history::{self, Event, Notice};
+use tidewater_checker::{Check, Judge, Plan};
+use tidewater_harness::{Node, wait_for};
+
+use crate::fixture::{Fixture, WINDOW, get};
+
+fn await_both_in_step(fixture: &Fixture) {
+    wait_for("both replicas to be in step", || {
+        let status = get(&format!("{}/v1/status", fixture.cluster.gateways()[0])).ok()?;
+        let replicas = status["replicas"].as_array()?;
+        replicas.iter().all(|replica| replica["in_step"] == true && replica["worker_count"] == 2).then_some(())
+    });
+}
+
+#[test]
+fn each_replica_is_killed_frozen_and_wiped_and_alerts_are_right_at_their_own_cutoffs() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let fixture = Fixture::start_with(&["--workers=2", "--replicas=2", WINDOW], |cluster| Plan {
+        history: Some(file.path().into()),
+        ..Plan::new(cluster.gateways())
+    });
+    fixture.carry_on("the start");
+    let replicas = [["worker-0", "worker-1"], ["worker-2", "worker-3"]];
+    for harm in [Node::kill, Node::wipe] {
+        for workers in replicas {
+            await_both_in_step(&fixture);
+            fixture.end(workers[1], harm);
+            fixture.carry_on(&format!("losing {}", workers[1]));
+        }
+    }
+    for workers in replicas {
+        await_both_in_step(&fixture);
+        // A replica that is frozen whole cannot recover, so only the other can carry on.
+        let frozen = workers.map(|name| fixture.node(name));
+        frozen.iter().for_each(Node::freeze);
+        fixture.carry_on(&format!("freezing {workers:?}"));
+        fixture.endure(400);
+        workers.iter().for_each(|name| fixture.end(name, Node::kill));
+    }
+    await_both_in_step(&fixture);
+    let service = fixture.assert_promises_held().service;
+    assert!(service.feed_switches > 0, "the feed never changed replica without a gap");
+    assert!(service.alerts_recomputed > 0, "no alert was judged at its own cutoff");
+
+    // Scores on the right side of the threshold pass every comparison with exports, however wrong they are.
+    let mut judge = Judge::default();
+    for mut event in history::load(file.path()).unwrap().map(Result::unwrap) {
+        if let Event::Notice(Notice::Alerts { alerts, .. }) = &mut event {
+            alerts[0].score ^= 1;
+        }
+        judge.observe(event);
+    }
+    assert_eq!(judge.verdict().broken(), [Check::Alerts]);
+}

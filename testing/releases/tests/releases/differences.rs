@@ -1,0 +1,104 @@
+//! One replica really computes a wrong result.
+
+use std::fs;
+
+use tidewater_client::{AlertEvent, State, Subscription};
+
+use super::*;
+
+/// A cluster in which subscriber 0 has made one call.
+async fn start(replicas: usize) -> Cluster {
+    let cluster =
+        Cluster::start(BINARY, &["--workers", "2", "--replicas", &replicas.to_string(), "--programs", "degree"]);
+    call(&cluster.client(), 1).await;
+    all_in_step(&cluster, &vec![0; replicas]).await;
+    cluster
+}
+
+fn set_faulty(cluster: &Cluster, replica: usize, is_faulty: bool) {
+    let file = cluster.dir().join(format!("fault-in-replica-{replica}"));
+    if is_faulty { fs::write(file, "") } else { fs::remove_file(file) }.unwrap();
+}
+
+async fn await_log(cluster: &Cluster, node_prefix: &str, words: &str) {
+    let has_words = |number| cluster.log(&format!("{node_prefix}-{number}")).contains(words);
+    eventually(words, async || (0..2).any(has_words)).await;
+}
+
+#[tokio::test]
+async fn a_majority_goes_on_and_the_odd_one_out_is_served_again_once_it_agrees() {
+    let cluster = start(3).await;
+    let client = cluster.client();
+    let before = all_in_step(&cluster, &[0; 3]).await;
+    set_faulty(&cluster, 2, true);
+    let position = call(&client, 2).await;
+    // It recomputes, is still wrong, and halts.
+    eventually("the halt", async || status(&cluster).await.replicas[2].health.state == State::Halted).await;
+    await_log(&cluster, "coordinator", "results differ").await;
+    for number in 3..10 {
+        assert_eq!(degree(&client, call(&client, number).await).await.unwrap(), number);
+    }
+
+    set_faulty(&cluster, 2, false);
+    cluster.node("worker-4").kill();
+    all_in_step(&cluster, &[0, 0, before[2]]).await;
+
+    // The faulty replica told its client that subscriber 0 had reached 3, which the others cannot put right.
+    let subscription = Subscription { program: Some("degree".into()), ..Subscription::at(3) };
+    let mut feed = client.alerts_for::<serde::de::IgnoredAny>(subscription, position * 1000 + 2);
+    assert!(matches!(feed.next().await.unwrap(), AlertEvent::Progress { .. }));
+    let event = feed.next().await.unwrap();
+    assert!(matches!(event, AlertEvent::Gap { .. }), "{event:?}");
+}
+
+#[tokio::test]
+async fn two_that_differ_twice_halt_until_an_operator_trusts_one() {
+    let cluster = start(2).await;
+    assert!(run(&cluster, &["trust", "0"]).unwrap_err().contains("is not disputed"));
+    set_faulty(&cluster, 1, true);
+    let position = call(&cluster.client(), 2).await;
+    await_log(&cluster, "coordinator", "its results differed from another replica's").await;
+
+    let impatient = cluster.client().with_patience(Duration::ZERO);
+    eventually("the halt", async || {
+        let at_once = Wanted { wait_ms: 0, ..Wanted::LATEST };
+        impatient.subscriber(0, at_once).await.is_err_and(|error| error.to_string().contains("tidewater trust"))
+    })
+    .await;
+    assert!(degree(&impatient, position).await.is_err());
+
+    // The operator first chooses the wrong one.
+    run(&cluster, &["trust", "1"]).unwrap();
+    assert_eq!(degree(&cluster.client(), position).await.unwrap(), 3);
+    run(&cluster, &["trust", "0"]).unwrap();
+    assert_eq!(degree(&cluster.client(), position).await.unwrap(), 2);
+    assert_eq!(status(&cluster).await.replicas[1].health.state, State::Halted);
+    set_faulty(&cluster, 1, false);
+    cluster.node("worker-2").kill();
+    all_in_step(&cluster, &[0, 0]).await;
+}
+
+#[tokio::test]
+async fn a_faulty_release_on_a_shadow_harms_nobody_and_cannot_be_promoted() {
+    let cluster = start(2).await;
+    let client = cluster.client();
+    assert!(run(&cluster, &["shadow", "start"]).unwrap().contains("Replica 1 is a shadow"));
+    let before = all_in_step(&cluster, &[0, 0]).await;
+    set_faulty(&cluster, 1, true);
+    for number in 2..10 {
+        assert_eq!(degree(&client, call(&client, number).await).await.unwrap(), number);
+    }
+    let comparison = client.compare_shadow(None).await.unwrap();
+    assert_eq!((comparison.same_graph, comparison.compared), (true, 10));
+    // Subscriber 1 has had no call since the fault began, so it need not have been computed again.
+    assert!(comparison.columns[0].different >= 9, "{comparison:?}");
+    eventually("the digests", async || client.serving().await.unwrap().shadow.unwrap().agrees == Some(false)).await;
+    assert!(run(&cluster, &["shadow", "promote"]).unwrap_err().contains("its results differ"));
+    assert!(run(&cluster, &["shadow", "stop"]).is_err_and(|why| why.contains("restart its workers")));
+
+    set_faulty(&cluster, 1, false);
+    cluster.node("worker-2").kill();
+    let mended = all_in_step(&cluster, &[0, before[1]]).await;
+    run(&cluster, &["shadow", "stop"]).unwrap();
+    assert_eq!(all_in_step(&cluster, &[0, mended[1]]).await[0], before[0]);
+}

@@ -1,0 +1,88 @@
+//! The feed of alerts, judged against the reference at each of its own cutoffs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_engine::{ControlRecord, Crossing};
+use tidewater_model::{Position, Superstep, VertexId};
+
+use super::{Oracle, Verdict, require};
+use crate::cluster::Cluster;
+use crate::history::Followed;
+
+/// A client that knows who is above the threshold after each gap, and applies every crossing, has the reference's set
+/// at the end of every superstep that it is told of. So no crossing is lost or told twice.
+pub(super) fn told(cluster: &Cluster) -> Verdict {
+    let Some(followed) = cluster.history.feed.lock().clone() else { return Ok(()) };
+    let cutoffs = declared_cutoffs(cluster);
+    let mut client = Client { followed: &followed, oracle: Oracle::new(cluster), across: BTreeSet::new(), cutoff: 0 };
+    client.across = client.truly_across(cutoffs[&followed.start])?;
+    let mut told = followed.start;
+    for run in &followed.runs {
+        let is_forwards = told <= run.after && run.after <= run.through && told < run.through;
+        require!("told", is_forwards, "a run from {} to {} followed {told}", run.after, run.through);
+        if run.after > told {
+            client.across = client.truly_across(cutoffs[&run.after])?;
+        }
+        let ends = run.ends.iter().map(|end| end.superstep).filter(|&end| end > run.after).chain([run.through]);
+        let supersteps = BTreeSet::from_iter(ends.chain(run.crossings.iter().map(|it| it.stamp.superstep)));
+        for superstep in supersteps {
+            require!("told", (run.after..=run.through).contains(&superstep), "{superstep} is outside its run");
+            let cutoff = cutoffs[&superstep];
+            let due = client.truly_across(cutoff)?;
+            for crossing in run.crossings.iter().filter(|it| it.stamp.superstep == superstep) {
+                client.apply(crossing)?;
+            }
+            let wrong = Vec::from_iter(client.across.symmetric_difference(&due));
+            require!("told", wrong.is_empty(), "from {told} to {superstep}, {wrong:?} were left on the wrong side");
+        }
+        told = run.through;
+    }
+    Ok(())
+}
+
+fn declared_cutoffs(cluster: &Cluster) -> BTreeMap<Superstep, Position> {
+    let mut state = tidewater_engine::ControlState::default();
+    let mut cutoffs = BTreeMap::new();
+    for (record, position) in cluster.world.control.records().into_iter().zip(1..) {
+        state.apply(position, ControlRecord::decode(&record.payload).expect("only the engine writes there"));
+        cutoffs.extend(state.replicas.iter().map(|replica| (replica.declared.superstep, replica.declared.cutoff)));
+    }
+    cutoffs
+}
+
+struct Client<'a> {
+    followed: &'a Followed,
+    oracle: Oracle,
+    /// Who it takes to be across the threshold from the numbers that are not in the graph.
+    across: BTreeSet<VertexId>,
+    /// Where the oracle is.
+    cutoff: Position,
+}
+
+impl Client<'_> {
+    fn truly_across(&mut self, cutoff: Position) -> Result<BTreeSet<VertexId>, super::Violation> {
+        require!("told", cutoff >= self.cutoff, "a feed went back from cutoff {} to {cutoff}", self.cutoff);
+        self.cutoff = cutoff;
+        let Followed { program, column, .. } = self.followed;
+        let truth = self.oracle.as_of(cutoff);
+        let ids = truth.graph.vertices().to_vec();
+        let rows = ids.into_iter().zip(&truth.results(program).rows);
+        Ok(rows.filter(|(_, row)| self.followed.is_across(row[*column])).map(|(id, _)| id).collect())
+    }
+
+    fn apply(&mut self, crossing: &Crossing) -> Verdict {
+        let Followed { program, column, vacant, .. } = self.followed;
+        let truth = self.oracle.as_of(self.cutoff);
+        let number = truth.graph.vertices().binary_search(&crossing.id);
+        let row = number.map_or(*vacant, |number| truth.results(program).rows[number]);
+        require!("told", (crossing.stamp.cutoff, crossing.after) == (self.cutoff, row), "{crossing:?} is not {row:?}");
+        let is_across = self.followed.is_across(row[*column]);
+        let is_news = if is_across { self.across.insert(crossing.id) } else { self.across.remove(&crossing.id) };
+        require!(
+            "told",
+            is_news && self.followed.is_across(crossing.before) != is_across,
+            "{crossing:?} was told before"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! A feed of alerts whose replica fails it at an awkward moment.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select;
+use tidewater_engine::{Feed, Wanted};
+
+use super::replicas::{FEED_LATENESS_MAX, keep_writing};
+use super::{A_WHILE, warm_up};
+use crate::checks::{Verdict, Violation, progress, recovery, require};
+use crate::client::{self, Question};
+use crate::cluster::GATEWAYS;
+use crate::faults::{Disk, Fault};
+use crate::follower::{self, GAPS};
+use crate::load::Load;
+use crate::world::{Effect, Parties};
+
+const GATEWAY: usize = GATEWAYS[0];
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// A feed's replica gets no updates, but goes on completing supersteps for pins. A full run has started the other's
+/// history anew, so the feed can leave only with a gap. It does leave.
+pub(crate) async fn trailing_feed(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (mut feed, own) = open_at_the_present(load).await?;
+    let trailing = async {
+        let min_cutoff = progress(load, GATEWAY).await?.stamp.cutoff;
+        let wanted = Wanted { min_cutoff, wait: A_WHILE, ..Wanted::default() };
+        let full_run = client::read(cluster, GATEWAY, Question::ExportFullRun, wanted).await;
+        require!("masked", full_run.is_ok(), "the sound replica made no full run: {full_run:?}");
+        let (reader, deadline) = (cluster.reader(GATEWAY).await, world.now() + FEED_LATENESS_MAX);
+        while feed.replica() == Some(own) {
+            require!("masked", world.now() < deadline, "a feed is at {}, short of cutoff {min_cutoff}", feed.told());
+            drop(reader.pin(wanted).await);
+            _ = follower::advance(cluster, &mut feed).await;
+            // A replica has only so many superstep numbers for one cutoff, and must not use them up.
+            world.sleep(PAUSE * 5).await;
+        }
+        Ok(())
+    };
+    Fault::between(Parties::nodes(cluster.workers_of(own)), Parties::UPDATES, Effect::Hold)
+        .during(cluster, trailing)
+        .await?;
+    recovery(load).await
+}
+
+/// A client hangs up amid so many writes that the replicas seldom share a cutoff, and its replica is lost before it is
+/// back. The gateway that it had takes it on to the other replica with no gap.
+pub(crate) async fn resumed_feed(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (mut feed, own) = open_at_the_present(load).await?;
+    let gaps = world.observer.times(GAPS);
+    let resuming = async {
+        let until = world.now() + A_WHILE / 8;
+        while world.now() < until {
+            _ = follower::advance(cluster, &mut feed).await;
+        }
+        // What the gateway has sent last may never have reached the client.
+        _ = feed.next(A_WHILE).await;
+        drop(feed);
+        let moving = async {
+            let mut feed = follower::open(cluster, GATEWAY).await.expect("it was open before");
+            while feed.replica() == Some(own) {
+                _ = follower::advance(cluster, &mut feed).await;
+                world.sleep(PAUSE).await;
+            }
+        };
+        let workers = cluster.workers_of(own);
+        let fault = if world.rng().bool() { Fault::Freeze(workers) } else { Fault::Crash(workers, Disk::Lost) };
+        let has_moved = fault.during(cluster, world.within(FEED_LATENESS_MAX, moving)).await.is_some();
+        require!("masked", has_moved, "a resumed feed stayed with replica {own}");
+        require!("masked", world.observer.times(GAPS) == gaps, "a resumed feed had a gap");
+        Ok(())
+    };
+    let workers = Parties::nodes(cluster.workers());
+    let writes = keep_writing(load, Duration::from_millis(10)).map(|never| match never {});
+    let run = async { select(pin!(resuming), pin!(writes)).await.factor_first().0 };
+    Fault::between(workers, workers, Effect::Delay(2)).during(cluster, run).await?;
+    recovery(load).await
+}
+
+/// A feed that has caught up with a cluster at rest, and its replica.
+async fn open_at_the_present(load: &Load) -> Result<(Feed, usize), Violation> {
+    let cluster = &load.cluster;
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let start = progress(load, GATEWAY).await?.stamp.superstep;
+    cluster.history.feed.lock().iter_mut().for_each(|followed| followed.skip_to(start));
+    let mut feed = follower::open(cluster, GATEWAY).await.expect("there has been an export");
+    progress(load, GATEWAY).await?;
+    _ = follower::advance(cluster, &mut feed).await;
+    let own = feed.replica().expect("there are two replicas");
+    Ok((feed, own))
+}
