@@ -35,6 +35,7 @@ pub(crate) struct Partition {
     pub topic: TopicName,
     pub index: i32,
     pub has_leader: bool,
+    pub leader: i32,
     /// During a move, both those that are coming and those that are going.
     pub replicas: Vec<i32>,
     pub in_sync: Vec<i32>,
@@ -55,6 +56,7 @@ impl Topology {
                 topic: topic.name.clone().unwrap_or_default(),
                 index: partition.partition_index,
                 has_leader: *partition.leader_id >= 0,
+                leader: *partition.leader_id,
                 replicas: partition.replica_nodes.iter().map(|id| id.0).collect(),
                 in_sync: partition.isr_nodes.iter().map(|id| id.0).collect(),
             })
@@ -64,6 +66,13 @@ impl Topology {
             partitions: partitions.collect(),
         })
     }
+}
+
+/// One line on which brokers are alive, and which lead and follow each partition, as `broker` sees it.
+pub fn describe_topics(broker: &str) -> Result<String, Error> {
+    let Topology { alive, partitions } = Topology::ask(broker)?;
+    let describe = |it: &Partition| format!("; {} led by {}, in sync {:?}", it.name(), it.leader, it.in_sync);
+    Ok(format!("alive {alive:?}{}", String::from_iter(partitions.iter().map(describe))))
 }
 
 /// The controllers, as their leader sees them.

@@ -7,6 +7,7 @@
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
+mod ending;
 mod history;
 mod jars;
 mod listeners;
@@ -20,6 +21,8 @@ mod supervisor;
 use std::io;
 use std::path::Path;
 
+pub use admin::describe_topics;
+pub use ending::{Ending, LogMark};
 pub use jars::{Jars, cache_folder};
 pub use local::LocalKafka;
 pub use node::{Node, Process, Role, Voter};

@@ -18,7 +18,9 @@ use crate::{Error, Jars, admin, at, listeners, repair, run, sync_tree};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
-const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3; kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
+///
+/// A parent that reaps the command writes a line instead, since the id may be a stranger's from then on.
+const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3 || kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -218,12 +220,55 @@ impl Process {
 
     /// How it ended, if it has.
     pub fn ended(&mut self) -> io::Result<Option<ExitStatus>> {
-        self.0.try_wait()
+        let status = self.0.try_wait()?;
+        if status.is_some() {
+            self.dismiss_watcher();
+        }
+        Ok(status)
+    }
+
+    fn dismiss_watcher(&mut self) {
+        if let Some(mut pipe) = self.0.stdin.take() {
+            drop(io::Write::write_all(&mut pipe, b"\n"));
+        }
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        drop(self.0.kill().and_then(|()| self.0.wait()));
+        let killed = self.0.kill();
+        self.dismiss_watcher();
+        drop(killed.and_then(|()| self.0.wait()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The script as it is, but with a `kill` that only says that it was called.
+    fn watched(command: &str) -> (Process, std::process::ChildStdout) {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("kill() {{ echo killed; }}; {DIE_WITH_PARENT}"), "kafka", "sh", "-c", command]);
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let said = child.stdout.take().unwrap();
+        (Process(child), said)
+    }
+
+    #[test]
+    fn the_id_of_a_process_that_has_been_reaped_is_never_signalled() {
+        let (mut process, said) = watched("true");
+        while process.ended().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        drop(process);
+        assert_eq!(io::read_to_string(said).unwrap(), "");
+    }
+
+    #[test]
+    fn a_process_is_killed_when_its_parent_has_gone() {
+        let (mut process, said) = watched("true");
+        drop(process.0.stdin.take());
+        assert_eq!(io::read_to_string(said).unwrap(), "killed\n");
     }
 }

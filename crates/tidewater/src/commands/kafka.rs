@@ -1,11 +1,13 @@
 //! `tidewater kafka`: a Kafka cluster on several machines, one node at a time, with the settings that `up` uses.
 
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use tidewater_kafka::{Jars, Node, Process, Voter};
+use anyhow::{Result, anyhow, bail};
+use tidewater_kafka::{Ending, Jars, LogMark, Node, Process, Voter};
 
+use crate::fatal::fatal;
 use crate::node::refuse_exposure;
 use crate::settings::Security;
 use crate::supervisor::stop_requested;
@@ -13,6 +15,10 @@ use crate::supervisor::stop_requested;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A broker cannot hand over while the controllers are down, and is then killed.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+const PAUSE_MIN: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// Longer than a broker tries to register, so that one which keeps giving up does not count as having worked.
+const SETTLED_AFTER: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -91,26 +97,50 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
         node.format(&jars, replaces.is_none())?;
     }
     let mut stop = std::pin::pin!(stop_requested()?);
-    let mut process = node.start(&jars)?;
-    let log = node.folder.join("kafka.log");
-    tracing::info!("{} {id} is starting on {}, and logs to {}", node.role().name(), node.address(), log.display());
+    let (log, mut pause) = (node.folder.join("kafka.log"), PAUSE_MIN);
+    loop {
+        let (mark, started) = (LogMark::new(&node.folder), Instant::now());
+        let mut process = node.start(&jars)?;
+        tracing::info!("{} {id} is starting on {}, and logs to {}", node.role().name(), node.address(), log.display());
+        let status = tokio::select! {
+            status = attend(&node, &mut process, &mut replaces) => status?,
+            () = &mut stop => return hand_over(process).await,
+        };
+
+        let Ending { reason, is_final } = mark.ending();
+        let ended = format!("Kafka ended ({status}){}", reason.map(|reason| format!(": {reason}")).unwrap_or_default());
+        if is_final {
+            return Err(fatal(anyhow!("{ended}; see {}", log.display())));
+        }
+        if started.elapsed() > SETTLED_AFTER {
+            pause = PAUSE_MIN;
+        }
+        // The controllers may count it as a member already, and the cluster would go on a broker short, unnoticed.
+        tracing::warn!("{ended}; starting it again in {pause:?}");
+        if tokio::time::timeout(pause, &mut stop).await.is_ok() {
+            return Ok(());
+        }
+        pause = PAUSE_MAX.min(pause * 2);
+    }
+}
+
+/// Waits for a process to end, and meanwhile has it take over from the member that it `replaces`.
+async fn attend(node: &Node, process: &mut Process, replaces: &mut Option<i32>) -> Result<ExitStatus> {
     loop {
         if let Some(status) = process.ended()? {
-            bail!("Kafka ended ({status}); see {}", log.display());
+            return Ok(status);
         }
-        if let Some(lost) = replaces {
+        if let Some(lost) = *replaces {
             match node.take_over_from(lost) {
                 Ok(true) => {
-                    tracing::info!("{} {id} has taken over from {lost}", node.role().name());
-                    replaces = None;
+                    tracing::info!("{} {} has taken over from {lost}", node.role().name(), node.id);
+                    *replaces = None;
                 }
                 Ok(false) => {}
                 Err(error) => tracing::debug!("{error}"),
             }
         }
-        if tokio::time::timeout(POLL_INTERVAL, &mut stop).await.is_ok() {
-            return hand_over(process).await;
-        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -1,0 +1,114 @@
+//! Why a Kafka process ended, and whether starting it again could help.
+//!
+//! Kafka exits with 1 whether its controllers were slow or its settings are wrong, so only its log tells them apart.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const EXIT: &str = "ERROR Exiting Kafka due to fatal exception";
+/// What follows [`EXIT`] if the settings and the disk's identity had been accepted.
+const WHILE_STARTING: &str = " during startup";
+/// What Kafka throws, as it starts, at settings that it could not judge beforehand.
+const BAD_SETTINGS: [&str; 6] = [
+    "ConfigException",
+    "InvalidConfigurationException",
+    "ClassNotFoundException",
+    "LoginException",
+    "Failed to load SSL keystore",
+    "JAAS config",
+];
+/// What Java says if the jars are not Kafka's.
+const NO_KAFKA: &str = "Could not find or load main class";
+
+/// The place in a node's log at which one process begins to write.
+pub struct LogMark {
+    folder: PathBuf,
+    length: usize,
+}
+
+/// What a process said as it ended.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Ending {
+    /// Its last error, if it had one. One that was killed has none.
+    pub reason: Option<String>,
+    /// Whether every start would end so, until a person mends something.
+    pub is_final: bool,
+}
+
+impl LogMark {
+    /// Marks the log in a node's `folder`, just before a process is started there.
+    pub fn new(folder: &Path) -> Self {
+        let length = fs::metadata(folder.join("kafka.log")).map_or(0, |file| file.len() as usize);
+        Self { folder: folder.into(), length }
+    }
+
+    /// Reads what that process has said, once it has ended.
+    pub fn ending(&self) -> Ending {
+        let [log, errors] =
+            ["kafka.log", "stderr.log"].map(|name| fs::read(self.folder.join(name)).unwrap_or_default());
+        // A log that is shorter than it was has been rolled over.
+        let own = log.get(self.length..).unwrap_or(&log);
+        Ending::of(&String::from_utf8_lossy(own), &String::from_utf8_lossy(&errors))
+    }
+}
+
+impl Ending {
+    fn of(log: &str, errors: &str) -> Self {
+        if let Some(line) = errors.lines().find(|line| line.contains(NO_KAFKA)) {
+            return Self { reason: Some(line.into()), is_final: true };
+        }
+        let Some((_, exit)) = log.rsplit_once(EXIT) else {
+            let error = log.lines().rev().find_map(|line| Some(line.split_once(" ERROR ")?.1));
+            return Self { reason: error.map(without_secrets), is_final: false };
+        };
+        let thrown = exit.lines().nth(1).into_iter();
+        let mut chain = thrown.chain(exit.lines().filter_map(|line| line.strip_prefix("Caused by: ")));
+        let bad_setting = chain.clone().find(|line| BAD_SETTINGS.iter().any(|sign| line.contains(sign)));
+        Self {
+            reason: bad_setting.or_else(|| chain.next()).map(without_secrets),
+            is_final: bad_setting.is_some() || !exit.starts_with(WHILE_STARTING),
+        }
+    }
+}
+
+/// Kafka quotes the words of a login that it cannot parse, and those may be a password's.
+fn without_secrets(line: &str) -> String {
+    if line.contains("JAAS config") { "its JAAS configuration is missing or badly written".into() } else { line.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_startup(thrown: &str) -> Ending {
+        Ending::of(&format!("12:00 INFO starting\n12:01 {EXIT}{WHILE_STARTING}.\n{thrown}\n12:02 INFO down\n"), "")
+    }
+
+    #[test]
+    fn slow_controllers_and_a_kill_are_worth_another_start() {
+        let gave_up = at_startup("RuntimeException: no answer\n\tat Broker\nCaused by: CancellationException");
+        assert_eq!(gave_up, Ending { reason: Some("RuntimeException: no answer".into()), is_final: false });
+        assert_eq!(Ending::of("12:00 INFO started\n", ""), Ending { reason: None, is_final: false });
+    }
+
+    #[test]
+    fn a_bad_setting_a_foreign_disk_and_wrong_jars_are_not() {
+        let wrapped = at_startup("KafkaException: no\nCaused by: ConfigException: bad cipher");
+        assert_eq!(wrapped, Ending { reason: Some("ConfigException: bad cipher".into()), is_final: true });
+        assert!(Ending::of(&format!("12:00 {EXIT}\nRuntimeException: Stored node id 4 doesn't match\n"), "").is_final);
+        assert!(Ending::of("", &format!("Error: {NO_KAFKA} kafka.Kafka")).is_final);
+    }
+
+    #[test]
+    fn a_login_is_not_quoted() {
+        let ending = at_startup("IllegalArgumentException: Value not specified for key 'sesame' in JAAS config");
+        assert!(ending.is_final && !ending.reason.unwrap().contains("sesame"));
+    }
+
+    #[test]
+    fn an_earlier_process_s_error_is_not_this_one_s() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("kafka.log"), format!("12:00 {EXIT}\nConfigException: since mended\n")).unwrap();
+        assert_eq!(LogMark::new(folder.path()).ending(), Ending { reason: None, is_final: false });
+    }
+}
