@@ -14,6 +14,7 @@ mod release;
 mod rust_tests;
 
 use std::path::{self, Path, PathBuf};
+use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -61,7 +62,12 @@ enum Task {
     },
 }
 
-fn main() -> Result<()> {
+/// An error is one line, since a backtrace of this program would only push the failing test's words out of sight.
+fn main() -> ExitCode {
+    run().inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn run() -> Result<()> {
     let shell = Shell::new()?;
     shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Task::parse() {

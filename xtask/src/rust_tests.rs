@@ -46,7 +46,14 @@ pub fn run(shell: &Shell, other_job: Option<&str>) -> Result<()> {
         println!("$ cargo {arguments}\n{}", outcome.unwrap_or_else(|printed| printed.to_string()));
         failure
     })?;
-    failed.push(cmd!(shell, "cargo").args(timed.split(' ')).run().is_err().then_some(timed));
+    // The harness adds a report to this file for each cluster whose test fails. They belong in the last lines.
+    let post_mortems = root.join("target/post-mortems.txt");
+    shell.remove_path(&post_mortems)?;
+    let outcome = cmd!(shell, "cargo").args(timed.split(' ')).env("TIDEWATER_POST_MORTEMS", &post_mortems).run();
+    if outcome.is_err() {
+        eprint!("{}", shell.read_file(&post_mortems).unwrap_or_default());
+        failed.push(Some(timed));
+    }
     let failed: Vec<_> = failed.into_iter().flatten().map(|arguments| format!("cargo {arguments}")).collect();
     ensure!(failed.is_empty(), "these failed:\n{}", failed.join("\n"));
     Ok(())

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use tidewater_client::Client;
 
-use crate::{PATIENCE, Ports, Process, S3_CREDENTIALS, wait_for};
+use crate::{PATIENCE, Ports, Process, S3_CREDENTIALS, post_mortem, wait_for};
 
 /// How much of each node's log a failing test shows.
 const TAIL_LINES: usize = 15;
@@ -158,6 +158,10 @@ impl Drop for Cluster {
             let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(TAIL_LINES)).collect();
             eprintln!("--- {}\n{}", file.display(), tail.join("\n"));
         }
+        let said = self.supervisor.show_output();
+        let mut endings: Vec<_> = said.lines().filter(|line| line.contains("restarting it")).map(Into::into).collect();
+        endings.extend(self.supervisor.last_words().map(|words| format!("tidewater up {words}")));
+        post_mortem(self.folder.path(), &endings);
     }
 }
 

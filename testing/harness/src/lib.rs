@@ -19,6 +19,7 @@
 
 mod cluster;
 mod ports;
+mod post_mortem;
 mod process;
 mod seaweed;
 
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node};
 pub use ports::Ports;
+pub use post_mortem::post_mortem;
 pub use process::Process;
 pub use seaweed::{S3_CREDENTIALS, weed, weed_server};
 

@@ -21,6 +21,7 @@ use crate::wait_for;
 pub struct Process {
     child: Child,
     output: NamedTempFile,
+    is_shown: bool,
 }
 
 impl Process {
@@ -29,7 +30,7 @@ impl Process {
         let output = tempfile::Builder::new().append(true).tempfile().expect("a file for the output");
         let sink = || output.as_file().try_clone().expect("a file descriptor");
         let child = command.stdin(Stdio::null()).stdout(sink()).stderr(sink()).spawn();
-        Self { child: child.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")), output }
+        Self { child: child.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")), output, is_shown: false }
     }
 
     /// Its process id.
@@ -45,6 +46,19 @@ impl Process {
     /// How it ended, if it has.
     pub fn ended(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().expect("the state of a child")
+    }
+
+    /// How it ended and the last line that it printed, if it has ended.
+    pub fn last_words(&mut self) -> Option<String> {
+        Some(format!("ended ({}): {}", self.ended()?, self.output().lines().last().unwrap_or_default()))
+    }
+
+    /// Prints its output now, and not when it is dropped, so that a summary can come after it. Returns that output.
+    pub fn show_output(&mut self) -> String {
+        let output = self.output();
+        eprintln!("--- process {}\n{output}", self.child.id());
+        self.is_shown = true;
+        output
     }
 
     /// Waits for it to end by itself.
@@ -70,8 +84,8 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.crash();
-        if std::thread::panicking() {
-            eprintln!("--- process {}\n{}", self.child.id(), self.output());
+        if std::thread::panicking() && !self.is_shown {
+            self.show_output();
         }
     }
 }

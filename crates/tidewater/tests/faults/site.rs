@@ -66,7 +66,10 @@ fn run_copy(copy: &mut Command) {
     let output = copy.args(["--exact", test.name().unwrap(), "--nocapture"]).env(IS_COPY, "yes").output().unwrap();
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     println!("{said}");
-    assert!(output.status.success() && said.contains("1 passed"), "the test failed in its own process");
+    if !(output.status.success() && said.contains("1 passed")) {
+        // A panic would bury the copy's last lines under a backtrace that tells nothing.
+        std::panic::resume_unwind(Box::new("the test failed in its own process"));
+    }
 }
 
 /// Runs a script, which must succeed.
