@@ -11,21 +11,20 @@ use tidewater_host::{Address, Host, LogError};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 
-use crate::fatal::fatal;
+use crate::fatal::{Fatal, fatal};
 use crate::settings::{Endpoint, Security, Settings, required};
 
-/// How long a starting node waits for Kafka to answer.
+/// How long a command that somebody is watching waits for Kafka to answer.
 pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
+/// How often a node that waits says what for.
+pub const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A node's world, on the current tokio runtime. Only workers have a `disk` of their own.
 pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
     let io = Handle::current();
     let log = required(&settings.cluster.log, "cluster", "log")?;
-    // A thousand workers need not all ask Kafka the same thing. They do nothing until a coordinator has.
-    if disk.is_none() {
-        prepare(log, KAFKA_PATIENCE)?;
-    }
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
         runtime: Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?),
@@ -35,6 +34,23 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
         store,
     })
+}
+
+/// Waits for as long as it takes to [`prepare`] the log.
+///
+/// A thousand workers need not all ask Kafka the same thing. They do nothing until a coordinator has.
+pub async fn await_log(settings: &Settings) -> Result<()> {
+    let mut waited = Duration::ZERO;
+    loop {
+        let log = required(&settings.cluster.log, "cluster", "log")?.clone();
+        match spawn_blocking(move || prepare(&log, REMINDER_INTERVAL)).await? {
+            Err(error) if !error.is::<Fatal>() => {
+                waited += REMINDER_INTERVAL;
+                tracing::warn!("waiting for Kafka, for over {waited:?} now: {error}");
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.

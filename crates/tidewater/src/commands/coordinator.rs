@@ -26,7 +26,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
-    let stop = stop_requested()?;
+    let mut stop = std::pin::pin!(stop_requested()?);
     let settings = common.resolve(Settings { coordinator, engine, ..Settings::default() })?;
     let own = &settings.coordinator;
     let is_possible = |count: u8| (1..=REPLICAS_MAX).contains(&count.into());
@@ -49,6 +49,10 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();
+    tokio::select! {
+        outcome = node::await_log(&settings) => outcome?,
+        () = &mut stop => return Ok(()),
+    }
     let host = node::host(&settings, None)?;
     let coordinator = Coordinator::new(host.clone(), config);
     let service = coordinator.service();

@@ -26,13 +26,17 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, scorers: Scorers) -> Result<()> {
-    let stop = stop_requested()?;
+    let mut stop = std::pin::pin!(stop_requested()?);
     let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
     let config = config(settings.gateway.clone(), settings.security.insecure == Some(true))?;
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
 
+    tokio::select! {
+        outcome = node::await_log(&settings) => outcome?,
+        () = &mut stop => return Ok(()),
+    }
     let host = node::host(&settings, None)?;
     let gateway = Gateway::new(host.clone(), &config, catalog, scorers).map_err(fatal)?;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;

@@ -36,6 +36,8 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let settings = common.resolve(Settings::default())?;
     let backup = Archive::open(place.clone())?.read().await?;
     ensure_window(&backup, settings.engine.window.as_ref().map(|window| window.0))?;
+    let log = settings::required(&settings.cluster.log, "cluster", "log")?;
+    node::prepare(log, node::KAFKA_PATIENCE)?;
     let control = Control::connect(&node::host(&settings, None)?).await?;
     ensure_unused(&control, &backup).await?;
     let earlier_epoch = control.read(ControlState::epoch_number);

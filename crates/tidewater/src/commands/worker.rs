@@ -1,5 +1,6 @@
 //! `tidewater worker`: one thread that computes, and one for everything else.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 
@@ -108,10 +109,21 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
     })?;
     tokio::select! {
         never = server.serve(service) => match never {},
+        never = say_what_it_waits_for(&vitals) => match never {},
         // This thread must never go on vouching for a worker that no longer computes.
         _ = died => bail!("the computing thread has panicked"),
         Err(error) = metrics => Err(error),
         () = stop => Ok(()),
+    }
+}
+
+/// A coordinator answers only once it has the logs, so this is also how a worker waits for Kafka.
+async fn say_what_it_waits_for(vitals: impl Fn() -> WorkerVitals) -> Infallible {
+    loop {
+        tokio::time::sleep(node::REMINDER_INTERVAL).await;
+        if let Err(reason) = vitals().readiness {
+            tracing::warn!("waiting, as {reason}");
+        }
     }
 }
 

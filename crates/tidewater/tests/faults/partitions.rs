@@ -8,7 +8,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tidewater_checker::Plan;
-use tidewater_harness::{Process, wait_for};
+use tidewater_harness::{Process, post_mortem, wait_for};
 
 use crate::BINARY;
 use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, WINDOW};
@@ -141,20 +141,32 @@ fn heal() {
     everyone().iter().for_each(|name| shell(&format!("ip netns exec {name} nft flush chain ip cuts in")));
 }
 
-/// The nodes' disks. They outlast a test that fails, since only Kafka's own logs can tell why it took no writes.
-struct Disks(TempDir);
+/// The nodes, in the order of [`everyone`], and their disks.
+struct Machines {
+    nodes: Vec<Process>,
+    disks: TempDir,
+}
 
-impl Drop for Disks {
+impl Drop for Machines {
+    /// The disks outlast a test that fails, since only Kafka's own logs can tell why it took no writes.
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.0.disable_cleanup(true);
-            eprintln!("the nodes' folders, with Kafka's logs, are kept in {}", self.0.path().display());
+        if !std::thread::panicking() {
+            return;
         }
+        self.disks.disable_cleanup(true);
+        let mut endings = Vec::new();
+        for (name, node) in everyone().into_iter().zip(&mut self.nodes) {
+            let said = node.show_output();
+            let restarts = said.lines().filter(|line| line.contains("starting it again")).map(String::from);
+            endings.extend(restarts.chain(node.last_words()).map(|line| format!("{name}: {line}")));
+        }
+        eprintln!("the nodes' folders, with Kafka's logs, are kept in {}", self.disks.path().display());
+        post_mortem(self.disks.path(), &endings);
     }
 }
 
 /// Wires up the machines, starts each one's node, and puts them under load.
-fn start() -> ((Vec<Process>, Disks), Clients) {
+fn start() -> (Machines, Clients) {
     shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.99.0.254/24 dev hub");
     for name in everyone() {
         shell(&format!(
@@ -167,29 +179,23 @@ fn start() -> ((Vec<Process>, Disks), Clients) {
             address = address(name),
         ));
     }
-    let disks = Disks(tempfile::tempdir().unwrap());
+    let disks = tempfile::tempdir().unwrap();
     let launch = |name, arguments: String| {
         let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {arguments}");
-        Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&disks.0))
+        Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&disks))
     };
-    let mut nodes: Vec<_> = everyone().into_iter().map(|name| launch(name, arguments(name))).collect();
-    // A node gives up if Kafka is slow to start, and expects whatever runs it to start it again.
+    let nodes = everyone().into_iter().map(|name| launch(name, arguments(name))).collect();
+    let mut machines = Machines { nodes, disks };
     wait_for("every node to start", || {
-        for (name, node) in everyone().into_iter().zip(&mut nodes) {
-            if let Some(status) = node.ended() {
-                // A crash or a refusal for good ends with another status, and a worker does not wait for Kafka at all.
-                let has_given_up = status.code() == Some(1) && !WORKERS.contains(&name);
-                assert!(has_given_up, "{name} ended with {status}:\n{}", node.output());
-                *node = launch(name, arguments(name).replace(" --new", ""));
-            }
-        }
+        let nodes = &mut machines.nodes;
+        assert!(nodes.iter_mut().all(|node| node.ended().is_none()), "a node has ended");
         let listens = |name: &&str| nodes[number(name) - 1].output().contains("INFO listening");
         COORDINATORS.iter().chain(&GATEWAYS).all(listens).then_some(())
     });
     let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
     let clients = Clients::start(Plan::new(urls));
     clients.carry_on("the start");
-    ((nodes, disks), clients)
+    (machines, clients)
 }
 
 fn arguments(name: &str) -> String {

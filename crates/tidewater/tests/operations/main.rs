@@ -3,6 +3,7 @@
 
 mod roles;
 mod security;
+mod slow_kafka;
 mod up;
 
 use std::process::Command;
