@@ -4,6 +4,7 @@ import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -11,7 +12,7 @@ import pyarrow as pa
 import pytest
 from conftest import BINARY, PATIENCE, Cluster
 
-from tidewater import Client, Expire, Insert, Refused, RepeatsWarning, Unreachable
+from tidewater import Client, Expire, Insert, LateWarning, Refused, RepeatsWarning, Unreachable
 
 LAST_ID = 2**64 - 1
 
@@ -102,3 +103,67 @@ def test_a_guarded_cluster_wants_its_authority_and_a_token(start: Callable[..., 
         Client(urls, ca=authority).status()
     with pytest.raises(Unreachable, match="certificate"):
         Client(urls, token=token, patience=0).status()
+    with pytest.raises(ValueError, match="https://"):
+        Client([*urls, "http://127.0.0.1:1"], token=token, ca=authority)
+
+
+def test_a_column_is_sent_as_it_stands_or_refused(cluster: Cluster) -> None:
+    client, long, when = cluster.client(), 2**53 + 1, pd.to_datetime([1_767_225_600], unit="s")
+    for name, column in [
+        ("src", pd.Series([long], dtype="float64").astype("category")),
+        ("src", pd.Series([True])),
+        ("src", pd.Series(["07700900123"])),
+        ("src", pd.Series(["0x10"])),
+        ("dst", pd.Series(when)),
+        ("weight", pd.Series(when)),
+        ("time", pd.Series(when.to_period("min"))),
+        ("time", pd.Series([1_767_225_601], dtype="float32")),
+        ("time", pd.Series(pd.to_timedelta([5], unit="s"))),
+    ]:
+        with pytest.raises(ValueError, match=f"`{name}`"):
+            client.write_calls(pd.DataFrame({"src": [1], "dst": [2], name: column}))
+    frame = pd.DataFrame({"src": [long], "dst": ["7"], "weight": [2.0], "time": when})
+    client.write_calls(frame)
+    client.write_calls(frame.astype("category"))
+    assert edges(client) == [(long, 7, 4, 1_767_225_600)]
+
+
+def test_an_error_says_which_update_was_bad_and_how_many_were_saved(cluster: Cluster) -> None:
+    client = cluster.client()
+    calls = [Insert(1, 2, weight=int(row != 25_000), time=60) for row in range(1, 30_001)]
+    with pytest.raises(Refused, match="^row 25000: .*first 20000 of 30000") as refusal:
+        client.write(calls)
+    assert (refusal.value.row, refusal.value.saved, refusal.value.in_doubt) == (25_000, 20_000, 0)
+    assert "Nothing" not in str(refusal.value)
+
+    calls[24_999] = Insert(1, 2, time=60)
+    client.write(calls[refusal.value.saved :])
+    assert edges(client) == [(1, 2, 30_000, 60)]
+    with pytest.raises(TypeError, match="first 10000 of 10001"):
+        client.write([*calls[:10_000], Insert(1, object())])  # type: ignore[arg-type]
+
+
+def test_a_refusal_after_a_lost_answer_leaves_its_batch_in_doubt(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, failures = cluster.client(), [Refused(401, "revoked"), Unreachable("lost")]
+    attempt = client._gateways._attempt
+
+    def failing(url: str, target: str, *rest: Any) -> object:
+        response = attempt(url, target, *rest)
+        if target.startswith("/v1/updates"):
+            raise failures.pop()
+        return response
+
+    monkeypatch.setattr(client._gateways, "_attempt", failing)
+    with pytest.raises(Refused, match="may have been saved") as refusal:
+        client.write([Insert(1, 2), Insert(3, 4)])
+    assert (refusal.value.saved, refusal.value.in_doubt) == (0, 2)
+
+
+def test_calls_that_have_already_left_the_window_are_counted(start: Callable[..., Cluster]) -> None:
+    client = Client(start("--window", "7d").urls[0], patience=PATIENCE)
+    assert client.write([Insert(1, 2)]).late == 0
+    client.status()
+    with pytest.warns(LateWarning, match="1 of 2"):
+        assert client.write([Insert(3, 4, time=60), Insert(5, 6)]).late == 1

@@ -31,7 +31,7 @@ from .answers import (
     WrongClock,
 )
 from .client import Client
-from .errors import OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
+from .errors import LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
 from .updates import Clear, Expire, Flag, Insert, Unflag, Update
 
 __all__ = [
@@ -55,6 +55,7 @@ __all__ = [
     "Gap",
     "Health",
     "Insert",
+    "LateWarning",
     "Member",
     "MemberReasons",
     "OtherCluster",

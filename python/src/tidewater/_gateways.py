@@ -9,7 +9,8 @@ from urllib.parse import urlencode
 import msgspec
 import urllib3
 
-from .errors import OtherCluster, Refused, Unreachable
+from ._process import PerProcess
+from .errors import OtherCluster, Refused, TidewaterError, Unreachable
 
 CONNECT_LIMIT_SECONDS = 3.0
 # A gateway waits up to five seconds for a superstep before it answers.
@@ -35,14 +36,16 @@ class Gateways:
     def __init__(self, urls: Sequence[str], token: str | None, ca: str | None, patience: float) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give the URLs of gateways, which look like http://127.0.0.1:7400")
+        if ca and not all(url.startswith("https://") for url in urls):
+            raise ValueError("an authority was given (`ca` or TIDEWATER_CA), so every URL must begin with https://")
         self._urls = [url.rstrip("/") for url in urls]
         self._current = random.randrange(len(urls))
         self._patience = patience
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
-        self._pool = urllib3.PoolManager(ca_certs=ca, maxsize=IDLE_CONNECTIONS_MAX)
+        self._pool = PerProcess(lambda: urllib3.PoolManager(ca_certs=ca, maxsize=IDLE_CONNECTIONS_MAX))
 
     def close(self) -> None:
-        self._pool.clear()
+        self._pool.get().clear()
 
     @property
     def cluster(self) -> str | None:
@@ -72,8 +75,11 @@ class Gateways:
             attempts += 1
             try:
                 return self._attempt(self._urls[current], target, body, media_type, streamed)
-            except (Refused, Unreachable) as error:
-                if isinstance(error, Refused) and not error.is_temporary:
+            except TidewaterError as error:
+                is_passing = isinstance(error, Unreachable) or (isinstance(error, Refused) and error.is_temporary)
+                # Only a gateway's own refusal shows that nothing was done, and only if no attempt went before it.
+                error._may_be_done = attempts > 1 or is_passing or (isinstance(error, Refused) and error.status >= 500)
+                if not is_passing:
                     raise
                 self._current = (current + 1) % len(self._urls)
                 # A frozen gateway can use up all patience by itself, and the others still deserve an attempt.
@@ -87,13 +93,14 @@ class Gateways:
     ) -> urllib3.BaseHTTPResponse:
         work = EVIDENCE_LIMIT_SECONDS if target.partition("?")[0].endswith("/evidence") else 0.0
         try:
-            response = self._pool.request(
+            response = self._pool.get().request(
                 "GET" if body is None else "POST",
                 url + target,
                 body=body,
                 headers=self._headers if body is None else {**self._headers, "Content-Type": media_type},
                 timeout=urllib3.Timeout(connect=CONNECT_LIMIT_SECONDS, read=SILENCE_LIMIT_SECONDS + work),
                 retries=False,
+                redirect=False,
                 preload_content=not streamed,
             )
             self._keep_to_one_cluster(response.headers.get(CLUSTER_HEADER))

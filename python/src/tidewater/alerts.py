@@ -1,5 +1,6 @@
 """The feed of alerts. After any event, it can be resumed from that event's `place`."""
 
+import os
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
@@ -78,6 +79,7 @@ def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query,
             after = after if ":" in after else f"{error.expected}:{after}"
             gateways = gateways.anew()
             continue
+        opener = os.getpid()
         try:
             for line in response:
                 # A gateway writes each event's data as one line.
@@ -85,6 +87,9 @@ def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query,
                     event = decoder.decode(line.removeprefix(b"data:"))
                     after = f"{gateways.cluster}:{event.superstep}"
                     yield msgspec.structs.replace(event, place=after)
+                    # After a fork the connection is the parent's, and what a child read from it the parent would miss.
+                    if os.getpid() != opener:
+                        break
         except urllib3.exceptions.HTTPError:
             continue
         finally:

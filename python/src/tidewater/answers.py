@@ -100,6 +100,8 @@ class Written(Struct, frozen=True):
 
     position: int
     repeats: int
+    late: int = 0
+    """How many of its calls were known to have left the window already, and so had no effect."""
 
 
 class Source(Struct, frozen=True):

@@ -13,6 +13,7 @@ import msgspec
 import urllib3
 
 from ._gateways import Gateways, Query
+from ._process import PerProcess
 from .alerts import _COLUMNS, _E, _SCORES, ColumnEvent, Event, _follow
 from .answers import (
     Community,
@@ -29,7 +30,7 @@ from .answers import (
     Suspects,
     Written,
 )
-from .errors import RepeatsWarning
+from .errors import LateWarning, RepeatsWarning, TidewaterError
 from .updates import Clear, Flag, Unflag, Update
 
 if TYPE_CHECKING:
@@ -48,6 +49,11 @@ class _Reserved(msgspec.Struct):
     first_seq: int
 
 
+class _Acknowledgement(msgspec.Struct):
+    position: int
+    late: int = 0
+
+
 class _Number(msgspec.Struct):
     id: int
 
@@ -58,7 +64,7 @@ class _Sources(msgspec.Struct):
 
 
 class Client:
-    """A way into one cluster, which threads may share.
+    """A way into one cluster, which threads may share, and which a forked child may go on using.
 
     Every read comes from a superstep at least as late as any that this client has seen, and includes all of its writes.
     It keeps to the cluster that answers first: after a restore from a backup, every request raises `OtherCluster`.
@@ -81,7 +87,7 @@ class Client:
             os.fspath(ca) if ca else os.environ.get("TIDEWATER_CA"),
             patience,
         )
-        self._lock = threading.Lock()
+        self._lock = PerProcess(threading.Lock)
         self._floor = Stamp(superstep=0, cutoff=0)
 
     def __enter__(self) -> Self:
@@ -102,7 +108,7 @@ class Client:
         first_seq: int | None = None,
         reason: str | None = None,
     ) -> Written:
-        """Makes updates durable, in order. Each 10,000 go in whole or not at all.
+        """Makes updates durable, in order. Each 10,000 go in whole or not at all, and an error's `saved` says how many did.
 
         Every call is new data: the cluster gives it ids, which cover the client's own retries. To make a call safe to
         repeat, even from another process, give it a `source` and the `first_seq` to number it from. Updates whose ids
@@ -266,36 +272,52 @@ class Client:
         first_seq: int | None,
         reason: str | None = None,
     ) -> Written:
-        position, starts = self._floor.cutoff, range(0, count, BATCH_UPDATES_MAX)
-        if source is None and first_seq is None:
-            for start in starts:
-                wanted = msgspec.json.encode({"count": min(BATCH_UPDATES_MAX, count - start)})
-                ids = msgspec.json.decode(
-                    self._gateways.request("/v1/sources/reserve", {}, wanted).data, type=_Reserved
-                )
-                position = self._log("/v1/updates", batch(start, ids.source, ids.first_seq), media_type, reason)
-            return Written(position, repeats=0)
-        if source is None or first_seq is None:
+        if (source is None) != (first_seq is None):
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
-
-        repeats_before = self._repeats(source)
-        for start in starts:
-            body = batch(start, source, operator.index(first_seq) + start)
-            position = self._log("/v1/updates", body, media_type, reason)
-        if repeats := min(count, self._repeats(source) - repeats_before):
+        repeats_before = 0 if source is None else self._repeats(source)
+        position, late, saved, sent = self._floor.cutoff, 0, 0, 0
+        try:
+            while size := min(BATCH_UPDATES_MAX, count - saved):
+                if source is None or first_seq is None:
+                    body = batch(saved, *self._reserve(size))
+                else:
+                    body = batch(saved, source, operator.index(first_seq) + saved)
+                sent = size
+                answer = self._acknowledged("/v1/updates", body, media_type, reason)
+                position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
+            repeats = 0 if source is None else min(count, self._repeats(source) - repeats_before)
+        except TidewaterError as error:
+            error._place(saved, sent, count)
+            raise
+        except BaseException as error:
+            doubt = f", and the next {sent} may have been saved" if sent else ""
+            error.add_note(f"The first {saved} of {count} updates were saved{doubt}")
+            raise
+        if repeats:
             words = f"{repeats} of {count} updates were skipped, since their ids in {source} had been used before"
             warnings.warn(words, RepeatsWarning, stacklevel=3)
-        return Written(position, repeats)
+        if late:
+            words = f"{late} of {count} updates had no effect, since they are calls that have already left the window"
+            warnings.warn(words, LateWarning, stacklevel=3)
+        return Written(position, repeats, late)
+
+    def _reserve(self, count: int) -> tuple[str, int]:
+        response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))
+        ids = msgspec.json.decode(response.data, type=_Reserved)
+        return ids.source, ids.first_seq
 
     def _repeats(self, source: str) -> int:
         first = next(self.sources(source), None)
         return first.repeats if first and first.source == source else 0
 
-    def _log(self, path: str, body: bytes, media_type: str = "application/json", reason: str | None = None) -> int:
+    def _log(self, path: str, body: bytes) -> int:
+        return self._acknowledged(path, body, "application/json", None).position
+
+    def _acknowledged(self, path: str, body: bytes, media_type: str, reason: str | None) -> _Acknowledgement:
         response = self._gateways.request(path, {"reason": reason}, body, media_type)
-        position: int = msgspec.json.decode(response.data)["position"]
-        self.include(position)
-        return position
+        answer = msgspec.json.decode(response.data, type=_Acknowledgement)
+        self.include(answer.position)
+        return answer
 
     def _read(self, kind: type[Answer], path: str, query: Query, body: bytes | None = None) -> Answer:
         return msgspec.json.decode(self._ask(path, query, body).data, type=kind)
@@ -312,5 +334,5 @@ class Client:
         return response
 
     def _raise_floor(self, superstep: int, cutoff: int) -> None:
-        with self._lock:
+        with self._lock.get():
             self._floor = Stamp(max(self._floor.superstep, superstep), max(self._floor.cutoff, cutoff))

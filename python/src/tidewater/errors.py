@@ -1,8 +1,30 @@
 """Why a request failed. For one that was retried, this is why the last attempt did."""
 
+import re
+
 
 class TidewaterError(Exception):
     """Any failure of a request."""
+
+    saved = 0
+    """For a write, how many of its first updates are durable. To go on, leave those out."""
+    in_doubt = 0
+    """How many updates after those may be durable too: all of them, or none. The rest were not saved."""
+
+    _may_be_done = False
+    _progress = ""
+
+    def __str__(self) -> str:
+        return self._reason() + self._progress
+
+    def _reason(self) -> str:
+        return super().__str__()
+
+    def _place(self, saved: int, sent: int, count: int) -> None:
+        """Makes the failure of one batch, of `sent` updates, that of a whole write of `count`."""
+        self.saved, self.in_doubt = saved, sent if self._may_be_done else 0
+        doubt = f", and the next {self.in_doubt} may have been saved" if self.in_doubt else ""
+        self._progress = f". The first {saved} of {count} updates were saved{doubt}" if saved or doubt else ""
 
 
 class Unreachable(TidewaterError):
@@ -17,10 +39,20 @@ class Refused(TidewaterError):
         self.status = status
         self.detail = detail
         self.row = row
-        """For a bad update, its number in its batch, from 1."""
+        """For a bad update, its number among all those of the write, from 1."""
 
-    def __str__(self) -> str:
+    def _reason(self) -> str:
         return f"{self.detail} ({self.status})"
+
+    def _place(self, saved: int, sent: int, count: int) -> None:
+        super()._place(saved, sent, count)
+        # The gateway's words are about the one batch that it saw.
+        if self._progress:
+            self.detail = self.detail.removesuffix(". Nothing of this batch was applied")
+        if self.row is not None:
+            self.row += saved
+            self.detail = re.sub(r"^row \d+", f"row {self.row}", self.detail)
+        self.args = (self.status, self.detail, self.row)
 
     @property
     def is_temporary(self) -> bool:
@@ -39,9 +71,13 @@ class OtherCluster(TidewaterError):
         self.expected = expected
         self.found = found
 
-    def __str__(self) -> str:
+    def _reason(self) -> str:
         return f"this is cluster {self.found}, not {self.expected}: is the URL wrong, or was it restored from a backup?"
 
 
 class RepeatsWarning(UserWarning):
     """Some updates were skipped, because their ids had been used before."""
+
+
+class LateWarning(UserWarning):
+    """Some calls had no effect, because they had already left the window."""

@@ -35,18 +35,34 @@ def _checked_calls(calls: pa.Table | pd.DataFrame) -> pa.Table:
                 raise ValueError(f"there is no column `{name}`; calls have src, dst, and perhaps weight and time")
             columns[name] = pa.nulls(table.num_rows, kind)
             continue
-        column = table[name]
-        if column.null_count:
-            raise ValueError(f"the column `{name}` has missing values")
-        if name in _IDS and pa.types.is_floating(column.type):
-            raise ValueError(f"the column `{name}` holds floats, which round long numbers; read it as uint64")
-        if pa.types.is_timestamp(column.type):
-            column = column.cast(pa.timestamp("s", column.type.tz), safe=False).cast(pa.int64())
         try:
-            columns[name] = column.cast(kind)
+            columns[name] = _whole_numbers(name, table[name], kind)
         except pa.ArrowException as error:
             raise ValueError(f"the column `{name}` does not fit {kind}: {error}") from error
     return pa.table(columns)
+
+
+def _whole_numbers(name: str, column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """Arrow casts nearly anything to a number, such as a period to its ordinal, so only known types are taken."""
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    found = column.type
+    if column.null_count:
+        raise ValueError(f"the column `{name}` has missing values")
+    if name == "time" and pa.types.is_timestamp(found):
+        return column.cast(pa.timestamp("s", found.tz), safe=False).cast(pa.int64()).cast(kind)
+    if pa.types.is_string(found) or pa.types.is_large_string(found):
+        # A leading zero marks a national number, which is not its subscriber's id.
+        numbers = column.cast(kind)
+        if not numbers.cast(found).equals(column):
+            raise ValueError(f"the column `{name}` holds text other than plain digits without a leading zero")
+        return numbers
+    if pa.types.is_floating(found) and (name in _IDS or found != pa.float64()):
+        raise ValueError(f"the column `{name}` holds floats, which round long numbers; read it as {kind}")
+    if pa.types.is_integer(found) or pa.types.is_decimal(found) or found in (pa.float64(), pa.null()):
+        return column.cast(kind)
+    wanted = "timestamps or Unix seconds" if name == "time" else "whole numbers"
+    raise ValueError(f"the column `{name}` has the type {found}; give {wanted}")
 
 
 def _as_csv(calls: pa.Table, source: str, seq: int) -> bytes:
