@@ -13,6 +13,8 @@ const TOKEN_KEY = "tidewater-token";
 const ANSWER_LIMIT_MS = 15_000;
 /** A gateway may work for half a minute at explaining every member of a ring. */
 const EVIDENCE_LIMIT_MS = 45_000;
+/** A feed says something every few seconds, so one that is silent for this long has lost its gateway. */
+const SILENCE_LIMIT_MS = 15_000;
 
 /** Whether the gateway wants a token, and if so whether it has turned one down. */
 export const access = new Signal<"granted" | "wanted" | "refused">("granted");
@@ -114,10 +116,34 @@ export async function mark(op: Mark, id: Id, reason: string) {
 }
 
 /** The events of one connection to the feed. It is not an `EventSource`, which cannot send a token. */
-export async function* alerts(threshold: number, after: string | null, signal: AbortSignal) {
-  const { body } = await send("alerts", { threshold, ...(after !== null && { after }) }, undefined, signal);
-  const events = body!.pipeThrough(new TextDecoderStream()).pipeThrough(new EventSourceParserStream()).getReader();
-  for (let event = await events.read(); !event.done; event = await events.read()) {
-    yield { ...decode<AlertEvent>(event.value.data), place: event.value.id! };
+export async function* alerts(threshold: number, after: string | null, stop: AbortSignal) {
+  const silence = new AbortController();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const heard = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), SILENCE_LIMIT_MS);
+  };
+  // Bytes are timed and not events, since a long event may take longer than that to arrive.
+  const timing = new TransformStream<string, string>({
+    transform(text, next) {
+      heard();
+      next.enqueue(text);
+    },
+  });
+  try {
+    heard();
+    const signal = AbortSignal.any([stop, silence.signal]);
+    const { body } = await send("alerts", { threshold, ...(after !== null && { after }) }, undefined, signal);
+    const text = body!.pipeThrough(new TextDecoderStream()).pipeThrough(timing);
+    const events = text.pipeThrough(new EventSourceParserStream()).getReader();
+    for (let next = await events.read(); !next.done; next = await events.read()) {
+      const event = { ...decode<AlertEvent>(next.value.data), place: next.value.id! };
+      // Whoever follows an alert must not be shown the score from before it.
+      if (event.place.startsWith(`${cluster}:`)) latestSeen = Math.max(latestSeen, event.superstep);
+      yield event;
+    }
+  } finally {
+    clearTimeout(timer);
+    silence.abort();
   }
 }

@@ -119,6 +119,36 @@ test("search takes a phone number, pages through a hub, and says so if nobody ha
   await shows(card(page, "Subscriber"), "no calls in the graph");
 });
 
+test("search refuses what a spreadsheet has made of a number, and finds nobody else", async () => {
+  const page = await visit(`#/subscriber/${HUB}`);
+  for (const text of ["447700900103.0", "4.47701E+11", "447700900103,0", "100.0"]) {
+    await search(page, text);
+    await shows(page.getByRole("search"), "Not found");
+    assert.ok(page.url().endsWith(`#/subscriber/${HUB}`), text);
+  }
+});
+
+test("no read is from before an alert that the page has shown", async () => {
+  const [page, superstep] = [await visit("#/cluster"), 2 ** 40];
+  const id = JSON.parse(await cluster.request("status")).cluster;
+  const body = `id: ${id}:${superstep}\ndata: ${JSON.stringify({ type: "gap", after: 0, superstep })}\n\n`;
+  await page.route("**/v1/alerts?*", (route) => route.fulfill({ contentType: "text/event-stream", body }));
+  const reading = page.waitForRequest((request) => request.url().includes(`min_superstep=${superstep}`));
+  await page.getByRole("link", { name: "Investigate" }).click();
+  await reading;
+});
+
+test("the alerts do not claim to be watching through a gateway that has fallen silent", async (context) => {
+  const frozen = await Cluster.start(["--workers", "1"]);
+  context.after(() => frozen.stop());
+  const page = await visit("", frozen.tokens.analyst, frozen.url);
+  await shows(card(page, "Alerts"), "Watching");
+  frozen.kill("gateway-0", "SIGSTOP");
+  await shows(card(page, "Alerts"), "Connecting").finally(() => frozen.kill("gateway-0", "SIGCONT"));
+  await shows(card(page, "Alerts"), "Watching");
+  await page.close();
+});
+
 test("a case stays with its members when the one who gave it its label leaves", async () => {
   const crew = ["501", "502", "503", "504", "505", "506"];
   await cluster.apply(clique(crew));
