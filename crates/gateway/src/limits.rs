@@ -225,6 +225,10 @@ pub const AUDIT_MARKS_AWAITED_MAX: usize = 250_000;
 pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 /// The counts that are kept apart by address. Beyond this, they are kept by token and route alone.
 pub const AUDIT_COUNTS_MAX: usize = 1024;
+/// The same for requests that were refused for want of a token.
+pub const AUDIT_STRANGER_COUNTS_MAX: usize = 128;
+/// How long a request waits for its line, and after how long one write counts as a stall.
+pub const AUDIT_WRITE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The pause between one feed's questions to the workers.
 pub const FEED_PAUSE: Duration = Duration::from_millis(100);

@@ -6,20 +6,18 @@
 //! file grows with time and not with traffic.
 
 mod counts;
+mod file;
 mod marks;
 
 use std::convert::Infallible;
-use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
 use std::net::IpAddr;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::body::HttpBody;
 use axum::extract::{MatchedPath, Request};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
@@ -29,17 +27,21 @@ use tidewater_model::{Position, Source, Superstep, VertexId};
 use tokio::sync::Notify;
 
 use self::counts::{Activity, Count, Counts, Subject};
+use self::file::AuditFile;
+pub(super) use self::file::open_private;
 pub use self::marks::SentMarks;
 use self::marks::{LoggedMarks, MarkLine};
 use super::Caller;
 use super::tokens::Role;
 use crate::FileError;
-use crate::http::offload;
 use crate::limits::{AUDIT_COUNT_PERIOD, AUDIT_MARKS_AWAITED_MAX, Allowance};
 use crate::refusal::Refusal;
 
 /// How often counts are looked at, to see which are due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a request asked for, without anything that names a subscriber.
+pub type Route = (Method, MatchedPath);
 
 /// Something that must be accounted for.
 #[derive(Serialize)]
@@ -52,6 +54,7 @@ pub enum Action<'a> {
     Applied { request: &'a str, position: Position, marks: usize },
     Expire { edges: u64 },
     Request { route: &'a str, requests: u64, answer_bytes: u64 },
+    Refused { route: &'a str, status: u16, requests: u64 },
     Administer { route: &'a str },
     Export { table: &'a str, superstep: Superstep },
     Evidence { label: VertexId, members: usize, superstep: Superstep },
@@ -101,25 +104,23 @@ struct Line<'a> {
     action: Action<'a>,
 }
 
-#[derive(Default)]
 pub struct AuditLog {
-    path: Arc<PathBuf>,
+    file: AuditFile,
     counts: Mutex<Counts>,
     /// With the number of marks in them.
     awaiting_outcome: Mutex<(Vec<LoggedMarks>, usize)>,
     marks_logged: Notify,
-    is_failing: AtomicBool,
 }
 
 impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
-        open_private(path).map_err(|why| FileError::new(path, why))?;
-        Ok(Self { path: Arc::new(path.into()), ..Self::default() })
+        let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
+        Ok(Self { file, counts: Mutex::default(), awaiting_outcome: Mutex::default(), marks_logged: Notify::new() })
     }
 
-    /// Whether the last attempt to write to the file failed.
+    /// Whether the last attempt to write to the file failed, or is overdue.
     pub fn is_failing(&self) -> bool {
-        self.is_failing.load(Ordering::Relaxed)
+        self.file.is_failing()
     }
 
     /// Serves a request, and accounts for it as its route's [`Policy`] says.
@@ -157,6 +158,17 @@ impl AuditLog {
         Ok(response)
     }
 
+    /// Counts a request that was refused for its token. `who` is nobody if that was missing or unknown.
+    pub fn count_refusal(&self, who: Option<Arc<str>>, from: IpAddr, (method, path): Route, status: StatusCode) {
+        if matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+            // A stranger may make up any number of methods.
+            let method =
+                if [Method::GET, Method::POST, Method::DELETE].contains(&method) { method.as_str() } else { "*" };
+            let subject = Subject::refusal(who, from, format!("{method} {}", path.as_str()), status.as_u16());
+            self.counts.lock().add(&subject, Count { times: 1, bytes: 0 }, Instant::now());
+        }
+    }
+
     /// Counts edges that a caller is expiring. A stream may hold any number, and the log says which they were.
     pub fn count_expiries(&self, caller: &Caller, edges: u64) {
         if edges > 0 {
@@ -173,7 +185,10 @@ impl AuditLog {
         let lines = encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)));
         let bytes = lines.len();
         caller.account.spend(Allowance::AuditLog, bytes)?;
-        self.append(lines).await.inspect_err(|_| caller.account.refund(Allowance::AuditLog, bytes))
+        self.file.append_in_time(lines).await.map_err(|why| {
+            caller.account.refund(Allowance::AuditLog, bytes);
+            Refusal::unavailable(format!("this gateway cannot write its audit log: {why}"))
+        })
     }
 
     /// Has the outcome of marks that are now durable written, as soon as it is known.
@@ -202,7 +217,7 @@ impl AuditLog {
                 let Caller { name, address, .. } = &marks.caller;
                 marks.outcome(&known).into_iter().map(|action| (name.as_deref(), *address, action))
             }));
-            while self.append(lines.clone()).await.is_err() {
+            while self.file.append(lines.clone()).await.is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
@@ -213,7 +228,7 @@ impl AuditLog {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let due = self.counts.lock().take_due(Instant::now());
-            if !due.is_empty() && self.append(encode_counts(&due)).await.is_err() {
+            if !due.is_empty() && self.file.append(encode_counts(&due)).await.is_err() {
                 let mut counts = self.counts.lock();
                 due.iter().for_each(|(subject, count)| counts.add(subject, *count, Instant::now()));
             }
@@ -223,17 +238,9 @@ impl AuditLog {
     /// Writes all counts, for a gateway that is stopping. It blocks.
     pub fn write_last_counts(&self) {
         let due = self.counts.lock().take_due(Instant::now() + AUDIT_COUNT_PERIOD);
-        if let Err(error) = append_whole(&self.path, &encode_counts(&due)) {
+        if let Err(error) = self.file.append_blocking(encode_counts(&due)) {
             tracing::error!(%error, "the last counts are missing from the audit log");
         }
-    }
-
-    async fn append(&self, lines: Vec<u8>) -> Result<(), Refusal> {
-        // Opened again each time, so that the file can be rotated by renaming it.
-        let path = self.path.clone();
-        let written = offload(move || append_whole(&path, &lines)).await?;
-        self.is_failing.store(written.is_err(), Ordering::Relaxed);
-        written.map_err(|why| Refusal::unavailable(format!("this gateway cannot write its audit log: {why}")))
     }
 }
 
@@ -248,22 +255,6 @@ fn encode<'a>(actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>
         lines.push(b'\n');
     }
     lines
-}
-
-/// A full disk may take half a line, which would spoil the next one too, so that is taken back.
-fn append_whole(path: &Path, lines: &[u8]) -> io::Result<()> {
-    let mut file = open_private(path)?;
-    file.lock()?;
-    let length = file.metadata()?.len();
-    file.write_all(lines).inspect_err(|_| drop(file.set_len(length)))
-}
-
-/// Opens a file for appending, creating it for its owner's eyes only.
-pub(super) fn open_private(path: &Path) -> io::Result<File> {
-    if let Some(folder) = path.parent() {
-        std::fs::create_dir_all(folder)?;
-    }
-    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
 }
 
 #[cfg(test)]
@@ -282,9 +273,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, rotated] = ["audit.log", "audit.log.1"].map(|name| folder.path().join(name));
         let audit = AuditLog::open(&path).unwrap();
-        assert!(audit.append(b"before\n".into()).await.is_ok());
+        assert!(audit.file.append(b"before\n".into()).await.is_ok());
         std::fs::rename(&path, &rotated).unwrap();
-        assert!(audit.append(b"after\n".into()).await.is_ok());
+        assert!(audit.file.append(b"after\n".into()).await.is_ok());
         assert_eq!([rotated, path].map(|file| std::fs::read_to_string(file).unwrap()), ["before\n", "after\n"]);
     }
 }

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
@@ -127,20 +127,28 @@ pub async fn require(
 ) -> Result<Response, Refusal> {
     let header = request.headers().get(AUTHORIZATION).cloned();
     let account = request.extensions().get::<Arc<Account>>().expect("every request is metered").clone();
+    let path = request.extensions().get::<MatchedPath>().expect("roles are required of routes");
+    let route = (request.method().clone(), path.clone());
+    let count = |who, status| security.audit.count_refusal(who, address, route.clone(), status);
     let authorise = || {
         let caller = match &security.tokens {
-            Some(tokens) => Caller::with_token(
-                address,
-                account.clone(),
-                find(tokens, header.as_ref().and_then(|it| it.to_str().ok()))?,
-            ),
+            Some(tokens) => {
+                let grant = find(tokens, header.as_ref().and_then(|it| it.to_str().ok()));
+                Caller::with_token(address, account.clone(), grant.inspect_err(|why| count(None, why.status))?)
+            }
             None => Caller::without_token(address, account.clone()),
         };
-        caller.ensure_role(needed).map(|()| caller)
+        caller.ensure_role(needed).inspect_err(|why| count(caller.name.clone(), why.status))?;
+        Ok::<_, Refusal>(caller)
     };
     let caller = authorise()?;
     request.extensions_mut().insert(caller.clone());
-    let answer = security.audit.around(&caller, needed, request, next);
+    let answer = async {
+        let response = security.audit.around(&caller, needed, request, next).await?;
+        // What a body asks for may need a higher role than its route does, or be another token's.
+        count(caller.name.clone(), response.status());
+        Ok(response)
+    };
     let Some(revoked) = &caller.revoked else { return answer.await };
     // Until an answer has begun, a revocation can be put in words. After that it breaks the connection.
     connection.close_on(None);

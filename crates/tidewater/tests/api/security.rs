@@ -111,8 +111,8 @@ async fn unknown_clients_get_no_connection_and_a_deleted_token_stops_working() {
     let (url, token) = (&guarded.cluster.gateways()[0], &guarded.tokens[0]);
     make(guarded.secrets.path(), &["certificates", "--out", "other"]);
     let other_authority = fs::read(guarded.secrets.path().join("other/authority.pem")).unwrap();
-    for (url, authority) in [(url.clone(), other_authority), (url.replace("https", "http"), guarded.authority())] {
-        let credentials = Credentials { token: Some(token.clone()), authorities: Some(authority) };
+    for (url, authorities) in [(url.clone(), Some(other_authority)), (url.replace("https", "http"), None)] {
+        let credentials = Credentials { token: Some(token.clone()), authorities };
         let client = Client::with_credentials([url], &credentials).unwrap().with_patience(Duration::ZERO);
         assert!(matches!(client.status(Wanted::LATEST).await, Err(Error::Unreachable { .. })));
     }
@@ -153,7 +153,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     Reply::to(stray).await.assert_refused(404, "no such path");
 
     let audit = cluster.dir().join("data/gateway-0.audit");
-    let is_later = |line: &Value| line["action"] == "request" || line["action"] == "applied";
+    let is_later = |line: &Value| ["request", "refused", "applied"].iter().any(|action| line["action"] == *action);
     let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| !is_later(line)));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
     assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Rae", "export"]]);
@@ -177,6 +177,54 @@ async fn only_the_audit_log_names_a_subscriber() {
     fs::remove_dir(&audit).unwrap();
     let is_counted = async || audit.exists() && guarded.audit_log().iter().any(|line| line["action"] == "expire");
     eventually("the expiry is recorded once it can be", is_counted).await;
+}
+
+#[tokio::test]
+async fn an_audit_log_that_stalls_stops_only_what_must_be_audited() {
+    let mut guarded = Guarded::start().await;
+    let [reader, writer, _] = guarded.tokens.clone();
+    let file = fs::File::open(guarded.cluster.dir().join("data/gateway-0.audit")).unwrap();
+    file.lock_shared().unwrap();
+    let ask = |path| Reply::to(guarded.request(Method::GET, path, &reader).timeout(PATIENCE));
+    ask("/v1/rings").await.assert_refused(503, "audit log");
+    let is_reported = async || ask("/metrics").await.text().contains("tidewater_gateway_audit_failing 1");
+    eventually("the stall is reported", is_reported).await;
+    // There are more of these than the gateway has threads that may block.
+    let (http, url) = (guarded.http(), format!("{}/v1/rings", guarded.cluster.gateways()[0]));
+    for _ in 0..600 {
+        Reply::to(http.get(&url).bearer_auth(&reader)).await.assert_refused(503, "audit log");
+    }
+    let call = Batch::numbered(Source::new("a").unwrap(), 0, [insert(1, 2, 1, 0)]);
+    let position = guarded.client(Some(&writer)).write(&call).await.unwrap();
+    guarded.client(Some(&reader)).subscriber(1, Wanted::including(position)).await.unwrap();
+
+    file.unlock().unwrap();
+    eventually("it is served again", async || ask("/v1/rings").await.status == 200).await;
+    guarded.cluster.supervisor().stop();
+    assert!(guarded.audit_log().iter().any(|line| line["who"] == "Wil" && line["route"] == "POST /v1/updates"));
+}
+
+#[tokio::test]
+async fn attempts_that_a_token_does_not_allow_are_audited() {
+    let guarded = Guarded::start().await;
+    assert_eq!(guarded.write(&guarded.tokens[0], "a,1,unflag,1,,,").await.status, 403);
+    assert_eq!(guarded.write(&guarded.analyst, "a,1,insert,1,2,1,").await.status, 403);
+    assert_eq!(guarded.write("tw_guess", "a,1,unflag,1,,,").await.status, 401);
+    assert_eq!(Reply::to(guarded.request(Method::GET, "/v1/log?cutoff=1", &guarded.tokens[1])).await.status, 403);
+    for (who, route, status) in [
+        (Some("Rae"), "POST /v1/updates", 403),
+        (Some("Ann"), "POST /v1/updates", 403),
+        (None, "POST /v1/updates", 401),
+        (Some("Wil"), "GET /v1/log", 403),
+    ] {
+        let is_it = |line: &Value| {
+            line["action"] == "refused"
+                && line["who"].as_str() == who
+                && line["route"] == route
+                && line["status"] == status
+        };
+        eventually(route, async || guarded.audit_log().iter().any(is_it)).await;
+    }
 }
 
 #[tokio::test]

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::Action;
-use crate::limits::AUDIT_COUNT_PERIOD;
-use crate::limits::AUDIT_COUNTS_MAX;
+use crate::limits::{AUDIT_COUNT_PERIOD, AUDIT_COUNTS_MAX, AUDIT_STRANGER_COUNTS_MAX};
 use crate::security::Caller;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Activity {
     /// To this method and route.
     Requests(String),
+    /// Requests to this method and route that were refused with this status.
+    Refusals(String, u16),
     Expiries,
 }
 
@@ -30,9 +31,20 @@ impl Subject {
         Self { who: caller.name.clone(), from: caller.address, activity }
     }
 
+    pub fn refusal(who: Option<Arc<str>>, from: IpAddr, route: String, status: u16) -> Self {
+        Self { who, from, activity: Activity::Refusals(route, status) }
+    }
+
+    /// How many counts there may be before its address is left out. Strangers must not crowd out those with tokens.
+    fn counts_max(&self) -> usize {
+        let is_stranger = self.who.is_none() && matches!(self.activity, Activity::Refusals(..));
+        if is_stranger { AUDIT_STRANGER_COUNTS_MAX } else { AUDIT_COUNTS_MAX }
+    }
+
     pub fn action(&self, Count { times, bytes }: Count) -> Action<'_> {
         match &self.activity {
             Activity::Requests(route) => Action::Request { route, requests: times, answer_bytes: bytes },
+            Activity::Refusals(route, status) => Action::Refused { route, status: *status, requests: times },
             Activity::Expiries => Action::Expire { edges: times },
         }
     }
@@ -58,7 +70,7 @@ impl Counts {
     pub fn add(&mut self, subject: &Subject, more: Count, first_due: Instant) {
         let mut subject = subject.clone();
         // One holder of a token may have any number of IPv6 addresses.
-        if self.0.len() >= AUDIT_COUNTS_MAX && !self.knows(&subject) {
+        if self.0.len() >= subject.counts_max() && !self.knows(&subject) {
             subject.from = IpAddr::from([0; 4]);
         }
         let (count, _) = self.0.entry(subject).or_insert((Count::default(), first_due));
