@@ -20,7 +20,9 @@ early did the same, since the guard was an hour whatever the window.
 A machine has one vote, or its many workers would outvote the rest. Monotonic time stands still while a machine is suspended, and all kept readings
 are then behind together. From inside, that looks like the gateway's own clock being set, so either discards them all.
 
-A replay cannot be guarded. A call dated today in the midst of last year's is exactly what the end of a replay looks like, and so is the first call
+On fewer than three machines that was not enough, and [the rule has since changed](bugs/one-machines-clock-empties-graph.md).
+
+A replay [cannot be guarded](bugs/one-call-ends-a-replay.md). A call dated today in the midst of last year's is exactly what the end of a replay looks like, and so is the first call
 after a long outage. Telling them apart takes an operator's word, or votes among sources, which would make the graph depend on who sent a call.
 
 ## A full window

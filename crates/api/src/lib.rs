@@ -32,8 +32,8 @@ pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQ
 pub use status::{ProgramInfo, ReplicaStatus, Status, SwitchedOff, WorkerStatus, WrongClock};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{
-    Acknowledgement, ImportBeginning, ImportEnd, ImportedFiles, InvalidReason, MarkReason, PartOfImport,
-    REASON_BYTES_MAX, StoredChunk,
+    Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportedFiles, InvalidReason, MarkReason,
+    PartOfImport, REASON_BYTES_MAX, StoredChunk,
 };
 
 /// The header that names the superstep of an answer.

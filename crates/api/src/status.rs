@@ -93,7 +93,7 @@ pub struct Status {
     pub stream_time: u32,
     /// Whether that is later than any insert's, because it was moved on while memory was full.
     pub stream_time_advanced: bool,
-    /// The median of the nodes' clocks, in Unix seconds. While too few agree, a cluster with a window takes no writes.
+    /// The time that the machines' clocks agree on, in Unix seconds. Without one, a cluster with a window may refuse inserts.
     pub present: Option<u32>,
     /// Which of the workers, the active coordinator and the answering gateway have a clock that differs from it.
     pub wrong_clocks: Vec<WrongClock>,

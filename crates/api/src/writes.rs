@@ -13,6 +13,20 @@ pub struct Acknowledgement {
     pub position: u64,
 }
 
+/// Says that a batch of updates is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BatchAcknowledgement {
+    /// Its place in the log. Pass it as `min_cutoff` to read results that include it.
+    pub position: u64,
+    /// How many of its inserts are known to have left the window already, and so have no effect. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub late: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// A chunk of a bulk import that is in the store. It has no effect until it is logged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -1,14 +1,15 @@
 //! A gateway's connection to its cluster, through which all reads go.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_engine::{
-    self as engine, Answer, ControlError, Epoch, Health, Monitor, Present, ReadError, Reader, SharedStore, Summary,
+    self as engine, Answer, ControlError, Epoch, Health, Monitor, ReadError, Reader, SharedStore, Summary,
 };
 use tidewater_host::{Host, Log};
-use tidewater_model::ClusterId;
+use tidewater_model::{Batch, Change, ClusterId, Window};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -26,11 +27,13 @@ pub struct Cluster {
     host: Host,
     reader: SetOnce<Reader>,
     monitor: SetOnce<Monitor>,
+    /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
+    are_clocks_in_doubt: AtomicBool,
 }
 
 impl Cluster {
     pub fn new(host: Host) -> Self {
-        Self { host, reader: SetOnce::new(), monitor: SetOnce::new() }
+        Self { host, reader: SetOnce::new(), monitor: SetOnce::new(), are_clocks_in_doubt: AtomicBool::new(false) }
     }
 
     pub async fn connect(&self) -> Result<Reader, ControlError> {
@@ -162,8 +165,30 @@ impl Cluster {
 
     /// No write is taken until it is known which times are allowed.
     pub async fn clock(&self) -> Result<Clock, Refusal> {
-        let why = "the cluster has not started, or this gateway cannot reach two clocks that agree on the time";
         let present = self.reader(START_WAIT).await?.present(START_WAIT).await;
-        present.map(|Present { now, time_max }| Clock { now, time_max }).ok_or_else(|| Refusal::unavailable(why))
+        present.map(Clock::from).ok_or_else(no_clock)
     }
+
+    /// The same, or else a clock that allows only the times that are safe whichever machine is right.
+    pub async fn clock_for_batch(&self) -> Result<Clock, Refusal> {
+        let reader = self.reader(START_WAIT).await?;
+        let wait = if self.are_clocks_in_doubt.load(Ordering::Relaxed) { Duration::ZERO } else { START_WAIT };
+        let present = reader.present(wait).await;
+        let clock = present.map(Clock::from).or_else(|| reader.safe_time_max().map(Clock::in_doubt));
+        self.are_clocks_in_doubt.store(clock.is_some_and(|clock| clock.is_in_doubt), Ordering::Relaxed);
+        clock.ok_or_else(no_clock)
+    }
+
+    /// How many of a batch's calls have left the window, by the newest superstep that this gateway has heard of.
+    pub fn count_late(&self, batch: &Batch) -> u64 {
+        let Some(latest) = self.latest() else { return 0 };
+        let Some(window) = latest.layout.epoch.settings.window.map(Window::new) else { return 0 };
+        let now = latest.value.stream_time.time;
+        let is_late = |change| matches!(change, Change::Insert(call) if !window.counts(call.src, call.time, now));
+        batch.updates.iter().filter(|update| is_late(update.change)).count() as u64
+    }
+}
+
+fn no_clock() -> Refusal {
+    Refusal::unavailable("the cluster has not started, or this gateway cannot reach two clocks that agree on the time")
 }

@@ -19,6 +19,7 @@ pub struct Metrics {
     registry: Registry,
     requests: Family<Outcome, Histogram>,
     updates: Counter,
+    late_inserts: Counter,
     appends: Histogram,
     freshness: Histogram,
     /// The newest checkpoint's cutoff, and when it was last seen to advance or to lack nothing.
@@ -38,11 +39,21 @@ impl Metrics {
         let (mut registry, updates) = (Registry::with_prefix("tidewater_gateway"), Counter::default());
         registry.register("request_seconds", "Time until the head of the answer", requests.clone());
         registry.register("updates", "Updates acknowledged, retries included", updates.clone());
+        let late_inserts = Counter::default();
+        registry.register("late_inserts", "Those that had already left the window", late_inserts.clone());
         let appends = Histogram::new(exponential_buckets(0.001, 2.0, 14));
         registry.register("append_seconds", "Time that the update log takes to make a write durable", appends.clone());
         let freshness = Histogram::new(exponential_buckets(0.001, SQRT_2, 33));
         registry.register("freshness_seconds", "Time from a write until a superstep shows it", freshness.clone());
-        Self { registry, requests, updates, appends, freshness, checkpoint: Mutex::new((0, Instant::now())) }
+        Self {
+            registry,
+            requests,
+            updates,
+            late_inserts,
+            appends,
+            freshness,
+            checkpoint: Mutex::new((0, Instant::now())),
+        }
     }
 
     /// The control log has no clock, so a checkpoint's age is told by looking often.
@@ -69,6 +80,10 @@ impl Metrics {
     pub fn note_append(&self, updates: u64, took: Duration) {
         self.updates.inc_by(updates);
         self.appends.observe(took.as_secs_f64());
+    }
+
+    pub fn note_late(&self, inserts: u64) {
+        self.late_inserts.inc_by(inserts);
     }
 
     pub fn note_request(&self, route: String, status: u16, took: Duration) {

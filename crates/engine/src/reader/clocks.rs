@@ -1,6 +1,9 @@
-//! The present, as the median of several nodes' clocks, so that no one of them decides it.
+//! The present, as several machines' clocks tell it, so that no one machine decides it.
+//!
+//! Only workers are known to be on different machines. A gateway and a coordinator may share one with each other or
+//! with a worker, so their clocks can confirm a time, or put it in doubt, but never outvote a worker's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_model::Time;
@@ -18,6 +21,15 @@ pub(super) enum Node {
     Own,
     Coordinator(String),
     Worker { machine: String, name: String },
+}
+
+impl Node {
+    fn machine(&self) -> Option<&str> {
+        match self {
+            Self::Worker { machine, .. } => Some(machine),
+            Self::Own | Self::Coordinator(_) => None,
+        }
+    }
 }
 
 /// A node whose clock differs from the present.
@@ -39,6 +51,10 @@ impl Reading {
         Self(milliseconds(unix_time) - milliseconds(now))
     }
 
+    fn time(self, now: Duration) -> Time {
+        ((self.0 + milliseconds(now)) / 1000).clamp(0, Time::MAX.into()) as Time
+    }
+
     fn agrees_with(self, other: Self) -> bool {
         self.0.abs_diff(other.0) < TOLERANCE_MS
     }
@@ -52,7 +68,17 @@ fn milliseconds(time: Duration) -> i64 {
 #[derive(Debug, Default)]
 pub(super) struct Clocks {
     readings: BTreeMap<Node, Reading>,
-    median: Option<Reading>,
+    /// Whose clocks there are to read, apart from this node's.
+    members: BTreeSet<Node>,
+    agreed: Option<Reading>,
+    /// What was agreed on last. Monotonic time carries it on, so it shows which of two clocks has been set since.
+    precedent: Option<Precedent>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Precedent {
+    reading: Reading,
+    is_of_one_machine: bool,
 }
 
 impl Clocks {
@@ -61,30 +87,48 @@ impl Clocks {
         &mut self,
         own: Reading,
         others: impl IntoIterator<Item = (Node, Reading)>,
-        is_member: impl Fn(&Node) -> bool,
+        members: BTreeSet<Node>,
     ) {
         let has_jumped = self.has_jumped(own);
-        self.readings.retain(|node, _| !has_jumped && is_member(node));
+        self.readings.retain(|node, _| !has_jumped && members.contains(node));
         self.readings.extend(others.into_iter().chain([(Node::Own, own)]));
-        self.median = self.find_median();
+        self.members = members;
+        self.agreed = self.agree();
     }
 
-    /// `None` unless at least two clocks agree on it.
+    /// `None` while there is no telling which clocks are right.
     pub(super) fn present(&self, own: Reading, now: Duration) -> Option<Time> {
-        let median = self.median.filter(|_| !self.has_jumped(own))?;
-        Some(((median.0 + milliseconds(now)) / 1000).clamp(0, Time::MAX.into()) as Time)
+        Some(self.agreed.filter(|_| !self.has_jumped(own))?.time(now))
+    }
+
+    /// The same, or else a time that is near enough whichever clock is right, since they are all within `leeway`.
+    pub(super) fn rough_present(&self, own: Reading, now: Duration, leeway: Time) -> Option<Time> {
+        let leeway_ms = WRONG_MS.max(1000 * u64::from(leeway));
+        let rough = || median_within(&self.witnesses(), leeway_ms).filter(|_| !self.has_jumped(own));
+        self.present(own, now).or_else(|| Some(rough()?.time(now)))
+    }
+
+    /// A time that is not in the future, whichever machine's clock is wrong.
+    pub(super) fn surely_reached(&self, stream_time: Time, now: Duration) -> Time {
+        let Some((&earliest, &latest)) = self.readings.values().min().zip(self.readings.values().max()) else {
+            return 0;
+        };
+        // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that.
+        let by_clocks = if earliest.0.abs_diff(latest.0) >= WRONG_MS { earliest.time(now) } else { 0 };
+        // Stream time may be a little ahead, and senders must not be able to walk it on without end.
+        by_clocks.max(stream_time.min(latest.time(now)))
     }
 
     pub(super) fn wrong(&self) -> Vec<WrongClock> {
-        let Some(median) = self.median else { return Vec::new() };
-        let wrong = self.readings.iter().filter(|(_, reading)| reading.0.abs_diff(median.0) >= WRONG_MS);
+        let Some(agreed) = self.agreed else { return Vec::new() };
+        let wrong = self.readings.iter().filter(|(_, reading)| reading.0.abs_diff(agreed.0) >= WRONG_MS);
         let describe = |(node, reading): (&Node, &Reading)| WrongClock {
             node: match node {
                 Node::Own => "this gateway".into(),
                 Node::Coordinator(address) => format!("coordinator {address}"),
                 Node::Worker { name, .. } => name.clone(),
             },
-            ahead_seconds: (reading.0 - median.0) / 1000,
+            ahead_seconds: (reading.0 - agreed.0) / 1000,
         };
         wrong.map(describe).collect()
     }
@@ -95,27 +139,51 @@ impl Clocks {
         self.readings.get(&Node::Own).is_some_and(|before| !before.agrees_with(own))
     }
 
-    /// Workers on one machine share a clock, so they have one vote. Gateways and coordinators may be on those machines
-    /// too, so they vote only where there are too few.
-    fn find_median(&self) -> Option<Reading> {
-        let (mut machines, mut others) = (BTreeMap::new(), Vec::new());
-        for (node, &reading) in &self.readings {
-            match node {
-                Node::Worker { machine, .. } => _ = machines.insert(machine, reading),
-                Node::Own | Node::Coordinator(_) => others.push(reading),
-            }
-        }
-        let mut votes: Vec<Reading> = machines.into_values().collect();
-        if votes.len() < QUORUM {
-            votes.extend(others);
+    fn agree(&mut self) -> Option<Reading> {
+        let (votes, is_of_one_machine) = (self.witnesses(), self.has_one_machine());
+        // What a lone machine said settles nothing once there is another.
+        let precedent = self.precedent.filter(|precedent| is_of_one_machine || !precedent.is_of_one_machine);
+        let new = if is_of_one_machine {
+            // Those that have been read may all share the machine whose clock was set.
+            let is_whole = self.members.iter().all(|node| node.machine().is_some() || self.readings.contains_key(node));
+            median_within(&votes, TOLERANCE_MS).filter(|_| is_whole || precedent.is_none())
+        } else if votes.len() >= QUORUM {
+            Some(votes[(votes.len() - 1) / 2])
+        } else {
+            median_within(&votes, TOLERANCE_MS)
+        };
+        let Some(reading) = new else {
+            // After a suspension no clock bears it out.
+            let is_borne_out = |old: &Reading| self.readings.values().any(|reading| reading.agrees_with(*old));
+            return precedent.map(|precedent| precedent.reading).filter(is_borne_out);
+        };
+        // Through the loss of a machine, a time that has not changed is still the one that two agreed on.
+        let is_confirmed = precedent.is_some_and(|old| !old.is_of_one_machine && old.reading.agrees_with(reading));
+        self.precedent = Some(Precedent { reading, is_of_one_machine: is_of_one_machine && !is_confirmed });
+        Some(reading)
+    }
+
+    fn has_one_machine(&self) -> bool {
+        BTreeSet::from_iter(self.members.iter().filter_map(Node::machine)).len() == 1
+    }
+
+    /// One reading for each machine of workers, earliest first. A lone machine is held against the other nodes.
+    fn witnesses(&self) -> Vec<Reading> {
+        let machines = self.readings.iter().filter_map(|(node, &reading)| Some((node.machine()?, reading)));
+        let mut votes = Vec::from_iter(BTreeMap::from_iter(machines).into_values());
+        if self.has_one_machine() && !votes.is_empty() {
+            votes
+                .extend(self.readings.iter().filter(|(node, _)| node.machine().is_none()).map(|(_, &reading)| reading));
         }
         votes.sort_unstable();
-        match votes[..] {
-            [] | [_] => None,
-            [earlier, later] => earlier.agrees_with(later).then_some(earlier),
-            _ => Some(votes[(votes.len() - 1) / 2]),
-        }
+        votes
     }
+}
+
+/// The middle of two or more readings, which are in order, if they are all this close.
+fn median_within(readings: &[Reading], spread_ms: u64) -> Option<Reading> {
+    let [earliest, .., latest] = readings else { return None };
+    (earliest.0.abs_diff(latest.0) < spread_ms).then(|| readings[(readings.len() - 1) / 2])
 }
 
 #[cfg(test)]
@@ -137,18 +205,33 @@ mod tests {
         Node::Coordinator("c".into())
     }
 
+    /// A poll in which every member answers.
+    fn poll(clocks: &mut Clocks, own: i64, others: impl IntoIterator<Item = (Node, i64)>) {
+        let readings = BTreeMap::from_iter(others.into_iter().map(|(node, error)| (node, off_by(error))));
+        clocks.note(off_by(own), readings.clone(), readings.into_keys().collect());
+    }
+
     fn clocks(own: i64, others: impl IntoIterator<Item = (Node, i64)>) -> Clocks {
         let mut clocks = Clocks::default();
-        clocks.note(off_by(own), others.into_iter().map(|(node, error)| (node, off_by(error))), |_| true);
+        poll(&mut clocks, own, others);
         clocks
     }
 
+    /// The coordinator is on `ash`.
+    fn two_machines(ash: i64, birch: i64) -> [(Node, i64); 3] {
+        [(coordinator(), ash), (worker("ash", "1"), ash), (worker("birch", "2"), birch)]
+    }
+
     #[test]
-    fn in_the_smallest_cluster_any_one_clock_is_outvoted_and_named() {
+    fn in_the_smallest_cluster_any_one_clock_that_is_set_is_passed_over_and_named() {
         for error in [-YEAR, -5, 5, YEAR] {
             for (liar, name) in ["this gateway", "coordinator c", "w"].into_iter().enumerate() {
                 let [own, second, third] = std::array::from_fn(|node| if node == liar { error } else { 0 });
-                let clocks = clocks(own, [(coordinator(), second), (worker("m", "w"), third)]);
+                let others = [(coordinator(), second), (worker("m", "w"), third)];
+                // At the start, the two that agree may be one machine.
+                assert_eq!(clocks(own, others.clone()).present(off_by(own), Duration::ZERO), None);
+                let mut clocks = clocks(0, [(coordinator(), 0), (worker("m", "w"), 0)]);
+                poll(&mut clocks, own, others);
                 assert_eq!(clocks.present(off_by(own), Duration::from_secs(7)), Some(TRUTH + 7));
                 assert_eq!(clocks.wrong(), [WrongClock { node: name.into(), ahead_seconds: error }]);
             }
@@ -159,8 +242,9 @@ mod tests {
     fn one_clock_or_two_that_differ_tell_nothing() {
         let present = |others: &[(Node, i64)]| clocks(0, others.to_vec()).present(off_by(0), Duration::ZERO);
         assert_eq!(present(&[]), None);
-        assert_eq!(present(&[(coordinator(), -YEAR)]), None);
-        assert_eq!(present(&[(coordinator(), 0)]), Some(TRUTH));
+        assert_eq!(present(&[(coordinator(), 0)]), None);
+        assert_eq!(present(&[(worker("m", "w"), -YEAR)]), None);
+        assert_eq!(present(&[(worker("m", "w"), 0)]), Some(TRUTH));
     }
 
     #[test]
@@ -171,12 +255,46 @@ mod tests {
     }
 
     #[test]
+    fn of_two_machines_the_one_whose_clock_is_set_is_passed_over() {
+        for (ash, birch) in [(YEAR, 0), (-YEAR, 0), (0, YEAR), (0, -YEAR)] {
+            let mut clocks = clocks(0, two_machines(0, 0));
+            poll(&mut clocks, ash, two_machines(ash, birch));
+            assert_eq!(clocks.present(off_by(ash), Duration::ZERO), Some(TRUTH));
+        }
+    }
+
+    #[test]
+    fn two_machines_that_differ_from_the_start_allow_only_what_is_safe_whichever_is_right() {
+        let ahead = clocks(YEAR, two_machines(YEAR, 0));
+        assert_eq!(ahead.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
+        assert_eq!(ahead.surely_reached(0, Duration::ZERO), TRUTH);
+        let behind = clocks(-YEAR, two_machines(-YEAR, 0));
+        assert_eq!(behind.surely_reached(TRUTH - 9, Duration::ZERO), TRUTH - 9);
+        assert_eq!(behind.surely_reached(TRUTH + 9, Duration::ZERO), TRUTH);
+        let adrift = clocks(20, two_machines(20, 0));
+        assert_eq!(adrift.rough_present(off_by(20), Duration::ZERO, 1800), Some(TRUTH));
+    }
+
+    #[test]
+    fn a_machine_that_is_up_first_decides_nothing_for_those_that_follow() {
+        let (mut clocks, [coordinator, ash, birch]) = (Clocks::default(), two_machines(YEAR, 0));
+        let members = [&coordinator, &ash, &birch].map(|(node, _)| node.clone());
+        clocks.note(off_by(YEAR), [&coordinator, &ash].map(|(node, _)| (node.clone(), off_by(YEAR))), members.into());
+        assert_eq!(clocks.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
+        assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
+        poll(&mut clocks, YEAR, [coordinator, ash]);
+        poll(&mut clocks, YEAR, two_machines(YEAR, 0));
+        assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
+    }
+
+    #[test]
     fn after_a_suspension_only_new_readings_count() {
-        let mut clocks = clocks(0, [(coordinator(), 0), (worker("m", "w"), 0)]);
+        let members = BTreeSet::from([coordinator(), worker("m", "w")]);
+        let mut clocks = clocks(0, members.iter().map(|node| (node.clone(), 0)));
         assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
-        clocks.note(off_by(600), [], |_| true);
+        clocks.note(off_by(600), [], members.clone());
         assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
-        clocks.note(off_by(600), [(coordinator(), off_by(600))], |_| true);
+        poll(&mut clocks, 600, members.into_iter().map(|node| (node, 600)));
         assert_eq!(clocks.present(off_by(600), Duration::ZERO), Some(TRUTH + 600));
     }
 }

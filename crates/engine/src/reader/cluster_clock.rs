@@ -55,8 +55,21 @@ impl ClusterClock {
             let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
             return Some(Present { now: self.agreed_time().unwrap_or_else(own), time_max: Time::MAX });
         };
-        let now = self.clocks.until(|clocks| clocks.present(self.own_reading(), self.host.runtime.now())).await;
+        let now = self.clocks.until(|clocks| self.rough_present(clocks, window)).await;
         Some(Present { now, time_max: now.saturating_add(clock_lead_max(window)) })
+    }
+
+    /// The latest time that an insert may have while [`present`](Self::present) is not known. It takes no more off the
+    /// window than an early sender may at any time.
+    pub(super) fn safe_time_max(&self, stream_time: Time) -> Option<Time> {
+        let window = self.control.read(|state| state.cluster_settings()?.window)?;
+        let reached = self.clocks.with(|clocks| clocks.surely_reached(stream_time, self.host.runtime.now()));
+        Some(reached.saturating_add(clock_lead_max(window)).max(stream_time))
+    }
+
+    /// The earlier of two clocks is taken, and a call that is punctual by the other must still be allowed.
+    fn rough_present(&self, clocks: &Clocks, window: Time) -> Option<Time> {
+        clocks.rough_present(self.own_reading(), self.host.runtime.now(), clock_lead_max(window) / 2)
     }
 
     pub(super) fn agreed_time(&self) -> Option<Time> {
@@ -70,7 +83,8 @@ impl ClusterClock {
     /// Where to move stream time while inserts are refused, if a move is due.
     pub(super) fn next_stream_time(&self, stream_time: Time, window: Time) -> Option<Time> {
         // In short steps, so that it stops soon after enough has been freed, or if no news of that comes.
-        let limit = self.agreed_time()?.min(stream_time.saturating_add(clock_lead_max(window).max(1)));
+        let present = self.clocks.with(|clocks| self.rough_present(clocks, window))?;
+        let limit = present.min(stream_time.saturating_add(clock_lead_max(window).max(1)));
         self.advance.lock().due(stream_time, limit, self.host.runtime.now())
     }
 
@@ -104,7 +118,7 @@ impl ClusterClock {
         let before = self.own_reading();
         let (readings, last) = futures::join!(join_all(asked), join_all(coordinator));
         let readings = readings.into_iter().chain(last).flatten();
-        self.clocks.update(|clocks| clocks.note(before, readings, |node| members.contains(node)));
+        self.clocks.update(|clocks| clocks.note(before, readings, members));
     }
 
     async fn read_clock(&self, node: Node, asking: impl Future<Output = Option<Duration>>) -> Option<(Node, Reading)> {

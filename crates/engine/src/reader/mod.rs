@@ -285,6 +285,11 @@ impl Reader {
         self.0.host.runtime.within(wait, self.0.clock.present()).await?
     }
 
+    /// The latest time that an insert may have while there is no [present](Self::present). `None` without a window.
+    pub fn safe_time_max(&self) -> Option<Time> {
+        self.0.clock.safe_time_max(self.latest().map_or(0, |latest| latest.value.stream_time.time))
+    }
+
     /// The time that the cluster's clocks agree on, if they do.
     pub fn agreed_time(&self) -> Option<Time> {
         self.0.clock.agreed_time()

@@ -17,7 +17,7 @@ pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
     }
     for (row, update) in (1..).zip(&batch.updates) {
         if let Change::Insert(edge) = update.change {
-            clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
+            clock.check(edge.time).map_err(|fault| fault.in_row(row))?;
         }
     }
     if batch.sources.len() > 1 {

@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
+use tidewater_engine::Present;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Time, Update};
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
@@ -37,13 +38,36 @@ pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
 pub struct Clock {
     pub now: Time,
     pub time_max: Time,
+    /// Whether the present is not known. `time_max` is then only a bound, and a later time may yet prove right.
+    pub is_in_doubt: bool,
 }
 
 impl Clock {
+    pub fn in_doubt(time_max: Time) -> Self {
+        Self { now: time_max, time_max, is_in_doubt: true }
+    }
+
     /// So that one bad clock cannot empty a windowed graph.
     pub fn check(self, time: Time) -> Result<Time, Fault> {
-        let Self { now, time_max } = self;
-        if time > time_max { Err(Fault::Future { time, now, lead_max: time_max - now }) } else { Ok(time) }
+        let Self { now, time_max, is_in_doubt } = self;
+        if time <= time_max {
+            Ok(time)
+        } else if is_in_doubt {
+            Err(Fault::ClocksInDoubt { time_max })
+        } else {
+            Err(Fault::Future { time, now, lead_max: time_max - now })
+        }
+    }
+
+    /// The time of an insert that brings none.
+    fn date(self) -> Result<Time, Fault> {
+        if self.is_in_doubt { Err(Fault::ClocksInDoubt { time_max: self.time_max }) } else { Ok(self.now) }
+    }
+}
+
+impl From<Present> for Clock {
+    fn from(Present { now, time_max }: Present) -> Self {
+        Self { now, time_max, is_in_doubt: false }
     }
 }
 
@@ -62,10 +86,26 @@ pub enum Fault {
     Milliseconds(u64),
     #[error("`time` is {time}, over {lead_max} s ahead of the cluster's clock ({now}); check the sender's clock")]
     Future { time: Time, now: Time, lead_max: Time },
+    #[error(
+        "the machines' clocks do not agree, or too few can be read, so an insert needs a `time` of at most {time_max}; \
+         check the clocks, and that the workers run"
+    )]
+    ClocksInDoubt { time_max: Time },
     #[error(transparent)]
     Source(#[from] InvalidSource),
     #[error("{0}")]
     Shape(String),
+}
+
+impl Fault {
+    /// The refusal of a batch that has this fault in a row.
+    fn in_row(self, row: usize) -> Refusal {
+        match self {
+            // The sender may be right, so it must try again and not give the call up.
+            Self::ClocksInDoubt { .. } => Refusal::unavailable(self),
+            _ => Refusal::bad_row(row, self),
+        }
+    }
 }
 
 /// One update as text. A field that was left out is empty.
@@ -85,7 +125,10 @@ impl Fields<'_> {
         let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
         let (src, time) = (id("src", self.src)?, self.time(clock)?);
         match self.op {
-            b"insert" => Ok(Change::Insert(Edge { src, dst: id("dst", self.dst)?, weight: self.weight()?, time })),
+            b"insert" => {
+                let (dst, weight) = (id("dst", self.dst)?, self.weight()?);
+                Ok(Change::Insert(Edge { src, dst, weight, time: time.map_or_else(|| clock.date(), Ok)? }))
+            }
             b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
             b"flag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Flag(src))),
             b"clear" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Clear(src))),
@@ -99,10 +142,10 @@ impl Fields<'_> {
         if self.weight.is_empty() { Ok(DEFAULT_WEIGHT) } else { Ok(number("weight", self.weight, WEIGHTS)? as u32) }
     }
 
-    fn time(&self, clock: Clock) -> Result<Time, Fault> {
+    fn time(&self, clock: Clock) -> Result<Option<Time>, Fault> {
         match whole_number(self.time) {
-            _ if self.time.is_empty() => Ok(clock.now),
-            Some(time) => clock.check(time.try_into().map_err(|_| Fault::Milliseconds(time))?),
+            _ if self.time.is_empty() => Ok(None),
+            Some(time) => clock.check(time.try_into().map_err(|_| Fault::Milliseconds(time))?).map(Some),
             None => Err(Fault::Number { field: "time", found: quoted(self.time), allowed: TIMES }),
         }
     }
@@ -141,7 +184,7 @@ impl Builder {
         if row > BATCH_UPDATES_MAX {
             return Err(too_many_updates());
         }
-        let update = fields.and_then(|fields| self.update(&fields)).map_err(|fault| Refusal::bad_row(row, fault))?;
+        let update = fields.and_then(|fields| self.update(&fields)).map_err(|fault| fault.in_row(row))?;
         self.batch.updates.push(update);
         Ok(())
     }

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::{Acknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
+use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
 use tidewater_engine::memory::EndCounts;
 use tidewater_engine::{GraphSketch, Intent, Reader};
 use tidewater_host::{Store, StoreError};
@@ -35,7 +35,7 @@ use crate::writes::{Kind, UnloggedChunks, Write, Writes};
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`.",
         content((Updates = "application/json"), (String = "text/csv")),
     ),
-    responses((status = OK, description = "Durable", body = Acknowledgement)),
+    responses((status = OK, description = "Durable", body = BatchAcknowledgement)),
 )]
 pub async fn updates(
     State(cluster): State<Arc<Cluster>>,
@@ -46,18 +46,20 @@ pub async fn updates(
     Query(MarkReason { reason }): Query<MarkReason>,
     headers: HeaderMap,
     body: Upload,
-) -> Result<Json<Acknowledgement>, Refusal> {
+) -> Result<Json<BatchAcknowledgement>, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
-    let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
+    let (parse, clock, bytes) =
+        (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
     let token = caller.name.clone();
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let prepare = move || {
         let batch = parse(&bytes, clock)?;
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
-        Ok::<_, Refusal>((Write::sketched(&Record::Batch(batch), intent, sketch_key), marks))
+        let late = cluster.count_late(&batch);
+        Ok::<_, Refusal>((Write::sketched(&Record::Batch(batch), intent, sketch_key), marks, late))
     };
-    let (mut write, marks) =
+    let (mut write, marks, late) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
@@ -71,7 +73,8 @@ pub async fn updates(
     if let Some(marks) = marks {
         security.audit().await_outcome(caller, position, marks);
     }
-    Ok(Json(Acknowledgement { position }))
+    writes.note_late(late);
+    Ok(Json(BatchAcknowledgement { position, late }))
 }
 
 /// The id of a chunk's first row. The other rows count up from it.

@@ -217,6 +217,11 @@ impl Writes {
         Some(limited?.layout.epoch.home_key)
     }
 
+    /// Counts acknowledged calls that had left the window before they came.
+    pub fn note_late(&self, inserts: u64) {
+        self.metrics.note_late(inserts);
+    }
+
     /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.
     pub fn lag(&self) -> (Duration, u64) {
         self.admission().lag(Instant::now())

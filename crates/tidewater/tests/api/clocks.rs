@@ -22,6 +22,22 @@ async fn a_call_may_be_early_by_a_tenth_of_a_short_window_and_no_more() {
     early.assert_refused(422, "over 300 s ahead");
 }
 
+#[tokio::test]
+async fn a_sender_is_told_how_many_of_its_calls_have_already_left_the_window() {
+    let cluster = start(&["--workers", "2", "--window", "7d"]).await;
+    let (then, today) = (now() - 30 * 86_400, now());
+    let history = post_rows(&cluster, &format!("archive,1,insert,1,2,1,{then}")).await.json();
+    assert_eq!(history.get("late"), None);
+    // Going live after history needs no ceremony.
+    let live = post_rows(&cluster, "switch,1,insert,3,4,1,").await.json();
+    await_position(&cluster, live["position"].as_u64().unwrap()).await;
+
+    let rows = format!("archive,2,insert,5,6,1,{then}\narchive,3,insert,7,8,1,{today}\narchive,4,flag,9,,,{then}");
+    assert_eq!(post_rows(&cluster, &rows).await.json()["late"], 1);
+    assert!(get(&cluster, "/metrics").await.text().contains("tidewater_gateway_late_inserts_total 1\n"));
+    assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [3, 7]);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_gateway_whose_clock_is_a_year_ahead_dates_and_judges_calls_by_the_clusters() {

@@ -1,5 +1,6 @@
 //! Wrong clocks, a full window, and the time that the log waits to be trimmed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -24,6 +25,12 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let (liar, window) = (rng.bool().then(|| any(&cluster.nodes_where(|_| true), &mut rng)), window(cluster));
     let mut sent = Vec::new();
+    // Of fewer than three machines, nothing can tell which was wrong from the start.
+    let machines = BTreeSet::from_iter(cluster.workers().into_iter().map(|worker| cluster.node(worker).machine));
+    for gateway in GATEWAYS.into_iter().filter(|_| machines.len() < 3) {
+        let present = cluster.reader(gateway).await.present(PATIENCE).await;
+        require!("clocks", present.is_some(), "clocks that are all right do not agree");
+    }
     for _ in 0..4 {
         let error = pick(&mut rng, [5, i64::from(window), 3500, 1 << 25]) * pick(&mut rng, [1, 1, -1]);
         let calling = async {

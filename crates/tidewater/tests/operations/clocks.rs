@@ -1,0 +1,96 @@
+//! One machine whose clock is wrong, with a node of every kind on it.
+
+use std::process::Command;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tidewater_client::Wanted;
+use tidewater_harness::{PATIENCE, Process};
+
+use crate::roles::Site;
+
+const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/blackbox/blackbox/wrong_clock.c");
+const YEAR: u64 = 365 * 86_400;
+
+/// Starts a node whose clock is so many seconds ahead.
+fn start(site: &Site, arguments: &[&str], ahead: u64) -> Process {
+    let library = site.folder.path().join("wrong_clock.so");
+    if !library.exists() {
+        assert!(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&library).status().unwrap().success());
+    }
+    let mut command = site.command(arguments);
+    Process::spawn(command.current_dir(&site.folder).env("LD_PRELOAD", library).env("CLOCK_OFFSET", ahead.to_string()))
+}
+
+fn worker(site: &Site, machine: &str, ahead: u64) -> Process {
+    start(site, &["worker", "--machine", machine, "--dir", machine], ahead)
+}
+
+/// It leaves out no worker for being slow, which would make the cluster one of a single machine.
+fn coordinator(site: &Site, ahead: u64) -> Process {
+    start(site, &["coordinator", "--workers=2", "--window=7d", "--failure-timeout=3m"], ahead)
+}
+
+fn coordinator_and_gateway(site: &Site, ahead: u64) -> [Process; 2] {
+    [coordinator(site, ahead), start(site, &["gateway"], ahead)]
+}
+
+/// Sends a call until it is taken, or refused for want of a time that can be trusted. Returns whether it was taken.
+async fn is_taken(site: &Site, seq: u64, ahead: Option<u64>) -> bool {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let time = ahead.map(|ahead| (now + ahead).to_string()).unwrap_or_default();
+    let body = format!("source,seq,op,src,dst,weight,time\na,{seq},insert,{seq},0,1,{time}");
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("http://127.0.0.1:{}/v1/updates", site.ports.at(0));
+    let mut is_taken = false;
+    until(async || {
+        let request = http.post(&url).header("content-type", "text/csv").body(body.clone());
+        let Ok(response) = request.send().await else { return false };
+        is_taken = response.status() == 200;
+        is_taken || response.status() == 503 && response.text().await.unwrap().contains("clocks do not agree")
+    })
+    .await;
+    is_taken
+}
+
+async fn until(mut is_so: impl AsyncFnMut() -> bool) {
+    let polling = async {
+        while !is_so().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, polling).await.unwrap();
+}
+
+async fn await_both_workers(site: &Site) {
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 2).await;
+}
+
+#[tokio::test]
+async fn one_of_two_machines_does_not_outvote_the_other_and_punctual_calls_go_on() {
+    let site = Site::new("");
+    let _birch = worker(&site, "birch", 0);
+    let (ash, onlooker) = ([worker(&site, "ash", YEAR), coordinator(&site, YEAR)], start(&site, &["gateway"], 0));
+    await_both_workers(&site).await;
+    drop(onlooker);
+    let ash = (ash, start(&site, &["gateway"], YEAR));
+    assert!(!is_taken(&site, 1, None).await && !is_taken(&site, 2, Some(YEAR)).await);
+    until(async || is_taken(&site, 3, Some(0)).await).await;
+
+    drop(ash);
+    let _mended = (worker(&site, "ash", 0), coordinator_and_gateway(&site, 0));
+    until(async || is_taken(&site, 4, None).await).await;
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 2).await;
+}
+
+#[tokio::test]
+async fn a_gateway_and_a_coordinator_that_are_up_before_the_workers_do_not_decide_the_time() {
+    let site = Site::new("");
+    let first_run = (coordinator_and_gateway(&site, 0), ["ash", "birch"].map(|machine| worker(&site, machine, 0)));
+    await_both_workers(&site).await;
+    drop(first_run);
+
+    let _cedar = coordinator_and_gateway(&site, YEAR);
+    assert!(!is_taken(&site, 1, None).await && !is_taken(&site, 2, Some(YEAR)).await);
+    let _workers = ["ash", "birch"].map(|machine| worker(&site, machine, 0));
+    until(async || is_taken(&site, 3, None).await).await;
+}

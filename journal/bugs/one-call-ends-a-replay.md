@@ -1,0 +1,39 @@
+# One live call ends a replay of history
+
+## How it showed
+
+`one_call_ends_a_replay` sent 1,000 calls of last month to a cluster with a window of a week, then one call without a time, then 1,000 more of last month.
+All were acknowledged, and the graph had one edge.
+
+## Cause
+
+Stream time is the greatest time of any insert applied. No clock is wrong here: the graph is exactly what the window's rule defines for that log.
+
+## What was tried
+
+Once the live call is acknowledged, the rule fixes the graph. So the only possible fix is to refuse that call, and yet to take it when the history is over.
+
+I built that guard in the gateway: an insert that would take stream time to the present, by more than a window, got 503 until stream time had stood still for five seconds.
+
+| With the guard | The live call | Edges afterwards |
+|---|---|--:|
+| The script | 503 | 2,000 |
+| The same, with a pause of six seconds in the replay | 200 | 1 |
+| Live calls while history was loaded for 20 s | 503 throughout, and taken 4 s after its end | 1 |
+
+So it passed the script and left the bug. No wait can be right. Up to the live call, a replay that has paused and one that has ended are the same requests at the
+same moments, and history may be replayed at any speed. Whatever takes the call in one takes it in the other. The guard also let any sender of history hold up
+every live call, for nothing: once both are applied, the graph is the same in either order, since the dropped calls had left the window by then. I took it out.
+
+Only a declaration that a replay is under way could tell the two apart, and the requests that show the bug make none.
+
+What changed is that the rest of the replay is [told that its calls are late](late-calls-are-dropped-without-a-word.md). That is no fix.
+
+## Test
+
+`clocks::a_sender_is_told_how_many_of_its_calls_have_already_left_the_window`, in `api`, goes live straight after history and checks the word that the history gets.
+The script still exits 1.
+
+## Cost
+
+None.

@@ -1,0 +1,40 @@
+# One machine's wrong clock emptied a windowed graph
+
+## How it showed
+
+`one_machines_clock_empties_graph` ran a worker, a gateway and a coordinator on each of two machines, and set one machine's clock a year ahead. One call without a
+time was dated by it, and of 2,001 acknowledged calls one was left. `one_machines_clock_empties_graph_at_boot` did the same with a gateway and a coordinator
+that were up before three sound workers.
+
+## Cause
+
+Where fewer than three machines had been read, the gateway's and the coordinator's clocks each got a vote, though both may be on a machine that has voted.
+
+## Fix
+
+Only the workers' machines vote (`reader/clocks.rs`). Three give a median, and two must agree. A lone machine must agree with the gateway and the coordinator.
+
+Refusing every write whenever two machines differ would let one wrong clock stop the cluster, so two things keep writes going:
+
+- A gateway remembers the last agreed time as an offset from monotonic time, and keeps to it while any clock bears it out. So a clock that is set
+  while the gateway runs is passed over and named. What a lone machine said is forgotten once there is a second.
+- A gateway that has no such time takes what is safe whichever clock is right: inserts up to the usual lead beyond stream time, or beyond the earliest of two clocks
+  that differ. Other inserts get 503 and not 422, so a feed does not give them up.
+
+One case remains, and has no fix. If every voter is on one machine, as under `up`, setting its clock forward gives the same readings as a pause of the machine or a
+start after a long outage, and then the window must move. A cluster whose epoch has shrunk to one machine is such a cluster.
+
+## Test
+
+In `operations`, `clocks::one_of_two_machines_does_not_outvote_the_other_and_punctual_calls_go_on` and
+`clocks::a_gateway_and_a_coordinator_that_are_up_before_the_workers_do_not_decide_the_time` failed before the fix, and both follow the way out. The unit tests of
+`reader::clocks` cover clocks that are set while the gateway runs.
+
+Three tests required what is now refused, that a gateway and a coordinator decide the time. Two unit tests now expect no time there. The simulator's `wrong-clock`
+lets the clocks agree once before its first fault if the workers are on fewer than three machines, and is otherwise unchanged.
+
+## Cost
+
+With workers on one or two machines, a gateway that starts while a clock is wrong refuses inserts without a time, and bulk chunks. If the wrong clock is behind and
+stream time is older than the allowed lead, it refuses punctual inserts too. A gateway that starts while all workers are down takes only old inserts, marks and
+expiries, where it used to take everything. No format changed.
