@@ -127,6 +127,12 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
     if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
         return Err(OpenError::new(what, format!("the endpoint {url} must start with http:// or https://")));
     }
+    // An endpoint that is written with http:// is leave enough, unless the environment says otherwise.
+    let is_yes = |word: &str| ["1", "true", "on", "yes", "y"].contains(&&*word.to_ascii_lowercase());
+    let is_plain_forbidden = std::env::var("AWS_ALLOW_HTTP").is_ok_and(|word| !is_yes(&word));
+    if let Some(url) = urls.iter().find(|url| is_plain_forbidden && url.starts_with("http://")) {
+        return Err(OpenError::new(what, format!("AWS_ALLOW_HTTP forbids the endpoint {url}; give one with https://")));
+    }
     let at = |url| base.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url).with_allow_http(true);
     let builders = if urls.is_empty() { vec![base.clone()] } else { urls.iter().map(at).collect() };
     let build = |builder: AmazonS3Builder| match builder.build() {

@@ -56,6 +56,9 @@ pub async fn await_log(settings: &Settings) -> Result<()> {
 /// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.
 pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
     let LogSpec::Kafka(kafka) = log else { return Ok(()) };
+    if kafka.is_exposed() {
+        tracing::warn!("{kafka} is used without TLS: whoever can reach it can read and change the graph");
+    }
     kafka.prepare(patience).map_err(|error| match error {
         LogError::Unavailable(_) => error.into(),
         _ => fatal(error),

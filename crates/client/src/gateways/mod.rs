@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, Url};
 use tidewater_model::ClusterId;
 
@@ -27,6 +28,11 @@ impl Gateways {
         let urls: Vec<_> = urls.into_iter().map(|url| checked(url.as_ref())).collect::<Result<_, _>>()?;
         if urls.is_empty() {
             return Err(Error::Setup("give the URL of at least one gateway".into()));
+        }
+        if let Some(plain) = urls.iter().find(|url| credentials.authorities.is_some() && !url.starts_with("https:")) {
+            return Err(Error::Setup(format!(
+                "a certificate authority was given, so {plain} must begin with https://"
+            )));
         }
         let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
         let cluster = Arc::default();
@@ -73,8 +79,12 @@ fn checked(url: &str) -> Result<String, Error> {
 }
 
 fn http_client(credentials: &Credentials, uses_tls: bool) -> Result<reqwest::Client, Error> {
-    let mut builder =
-        reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_LIMIT).pool_idle_timeout(IDLE_LIMIT);
+    // No gateway redirects, and whoever does could send a request's body on to anyone, in the clear.
+    let mut builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(Policy::none())
+        .connect_timeout(CONNECT_LIMIT)
+        .pool_idle_timeout(IDLE_LIMIT);
     if let Some(token) = &credentials.token {
         let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Error::Setup("the token has characters that no token has".into()))?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -107,6 +108,15 @@ impl KafkaSpec {
         config
     }
 
+    /// Whether what is sent to it leaves this machine without TLS.
+    pub fn is_exposed(&self) -> bool {
+        let has_tls = self.properties.get("security.protocol").is_some_and(|it| it.to_lowercase().ends_with("ssl"));
+        let is_local = |broker: &str| {
+            broker.starts_with("localhost:") || broker.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
+        };
+        !has_tls && !self.brokers.split(',').all(is_local)
+    }
+
     /// Makes the topics if they are not there, and checks that they can keep the promises.
     ///
     /// It blocks, and goes on trying for `patience` while Kafka is unavailable. Several processes may call it at once.
@@ -157,10 +167,17 @@ fn read_properties(file: &str) -> Result<BTreeMap<String, String>, String> {
     let text = std::fs::read_to_string(file).map_err(|error| format!("{file}: {error}"))?;
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
     let parse = |(line, number): (&str, u32)| match line.split_once('=') {
-        Some((key, value)) => Ok((key.trim().into(), value.trim().into())),
+        Some((key, value)) if is_property(key.trim(), value.trim()) => Ok((key.trim().into(), value.trim().into())),
+        Some(_) => Err(format!("line {number} of {file} is not one of librdkafka's properties with a valid value")),
         None => Err(format!("line {number} of {file} is not KEY=VALUE")),
     };
     lines.map(parse).collect()
+}
+
+/// The library repeats a name or a value that it cannot use. In a badly written line either may hold a password.
+fn is_property(key: &str, value: &str) -> bool {
+    let has_swallowed_a_line = value.contains(".password") && !key.ends_with(".location");
+    !has_swallowed_a_line && ClientConfig::new().set(key, value).create_native_config().is_ok()
 }
 
 /// The properties are left out, since they hold passwords.

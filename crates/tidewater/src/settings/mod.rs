@@ -106,8 +106,12 @@ mod tests {
 
     #[test]
     fn the_examples_are_valid() {
-        Settings::parse(include_str!("../../../../deploy/tidewater.toml")).unwrap();
-        Settings::parse(include_str!("../../../../deploy/kubernetes/tidewater.toml")).unwrap();
+        for (example, login) in [
+            (include_str!("../../../../deploy/tidewater.toml"), "/etc/tidewater/kafka.properties"),
+            (include_str!("../../../../deploy/kubernetes/tidewater.toml"), "/secrets/kafka.properties"),
+        ] {
+            Settings::parse(&example.replace(login, "/dev/null")).unwrap();
+        }
     }
 
     #[test]

@@ -1,7 +1,11 @@
 //! Starting, stopping and securing real processes, as an operator would.
 #![cfg(test)]
 
+#[cfg(target_os = "linux")]
+mod clocks;
 mod roles;
+mod secrets;
+mod secured_up;
 mod security;
 mod slow_kafka;
 mod up;

@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log, the store, the gateways' audit logs, a backup's settings |
+//! | `data/` | What cannot be replaced: the local log, the store, the gateways' audit logs, a backup's settings, and how the cluster is secured |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
 //! | `nodes/NAME/` | One node's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |
@@ -58,6 +58,18 @@ impl Folder {
         let (path, draft) = (self.join(name), self.join(format!("{name}.new")));
         let written = fs::write(&draft, content).and_then(|()| fs::rename(&draft, &path));
         written.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The same, and a power cut afterwards does not undo it.
+    pub fn replace_durably(&self, name: &str, content: &str) -> Result<()> {
+        let (path, draft) = (self.join(name), self.join(format!("{name}.new")));
+        let write = || {
+            fs::write(&draft, content)?;
+            File::open(&draft)?.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(path.parent().unwrap_or(&self.0))?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {

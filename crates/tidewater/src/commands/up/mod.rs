@@ -6,6 +6,7 @@ mod log;
 mod nodes;
 mod restored;
 pub mod scratch;
+mod security;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -74,7 +75,7 @@ pub struct Arguments {
     #[arg(long, value_name = "BACKUP")]
     restore: Option<Written<StoreSpec>>,
     /// A TOML file with further settings for the nodes, such as certificates and tokens
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "TIDEWATER_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
     engine: settings::Engine,
@@ -82,7 +83,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let stop = stop_requested()?;
-    let mut given = Settings { engine: arguments.engine.clone(), ..Settings::default() };
+    let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
     given.gateway.region = arguments.region.clone();
@@ -98,6 +99,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     }
     let (folder, lock) = Folder::claim(&arguments.dir).await?;
     folder.remove(REPORT_FILE)?;
+    security::secure(&mut settings, &folder)?;
     if let (Some(path), Some(model)) = (&mut settings.engine.model, programs.iter().find_map(|it| it.model.as_ref())) {
         // A coordinator that restarts reads the model again, and the user's file may have been replaced by then.
         folder.replace(MODEL_FILE, &model.text()?)?;
@@ -145,7 +147,7 @@ async fn operate(
     folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
     let old_epoch = control.read(ControlState::epoch_number);
-    let planner = Planner::new(folder)?;
+    let planner = Planner::new(folder, &settings)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::folder::Folder;
 use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
+use crate::settings::Settings;
 use crate::supervisor::{Node, OwnBinary};
 
 /// A dying node of the last run may let go of the folder's lock a moment before its port.
@@ -37,11 +38,14 @@ pub struct Planner<'a> {
     binary: OwnBinary,
     /// Environment variables that would override the settings file if a node inherited them.
     shadowing: Arc<[OsString]>,
+    /// Whether the settings name an audit log, which the gateways then share.
+    has_audit_log: bool,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(folder: &'a Folder) -> Result<Self> {
-        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles() })
+    pub fn new(folder: &'a Folder, settings: &Settings) -> Result<Self> {
+        let has_audit_log = settings.gateway.audit.is_some();
+        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles(), has_audit_log })
     }
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
@@ -67,7 +71,8 @@ impl<'a> Planner<'a> {
     fn gateway(&self, number: u32, address: SocketAddr) -> Node {
         let name = format!("gateway-{number}");
         let audit = self.folder.join(format!("data/{name}.audit"));
-        self.node("gateway", name, vec![format!("--listen={address}"), format!("--audit={}", audit.display())])
+        let audit = (!self.has_audit_log).then(|| format!("--audit={}", audit.display()));
+        self.node("gateway", name, [format!("--listen={address}")].into_iter().chain(audit).collect())
     }
 
     /// One without a replica is a spare.

@@ -1,0 +1,21 @@
+# A badly written line of Kafka's properties was echoed with its password
+
+## How it showed
+
+With the line `sasl.password: hunter2==`, a coordinator ended with `No such configuration property: "sasl.password: hunter2"`.
+
+## Cause
+
+The line was split at its first `=`, and the library repeats a name or a value that it cannot use.
+
+## Fix
+
+Each line is tried on the library as the file is read, and one that fails is named by its number alone. So is one whose value has swallowed a line with a password.
+
+## Test
+
+`secrets::a_badly_written_property_is_named_by_its_line_alone`, in `operations`, failed before the fix.
+
+## Cost
+
+The error no longer says what is wrong with the line.
