@@ -8,6 +8,7 @@ mod licences;
 mod links;
 mod monitoring;
 mod mutants;
+mod open_bugs;
 mod parallel;
 mod python;
 mod release;
@@ -41,6 +42,8 @@ enum Task {
     Console,
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
     Python,
+    /// Run the scripts that show the known issues, each of which is expected to fail
+    OpenBugs,
     /// Run the acceptance checks against a release build
     Accept {
         /// The checker, a Python program that is kept outside this repository
@@ -75,6 +78,7 @@ fn run() -> Result<()> {
         Task::Lint => lint(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
+        Task::OpenBugs => open_bugs::run(&shell),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
         Task::Release => release::build(&shell),
@@ -82,10 +86,10 @@ fn run() -> Result<()> {
         Task::Test { acceptance, graphalytics } => {
             stage("install", || install::missing_tools(&shell))?;
             stage("lint", || lint(&shell))?;
-            let release_build = acceptance.as_ref().filter(|checker| checker.exists()).map(|_| acceptance::BUILD);
-            stage("tests", || rust_tests::run(&shell, release_build))?;
+            stage("tests", || rust_tests::run(&shell, acceptance::BUILD))?;
             stage("console", || console::test(&shell))?;
             stage("python", || python::check(&shell))?;
+            stage("open bugs", || open_bugs::run(&shell))?;
             outside_stage("graphalytics", graphalytics, |folder| compare_with_graphalytics(&shell, folder))?;
             outside_stage("acceptance", acceptance, |checker| acceptance::run(&shell, checker))
         }
@@ -104,6 +108,7 @@ fn lint(shell: &Shell) -> Result<()> {
     licences::check(shell)?;
     mutants::check(shell)?;
     monitoring::check(shell)?;
+    open_bugs::check(shell)?;
     cmd!(shell, "cargo clippy --workspace --all-targets --test graphalytics --locked -- -D warnings").run()?;
     Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
 }

@@ -18,10 +18,10 @@ const UNTIMED: [&str; 2] = ["tidewater-placement", "tidewater-sim"];
 const CORES_PER_JOB: usize = 4;
 
 /// Runs them all. `other_job` holds the arguments of one more Cargo command, to run beside the tests without time limits.
-pub fn run(shell: &Shell, other_job: Option<&str>) -> Result<()> {
+pub fn run(shell: &Shell, other_job: &str) -> Result<()> {
     cmd!(shell, "cargo test --workspace --locked --no-run").run()?;
 
-    let mut untimed: Vec<_> = other_job.into_iter().map(String::from).chain([format!("{TEST} --doc")]).collect();
+    let mut untimed = vec![other_job.into(), format!("{TEST} --doc")];
     let mut timed = format!("{TEST} --lib --bins");
     let metadata: Value = cmd!(shell, "cargo metadata --no-deps --format-version 1").read()?.parse()?;
     for package in metadata["packages"].as_array().context("the workspace has no packages")? {

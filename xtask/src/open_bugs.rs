@@ -1,0 +1,59 @@
+//! The bugs that are still open. Each has a script in `testing/open-bugs`, which is expected to fail.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use xshell::{Shell, cmd};
+
+use crate::{acceptance, parallel};
+
+const FOLDER: &str = "testing/open-bugs";
+/// A script with this line may pass, or fail to set its scene, by luck.
+const TIMED: &str = "# Its outcome depends on timing.";
+/// How a script ends when it has shown its bug.
+const SHOWN: i32 = 1;
+const CORES_PER_SCRIPT: usize = 4;
+
+/// The scripts' names. What they share has no `#!` line.
+fn scripts(shell: &Shell) -> Result<Vec<String>> {
+    let is_script = |path: &Path| shell.read_file(path).is_ok_and(|text| text.starts_with("#!"));
+    let paths = shell.read_dir(FOLDER)?.into_iter().filter(|path| is_script(path));
+    Ok(paths.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect())
+}
+
+/// Checks that the README's known issues link to every script.
+pub fn check(shell: &Shell) -> Result<()> {
+    let (readme, mut unlisted) = (shell.read_file("README.md")?, scripts(shell)?);
+    unlisted.retain(|name| !readme.contains(&format!("({FOLDER}/{name})")));
+    ensure!(unlisted.is_empty(), "the README's known issues lack: {}", unlisted.join(", "));
+    Ok(())
+}
+
+/// Runs them all against a release build.
+pub fn run(shell: &Shell) -> Result<()> {
+    cmd!(shell, "cargo").args(acceptance::BUILD.split(' ')).run()?;
+    let root = shell.current_dir();
+    let outcomes = parallel::run(&scripts(shell)?, CORES_PER_SCRIPT, |name, thread| -> Result<_> {
+        let script = root.join(FOLDER).join(name);
+        let mut python = Command::new("python3");
+        python.arg("-B").arg(&script).arg(root.join("target/release/tidewater"));
+        let output = python.env("TIDEWATER_TEST_PORT", (10_000 + 1000 * thread).to_string()).output()?;
+        let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+        let verdict = match output.status.code() {
+            Some(SHOWN) => "failed, as expected",
+            Some(0) => "PASSED",
+            _ => "COULD NOT SET ITS SCENE",
+        };
+        println!("{name} {verdict}\n    {}", said.lines().last().unwrap_or_default());
+        let is_expected = output.status.code() == Some(SHOWN) || std::fs::read_to_string(script)?.contains(TIMED);
+        Ok((!is_expected).then(|| name.clone()))
+    })?;
+    let unexpected: Vec<String> = outcomes.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+    ensure!(
+        unexpected.is_empty(),
+        "these no longer show their bugs; see {FOLDER}/README.md: {}",
+        unexpected.join(", ")
+    );
+    Ok(())
+}
