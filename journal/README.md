@@ -5,6 +5,8 @@ The words are those of [the architecture](../ARCHITECTURE.md#words), but older e
 [structure](structure.md#the-words) translates. A hash names a commit on `main`: `git show HASH` has the change, and
 its parent has what it replaced. Where a losing option has no hash, it was never built, or was a trial that was not kept.
 
+Each bug has a file of its own, in [bugs/](bugs/README.md).
+
 | | |
 |---|---|
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |

@@ -11,7 +11,6 @@ mod mutants;
 mod open_bugs;
 mod parallel;
 mod python;
-mod release;
 mod rust_tests;
 
 use std::path::{self, Path, PathBuf};
@@ -56,8 +55,6 @@ enum Task {
         #[arg(value_parser = absolute)]
         folder: PathBuf,
     },
-    /// Build an archive with the binary, for machines that have no Rust
-    Release,
     /// Plant bugs in a scratch copy, and report which of the simulator's checks catches each
     Mutants {
         /// Plant only the bugs whose names contain one of these, in any case
@@ -81,7 +78,6 @@ fn run() -> Result<()> {
         Task::OpenBugs => open_bugs::run(&shell),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
-        Task::Release => release::build(&shell),
         Task::Mutants { names } => mutants::run(&shell, &names),
         Task::Test { acceptance, graphalytics } => {
             stage("install", || install::missing_tools(&shell))?;
