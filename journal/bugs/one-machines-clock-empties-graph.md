@@ -22,12 +22,17 @@ Refusing every write whenever two machines differ would let one wrong clock stop
   that differ. Other inserts get 503 and not 422, so a feed does not give them up.
 
 One case remains, and has no fix. If every voter is on one machine, as under `up`, setting its clock forward gives the same readings as a pause of the machine or a
-start after a long outage, and then the window must move. A cluster whose epoch has shrunk to one machine is such a cluster.
+start after a long outage, and then the window must move.
+
+The first version of this fix also believed a machine that was up first after a power cut, once the coordinator had begun an epoch with it alone. Now a gateway that has seen
+several machines asks the coordinator how many workers there should be, and believes one machine only if none is missing. A gateway that starts after the epoch has shrunk, or in a
+new cluster whose first epoch is short, still takes it for a cluster of one machine. Refusing there would stop inserts on any single machine that lacks a worker.
 
 ## Test
 
 In `operations`, `clocks::one_of_two_machines_does_not_outvote_the_other_and_punctual_calls_go_on` and
-`clocks::a_gateway_and_a_coordinator_that_are_up_before_the_workers_do_not_decide_the_time` failed before the fix, and both follow the way out. The unit tests of
+`clocks::a_gateway_and_a_coordinator_that_are_up_before_the_workers_do_not_decide_the_time` failed before the fix, and
+`clocks::a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_to_be_the_only_one` with its first version. Each follows the way out. The unit tests of
 `reader::clocks` cover clocks that are set while the gateway runs.
 
 Three tests required what is now refused, that a gateway and a coordinator decide the time. Two unit tests now expect no time there. The simulator's `wrong-clock`
@@ -37,4 +42,4 @@ lets the clocks agree once before its first fault if the workers are on fewer th
 
 With workers on one or two machines, a gateway that starts while a clock is wrong refuses inserts without a time, and bulk chunks. If the wrong clock is behind and
 stream time is older than the allowed lead, it refuses punctual inserts too. A gateway that starts while all workers are down takes only old inserts, marks and
-expiries, where it used to take everything. No format changed.
+expiries, where it used to take everything. Coordinators answer one more request, `WorkersWanted`; the others are unchanged.

@@ -44,6 +44,8 @@ requests! {
         Search { search: shared_store::Search } -> shared_store::Vote;
         /// The worker of this name sends no heartbeats, because its store is not the cluster's.
         ForeignStore { name: String } -> ();
+        /// How many workers the cluster should have, in all its replicas.
+        WorkersWanted -> usize;
     }
 }
 

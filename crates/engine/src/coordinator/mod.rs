@@ -160,7 +160,8 @@ impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
-        let state = Arc::new(CoordinatorState::new(&host, &config.machine, config.replicas, config.failure_timeout));
+        let state = CoordinatorState::new(&host, &config.machine, config.replicas, config.failure_timeout);
+        let state = Arc::new(state.wanting(config.replicas * config.expected_workers));
         let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
         let configuration = Configuration { settings, replicas, programs_as_written };
         Self { created: host.runtime.now(), host, config, configuration, state }

@@ -27,6 +27,7 @@ pub(super) struct CoordinatorState {
     host: Host,
     machine: String,
     heartbeat_hold: Duration,
+    workers_wanted: usize,
     /// By replica. Each hears every worker, since an idle one may stand in anywhere.
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
@@ -44,11 +45,17 @@ impl CoordinatorState {
             host: host.clone(),
             machine: machine.into(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
+            workers_wanted: replicas,
             pools: (0..replicas).map(pool).collect(),
             foreign_stores: Mutex::default(),
             connected: OnceLock::new(),
             assignment: Mutex::default(),
         }
+    }
+
+    /// The same, for a cluster that should have this many workers in all.
+    pub(super) fn wanting(self, workers_wanted: usize) -> Self {
+        Self { workers_wanted, ..self }
     }
 
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
@@ -177,6 +184,7 @@ impl Service for CoordinatorState {
                     reply.with(self.workers_heard())
                 }
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
+                ToCoordinator::WorkersWanted { reply } => reply.with(self.workers_wanted),
                 ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),
                 ToCoordinator::Search { search, reply } => {
                     reply.with(Vote { machine: self.machine.clone(), finding: search.run(&*self.host.store).await })

@@ -70,6 +70,10 @@ pub(super) struct Clocks {
     readings: BTreeMap<Node, Reading>,
     /// Whose clocks there are to read, apart from this node's.
     members: BTreeSet<Node>,
+    /// Whether they have ever been on more than one machine.
+    has_had_machines: bool,
+    /// How many workers there should be, if a coordinator has said since they last were.
+    workers_wanted: Option<usize>,
     agreed: Option<Reading>,
     /// What was agreed on last. Monotonic time carries it on, so it shows which of two clocks has been set since.
     precedent: Option<Precedent>,
@@ -93,7 +97,20 @@ impl Clocks {
         self.readings.retain(|node, _| !has_jumped && members.contains(node));
         self.readings.extend(others.into_iter().chain([(Node::Own, own)]));
         self.members = members;
+        if self.machine_count() > 1 {
+            (self.has_had_machines, self.workers_wanted) = (true, None);
+        }
         self.agreed = self.agree();
+    }
+
+    /// Whether only the coordinator can say if the cluster is meant to be on the one machine that is left.
+    pub(super) fn has_shrunk(&self) -> bool {
+        self.has_had_machines && self.machine_count() == 1
+    }
+
+    /// It counts from the next poll.
+    pub(super) fn note_workers_wanted(&mut self, count: usize) {
+        self.workers_wanted = Some(count);
     }
 
     /// `None` while there is no telling which clocks are right.
@@ -163,8 +180,15 @@ impl Clocks {
         Some(reading)
     }
 
+    fn machine_count(&self) -> usize {
+        BTreeSet::from_iter(self.members.iter().filter_map(Node::machine)).len()
+    }
+
+    /// A machine that is merely the first to be up, or the last, is still one of several.
     fn has_one_machine(&self) -> bool {
-        BTreeSet::from_iter(self.members.iter().filter_map(Node::machine)).len() == 1
+        let workers = self.members.iter().filter_map(Node::machine).count();
+        let is_complete = self.workers_wanted.is_some_and(|wanted| workers >= wanted);
+        self.machine_count() == 1 && (is_complete || !self.has_had_machines)
     }
 
     /// One reading for each machine of workers, earliest first. A lone machine is held against the other nodes.
@@ -264,6 +288,13 @@ mod tests {
     }
 
     #[test]
+    fn the_loss_of_one_of_two_machines_does_not_lose_the_time() {
+        let (mut clocks, [coordinator, ash, _]) = (clocks(0, two_machines(0, 0)), two_machines(0, 0));
+        poll(&mut clocks, 0, [coordinator, ash]);
+        assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
+    }
+
+    #[test]
     fn two_machines_that_differ_from_the_start_allow_only_what_is_safe_whichever_is_right() {
         let ahead = clocks(YEAR, two_machines(YEAR, 0));
         assert_eq!(ahead.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
@@ -282,7 +313,12 @@ mod tests {
         clocks.note(off_by(YEAR), [&coordinator, &ash].map(|(node, _)| (node.clone(), off_by(YEAR))), members.into());
         assert_eq!(clocks.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
         assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
+        clocks.note_workers_wanted(2);
+        poll(&mut clocks, YEAR, [coordinator.clone(), ash.clone()]);
+        assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
+        clocks.note_workers_wanted(1);
         poll(&mut clocks, YEAR, [coordinator, ash]);
+        assert!(clocks.present(off_by(YEAR), Duration::ZERO).is_some());
         poll(&mut clocks, YEAR, two_machines(YEAR, 0));
         assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
     }

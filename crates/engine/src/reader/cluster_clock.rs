@@ -92,8 +92,18 @@ impl ClusterClock {
         self.control.epoch_after(0).await;
         for poll in 0.. {
             self.read_some_clocks(poll).await;
+            if self.clocks.with(|clocks| clocks.has_shrunk()) {
+                self.ask_workers_wanted().await;
+            }
             let is_agreed = self.clocks.with(|clocks| clocks.present(self.own_reading(), Duration::ZERO).is_some());
             self.host.runtime.sleep(if is_agreed { READING_INTERVAL } else { RETRY_PAUSE }).await;
+        }
+    }
+
+    async fn ask_workers_wanted(&self) {
+        let Some(coordinator) = self.control.read(|state| state.coordinator.clone()) else { return };
+        if let Some(count) = ask(&self.host, &coordinator, &to_coordinator::WorkersWanted {}, READING_LIMIT).await {
+            self.clocks.update(|clocks| clocks.note_workers_wanted(count));
         }
     }
 

@@ -94,3 +94,26 @@ async fn a_gateway_and_a_coordinator_that_are_up_before_the_workers_do_not_decid
     let _workers = ["ash", "birch"].map(|machine| worker(&site, machine, 0));
     until(async || is_taken(&site, 3, None).await).await;
 }
+
+#[tokio::test]
+async fn a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_to_be_the_only_one() {
+    let site = Site::new("");
+    let first_run = (coordinator_and_gateway(&site, 0), ["ash", "birch"].map(|machine| worker(&site, machine, 0)));
+    await_both_workers(&site).await;
+    drop(first_run);
+
+    let _gateway = start(&site, &["gateway"], YEAR);
+    assert!(!is_taken(&site, 1, None).await);
+    let coordinator = |workers| start(&site, &["coordinator", workers, "--window=7d"], YEAR);
+    let (short_of_one, _ash) = (coordinator("--workers=2"), worker(&site, "ash", YEAR));
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 1).await;
+    // For long enough to span a few readings of the clocks.
+    for seq in 2..40 {
+        assert!(!is_taken(&site, seq, None).await);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    drop(short_of_one);
+    let _content = coordinator("--workers=1");
+    until(async || is_taken(&site, 40, None).await).await;
+}
