@@ -1,11 +1,13 @@
 //! The feed of alerts, resumed on any gateway whenever its connection ends.
 
+use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use eventsource_stream::{Event, EventStreamError, Eventsource};
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewater_api::{Alert, AlertEvent, AlertPlace, Subscription, Wanted};
@@ -15,6 +17,8 @@ use crate::session::{Session, answer_limit};
 
 /// A gateway says something every few seconds, so one that is silent for this long is gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(15);
+
+type Events = BoxStream<'static, Result<Event, EventStreamError<Infallible>>>;
 
 /// The values that cross a threshold: each crossing once and in order, or else a gap that covers it.
 ///
@@ -37,7 +41,7 @@ pub struct Alerts<A = Alert> {
     session: Session,
     subscription: Subscription,
     place: AlertPlace,
-    events: Option<BoxStream<'static, Result<Event, EventStreamError<reqwest::Error>>>>,
+    events: Option<Events>,
     alert: PhantomData<fn() -> A>,
 }
 
@@ -57,7 +61,7 @@ impl<A: DeserializeOwned> Alerts<A> {
             let events = match &mut self.events {
                 Some(events) => events,
                 None => match self.connect().await {
-                    Ok(response) => self.events.insert(response.bytes_stream().eventsource().boxed()),
+                    Ok(response) => self.events.insert(events(response.bytes_stream(), SILENCE_LIMIT)),
                     // The place still names the old cluster, so the new one opens with a gap.
                     Err(Error::OtherCluster { expected, .. }) => {
                         self.place.cluster.get_or_insert(expected);
@@ -67,7 +71,7 @@ impl<A: DeserializeOwned> Alerts<A> {
                     Err(error) => return Err(error),
                 },
             };
-            let Ok(Some(Ok(Event { data, .. }))) = tokio::time::timeout(SILENCE_LIMIT, events.next()).await else {
+            let Some(Ok(Event { data, .. })) = events.next().await else {
                 self.events = None;
                 continue;
             };
@@ -87,5 +91,39 @@ impl<A: DeserializeOwned> Alerts<A> {
             let request = gateway.request(Method::GET, "/v1/alerts").query(subscription);
             gateway.send(request.query(&[("after", place.to_string())])).await
         })
+    }
+}
+
+/// The events end at an error, or when no byte has come for so long. One event may take any time while it arrives.
+fn events<E: 'static>(body: impl Stream<Item = Result<Bytes, E>> + Send + 'static, silence_limit: Duration) -> Events {
+    let lines = stream::unfold(body.boxed(), move |mut body| async move {
+        // The parser reads an unfinished line anew with every piece that it is given, and a line may have megabytes.
+        let mut text = BytesMut::new();
+        loop {
+            let piece = tokio::time::timeout(silence_limit, body.next()).await.ok()??.ok()?;
+            text.extend_from_slice(&piece);
+            if piece.contains(&b'\n') {
+                return Some((Ok(text), body));
+            }
+        }
+    });
+    lines.fuse().eventsource().boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_event_may_take_longer_than_the_limit_on_silence_while_its_bytes_arrive() {
+        const LIMIT: Duration = Duration::from_millis(100);
+        // Each piece takes real time, and yet is there when it is asked for again, so no slowness can look like silence.
+        let pieces = stream::iter(["data: ", "a", "b", "c", "\n\n", "data: unfinished"]).then(async |piece| {
+            tokio::task::yield_now().await;
+            std::thread::sleep(LIMIT / 2);
+            Ok::<_, Infallible>(Bytes::from(piece))
+        });
+        let told: Vec<_> = events(pieces.chain(stream::pending()), LIMIT).map(|it| it.unwrap().data).collect().await;
+        assert_eq!(told, ["abc"]);
     }
 }
