@@ -23,9 +23,8 @@ a month, and the lead saves them all within a superstep at every cut. Now a bloc
 number, in a second bitmap (`283998b`), and a week at that rate saves in under a kilobyte. A source with gaps in its ids still grew,
 and [sources](sources.md) tells what replaced the bitmaps.
 
-One thing is given up. The lead must know stream time without reading the chunk, so it advances to the chunk's latest time
-even if that row was a repeat. For an import this is exact: the source is a hash of the rows, so a repeat has already had
-its effect. It shows only if someone reuses an id for a different update, and the reference defines it the same way.
+The lead must know stream time without reading the chunk, so a chunk's record gives its latest time. At first that was taken
+even if the row was a repeat. The lead now [reads a chunk](bugs/repeated-row-moves-stream-time.md) of which only some rows are new.
 
 ## Kafka feeds
 

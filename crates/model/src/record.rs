@@ -83,9 +83,6 @@ impl Record {
 /// Names an immutable object full of inserts. They apply in order, and have the ids that
 /// [`Batch::numbered`] would give them, so a row applies once whether it comes in a chunk, in a batch or in both.
 ///
-/// A chunk with any new row leaves stream time at `latest` or above. That differs from a batch only if the chunk's
-/// latest row has an id that was used before for some other update.
-///
 /// ```
 /// # use tidewater_model::{BulkChunk, Edge, Source};
 /// let edges = [Edge { src: 7, dst: 8, weight: 3, time: 1_700_000_000 }];
@@ -105,7 +102,8 @@ pub struct BulkChunk {
     pub generation: u64,
     /// How many inserts it holds.
     pub rows: u64,
-    /// The greatest time of an insert that is not a self-call, so that stream time is known without reading it.
+    /// The greatest time of an insert that is not a self-call, so that stream time is known without reading it,
+    /// unless only some of its rows are new.
     pub latest: Option<Time>,
     /// By which gateways estimate the memory that its rows take, without reading them. It may be empty.
     pub sketch: Vec<u8>,

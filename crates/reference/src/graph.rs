@@ -94,15 +94,10 @@ impl Graph {
             }
             Record::Bulk(chunk) => {
                 assert_eq!(chunk.rows, chunk_edges.len() as u64, "a chunk must be given its edges");
-                let mut has_new_rows = false;
                 for (&edge, seq) in chunk_edges.iter().zip(chunk.seq..=u64::MAX) {
                     if self.ids.is_new(&chunk.source, seq) {
                         self.insert(edge);
-                        has_new_rows = true;
                     }
-                }
-                if has_new_rows {
-                    self.advance(chunk.latest.unwrap_or(0));
                 }
             }
             Record::Advance(time) => self.advance(*time),

@@ -14,7 +14,7 @@ use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
-use crate::shard::RoutedUpdate;
+use crate::shard::{RoutedUpdate, read_chunk};
 use crate::tasks::RETRY_PAUSE;
 use crate::{ControlState, Declaration, Epoch, SourceFigures, StreamTime};
 
@@ -45,6 +45,8 @@ pub(super) struct LogApplier {
     previewed: Position,
     /// The last meeting that the present superstep has taken.
     meeting: Option<Position>,
+    /// The last chunk whose rows were read here, to learn how far they move stream time.
+    examined: Position,
 }
 
 /// Where the next wave is to come from.
@@ -97,6 +99,7 @@ impl LogApplier {
             full_run: None,
             previewed: 0,
             meeting: None,
+            examined: 0,
         }
     }
 
@@ -218,12 +221,14 @@ impl LogApplier {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
         let is_mark = |update: &Update| update.change.is_mark();
-        let fits = |logged: &Logged, chunks: usize| match &logged.record {
-            Record::Bulk(_) => chunks < homes.count(),
+        let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
+            Record::Bulk(chunk) => {
+                chunks < homes.count() && (logged.position == self.examined || !sequencer.doubts_latest(chunk))
+            }
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
-        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len())) {
+        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
             self.sequencer.reach(logged.position, logged.checksum);
             if logged.position == self.inherited.cutoff && self.sequencer.log_checksum() != self.inherited.log_checksum
             {
@@ -253,7 +258,7 @@ impl LogApplier {
     /// Ends the superstep, unless another wave must follow the one that was just taken.
     pub(super) async fn finish(&mut self) -> Result<Option<Applied>, EpochError> {
         if !self.backlog.is_empty() {
-            return Ok(None);
+            return self.examine_next_chunk().await.map(|()| None);
         }
         if self.sequencer.position() < self.cutoff_min {
             self.await_declared_records().await?;
@@ -270,6 +275,17 @@ impl LogApplier {
             full_run.and_then(|full_run| full_run.ask_for_more(self.sequencer.sources().imports(), &self.epoch, now));
         self.phase = until.map_or(Phase::Idle, Phase::Gathering);
         Ok(self.is_idle().then(|| self.applied()))
+    }
+
+    /// A chunk's record gives the time of its latest row, which says nothing if that row may be a repeat.
+    async fn examine_next_chunk(&mut self) -> Result<(), EpochError> {
+        if let Some(Logged { position, record: Record::Bulk(chunk), .. }) = self.backlog.front_mut()
+            && self.sequencer.doubts_latest(chunk)
+        {
+            let rows = read_chunk(&self.host, self.epoch.cluster, *position, chunk).await?;
+            (chunk.latest, self.examined) = (self.sequencer.latest_new(chunk, &rows), *position);
+        }
+        Ok(())
     }
 
     fn applied(&self) -> Applied {

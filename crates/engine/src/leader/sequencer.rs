@@ -151,6 +151,21 @@ impl Sequencer {
         }
     }
 
+    /// Whether a chunk that came next could take stream time to the time of a row that is a repeat. Its `latest` must then
+    /// be replaced by [that of its new rows](Self::latest_new) before it is admitted.
+    pub(super) fn doubts_latest(&self, chunk: &BulkChunk) -> bool {
+        let Some(last) = chunk.seqs().and_then(Iterator::max) else { return false };
+        let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=last));
+        chunk.latest > Some(self.stream_time) && !repeats.is_empty() && repeats != [chunk.seq..=last]
+    }
+
+    /// The latest time among those of a chunk's rows that would be applied if it came next.
+    pub(super) fn latest_new(&self, chunk: &BulkChunk, rows: &[Edge]) -> Option<Time> {
+        let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=chunk.seqs()?.max()?));
+        let new = rows.iter().zip(chunk.seqs()?).filter(|(row, seq)| row.src != row.dst && !is_among(&repeats, *seq));
+        new.map(|(row, _)| row.time).max()
+    }
+
     /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, and a chunk
     /// with any new row is returned.
     pub(super) fn admit(

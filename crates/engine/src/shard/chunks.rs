@@ -2,10 +2,10 @@
 
 use futures::channel::oneshot;
 use tidewater_host::{Host, StoreError};
-use tidewater_model::{BulkChunk, Edge, Omission};
+use tidewater_model::{BulkChunk, ClusterId, Edge, Omission, Position};
 
 use crate::EpochError;
-use crate::leader::{AdmittedChunk, Wave};
+use crate::leader::Wave;
 use crate::memory::CHUNK_ROW_BYTES;
 use crate::peers::Peers;
 use crate::tasks::{RETRY_PAUSE, Task};
@@ -34,13 +34,23 @@ impl ChunkReader {
                 peers.memory().ensure_room(admitted.chunk.rows * CHUNK_ROW_BYTES)?;
                 let key = key(&admitted.chunk);
                 let fetch = ahead.filter(|fetch| fetch.key == key).unwrap_or_else(|| Fetch::begin(peers.host(), key));
-                admitted.sequence(fetch.finish(peers, admitted).await?)
+                admitted.sequence(fetch.finish(peers.epoch().cluster, admitted.position, &admitted.chunk).await?)
             }
             None => Vec::new(),
         };
         self.ahead = wave.next_chunks.get(peers.rank()).map(|chunk| Fetch::begin(peers.host(), key(chunk)));
         Ok((!wave.chunks.is_empty()).then_some(rows))
     }
+}
+
+/// All the rows of the chunk at `position`.
+pub(crate) async fn read_chunk(
+    host: &Host,
+    cluster: ClusterId,
+    position: Position,
+    chunk: &BulkChunk,
+) -> Result<Vec<Edge>, EpochError> {
+    Fetch::begin(host, chunk.key(cluster)).finish(cluster, position, chunk).await
 }
 
 impl Fetch {
@@ -63,9 +73,8 @@ impl Fetch {
     }
 
     /// A chunk is part of the log, so one that is missing or damaged is as grave as a damaged record.
-    async fn finish(self, peers: &Peers, admitted: &AdmittedChunk) -> Result<Vec<Edge>, EpochError> {
-        let AdmittedChunk { chunk, position, .. } = admitted;
-        let lost = |reason| EpochError::Unreadable(*position, Omission::of_chunk(chunk, peers.epoch().cluster, reason));
+    async fn finish(self, cluster: ClusterId, position: Position, chunk: &BulkChunk) -> Result<Vec<Edge>, EpochError> {
+        let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
         match self.object.await {
             Ok(Some(object)) => chunk.unpack(&object).map_err(|error| lost(error.to_string())),
             Ok(None) => Err(lost("that is missing".into())),

@@ -16,7 +16,7 @@ use tidewater_model::{Change, Edge, Rank, Time, VertexId, Window};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, Signal};
 
-pub(crate) use self::chunks::ChunkReader;
+pub(crate) use self::chunks::{ChunkReader, read_chunk};
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::directory::Directory;
