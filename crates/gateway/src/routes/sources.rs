@@ -17,7 +17,7 @@ use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, reserved_source};
+use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
 
@@ -121,7 +121,7 @@ pub(super) async fn change_source(
 
 /// Give a source to a token
 ///
-/// The new owner may write it at once. Each gateway refuses the old one from the superstep that has this position.
+/// The new owner may write it at once. Every gateway refuses what the old one sends after this has answered.
 #[utoipa::path(post, path = "/v1/admin/hand-over", tag = "Administration", request_body = HandOver,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
@@ -146,5 +146,6 @@ pub async fn hand_over(
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let position = admitted.append().await?;
+    announce_handover(cluster.reader(LEADER_LIMIT).await?.control()).await?;
     Ok(Json(Acknowledgement { position }))
 }

@@ -1,19 +1,21 @@
 //! Whether a write's ids are its sender's to use, and within their budgets.
 //!
 //! Only the leader knows, and an ordinary write must not wait for it. So a gateway asks once for each source, and keeps
-//! the grant until a superstep's figures cast doubt on it. A refusal always comes from the leader, as of the end of
-//! the log, so it is never out of date. A new source is won by a logged claim, so two tokens cannot both win it.
+//! the grant until a superstep's figures or a [handover](super::handovers) cast doubt on it. A refusal always comes from
+//! the leader, as of the end of the log, so it is never out of date. A new source is won by a logged claim, so two
+//! tokens cannot both win it.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::{Epoch, Intent, Reader, SourceBudgets, SourceFigures, Verdict};
+use tidewater_engine::{Intent, Reader, SourceBudgets, SourceFigures, Verdict};
 use tidewater_host::Log;
-use tidewater_model::hash::Digest;
 use tidewater_model::{Position, Record, Source, SourceChange, Superstep};
 
+use super::handovers::Handovers;
+use super::reserved::{RESERVED_PREFIX, reserved_prefix};
 use crate::limits::{JUDGED_RUN_COST, JUDGED_SOURCE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -24,10 +26,12 @@ pub const LEADER_LIMIT: Duration = Duration::from_secs(4);
 const HEADROOM: u64 = 10;
 /// Between two supersteps, a gateway lets a token open one part in so many of its budget of gaps without asking.
 const TRUSTED_SHARES_OF_GAPS: u64 = 4;
-const RESERVED_PREFIX: &str = "reserved:";
 
 #[derive(Default)]
-pub struct SourceGrants(Mutex<Cache>);
+pub struct SourceGrants {
+    cache: Mutex<Cache>,
+    handovers: Handovers,
+}
 
 #[derive(Default)]
 struct Cache {
@@ -36,6 +40,8 @@ struct Cache {
     by_token: HashMap<String, Unreported>,
     /// The grants are as of this many handovers.
     handovers: u64,
+    /// They are as of this position too, or a later one.
+    horizon: Position,
 }
 
 #[derive(Default)]
@@ -61,19 +67,6 @@ enum LocalCheck {
     TooFarAhead,
 }
 
-/// The source under which ids are reserved for the token of this name.
-///
-/// Reserved ids follow from positions, which a restored cluster uses again. But it does so in epochs of its own.
-pub fn reserved_source(token: Option<&str>, epoch: &Epoch) -> Source {
-    // The nonce itself would give away the secret by which vertices are placed.
-    let name = format!("{}{:.16}", reserved_prefix(token), Digest::of(&epoch.nonce.to_le_bytes()));
-    Source::new(name).expect("the name is short and plain")
-}
-
-fn reserved_prefix(token: Option<&str>) -> String {
-    format!("{RESERVED_PREFIX}{:.16}:", Digest::of(token.unwrap_or_default().as_bytes()))
-}
-
 impl SourceGrants {
     /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget. Returns the
     /// claim, if one must first be logged and [confirmed](Self::confirm).
@@ -83,22 +76,30 @@ impl SourceGrants {
         intent: &Intent,
         reader: &Reader,
         log: &dyn Log,
+        budgets: SourceBudgets,
     ) -> Result<Option<Record>, Refusal> {
-        let budgets = budgets(reader)?;
+        // Without tokens there are no owners.
+        let horizon = if intent.token().is_some() { self.handovers.horizon(reader.control(), log).await? } else { 0 };
+        self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
-        let outcome = self.0.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
+        let outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
         if outcome == LocalCheck::Allowed {
             return Ok(None);
         }
-        let declared = reader.control().read(|state| state.declared.cutoff);
-        let known =
-            if outcome == LocalCheck::AskLeader { Some(judge(caller, intent, reader, declared).await?) } else { None };
-        let verdict = match known {
-            Some(verdict @ Verdict::Granted { .. }) => verdict,
-            _ => judge(caller, intent, reader, log.end().await?).await?,
+        let declared = reader.control().read(|state| state.declared.cutoff).max(horizon);
+        let known = if outcome == LocalCheck::AskLeader {
+            Some(judge(caller, intent, reader, declared, budgets).await?)
+        } else {
+            None
+        };
+        let (verdict, as_of) = if let Some(verdict @ Verdict::Granted { .. }) = known {
+            (verdict, declared)
+        } else {
+            let end = log.end().await?.max(horizon);
+            (judge(caller, intent, reader, end, budgets).await?, end)
         };
         let Verdict::Unclaimed(sources) = verdict else {
-            return self.accept(caller, intent, verdict, budgets).map(|()| None);
+            return self.accept(caller, intent, verdict, as_of, budgets).map(|()| None);
         };
         if let Some(source) = sources.iter().find(|source| !may_claim(caller, source)) {
             return Err(foreign(caller, source));
@@ -114,8 +115,9 @@ impl SourceGrants {
         intent: &Intent,
         reader: &Reader,
         position: Position,
+        budgets: SourceBudgets,
     ) -> Result<(), Refusal> {
-        self.accept(caller, intent, judge(caller, intent, reader, position).await?, budgets(reader)?)
+        self.accept(caller, intent, judge(caller, intent, reader, position, budgets).await?, position, budgets)
     }
 
     fn accept(
@@ -123,24 +125,31 @@ impl SourceGrants {
         caller: &Caller,
         intent: &Intent,
         verdict: Verdict,
+        as_of: Position,
         budgets: SourceBudgets,
     ) -> Result<(), Refusal> {
         let handovers = explain(caller, intent, verdict, budgets)?;
-        self.0.lock().grant(intent, handovers);
+        self.cache.lock().grant(intent, handovers, as_of);
         Ok(())
     }
 }
 
-fn budgets(reader: &Reader) -> Result<SourceBudgets, Refusal> {
+pub fn budgets(reader: &Reader) -> Result<SourceBudgets, Refusal> {
     let budgets = reader.control().read(|state| state.cluster_settings().map(|cluster| cluster.source_budgets));
     budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
 }
 
 /// Asks the leader, at the caller's expense.
-async fn judge(caller: &Caller, intent: &Intent, reader: &Reader, position: Position) -> Result<Verdict, Refusal> {
+async fn judge(
+    caller: &Caller,
+    intent: &Intent,
+    reader: &Reader,
+    position: Position,
+    budgets: SourceBudgets,
+) -> Result<Verdict, Refusal> {
     let cost = intent.sources().map(|(_, runs)| JUDGED_SOURCE_COST + JUDGED_RUN_COST * runs as u32).sum();
     caller.account.uploads.admit(cost).await;
-    let verdict = reader.judge(intent.clone(), budgets(reader)?, position, LEADER_LIMIT).await;
+    let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
     verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
 }
 
@@ -170,7 +179,8 @@ fn explain(caller: &Caller, intent: &Intent, verdict: Verdict, budgets: SourceBu
         }
         Verdict::TooManySources { held, new } => format!(
             "this writer has {held} sources, and {new} more would pass its budget of {} (sources_per_token). \
-             Number updates under a source that it has, or get ids from /v1/sources/reserve",
+             Number updates under a source that it has, get ids from /v1/sources/reserve, or raise the budget and restart \
+             the coordinators",
             budgets.sources_per_token
         ),
         Verdict::TooManyGaps { source, gaps } => format!(
@@ -233,9 +243,9 @@ impl Cache {
         outcome
     }
 
-    fn grant(&mut self, intent: &Intent, handovers: u64) {
+    fn grant(&mut self, intent: &Intent, handovers: u64, as_of: Position) {
         self.note_handovers(handovers);
-        if handovers == self.handovers {
+        if handovers == self.handovers && as_of >= self.horizon {
             for (source, _) in intent.sources() {
                 self.by_source.entry(source.clone()).or_default().token = intent.token().map(Into::into);
             }
@@ -244,7 +254,13 @@ impl Cache {
 
     fn note_handovers(&mut self, handovers: u64) {
         if handovers > self.handovers {
-            *self = Self { handovers, ..Self::default() };
+            *self = Self { handovers, horizon: self.horizon, ..Self::default() };
+        }
+    }
+
+    fn note_horizon(&mut self, horizon: Position) {
+        if horizon > self.horizon {
+            *self = Self { handovers: self.handovers, horizon, ..Self::default() };
         }
     }
 }
@@ -276,14 +292,26 @@ mod tests {
             cache.consider(intent, 1, &SourceFigures { handovers, ..SourceFigures::default() }, BUDGETS)
         };
         assert_eq!(consider(&mut cache, &ours, 0), LocalCheck::AskLeader);
-        cache.grant(&ours, 0);
+        cache.grant(&ours, 0, 0);
         assert_eq!(consider(&mut cache, &ours, 0), LocalCheck::Allowed);
         let theirs = intent(Some("other"), "a", 1);
         assert_eq!(consider(&mut cache, &theirs, 0), LocalCheck::AskLeader);
         assert_eq!(consider(&mut cache, &ours, 1), LocalCheck::AskLeader);
         // A verdict from before the handover, which was slow to come.
-        cache.grant(&ours, 0);
+        cache.grant(&ours, 0, 0);
         assert_eq!(consider(&mut cache, &ours, 1), LocalCheck::AskLeader);
+    }
+
+    #[test]
+    fn a_grant_from_before_the_horizon_counts_for_nothing_whenever_it_comes() {
+        let (mut cache, ours) = (Cache::default(), intent(Some("feed"), "a", 1));
+        cache.grant(&ours, 0, 4);
+        cache.note_horizon(5);
+        let outcomes = [4, 5].map(|as_of| {
+            cache.grant(&ours, 0, as_of);
+            cache.consider(&ours, 1, &SourceFigures::default(), BUDGETS)
+        });
+        assert_eq!(outcomes, [LocalCheck::AskLeader, LocalCheck::Allowed]);
     }
 
     #[test]

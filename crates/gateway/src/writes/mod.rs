@@ -7,6 +7,8 @@
 mod admission;
 mod declared;
 mod grants;
+mod handovers;
+mod reserved;
 mod room;
 mod unlogged;
 
@@ -26,8 +28,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::admission::Admission;
 pub use self::admission::Kind;
 use self::declared::Declarations;
+pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
-pub use self::grants::{LEADER_LIMIT, reserved_source};
+pub use self::handovers::announce as announce_handover;
+use self::reserved::ReservedUse;
+pub use self::reserved::reserved_source;
 pub use self::room::deciding;
 use self::room::{Reservation, Room};
 pub use self::unlogged::UnloggedChunks;
@@ -45,6 +50,7 @@ pub struct Write {
     demand: Demand,
     sketch: Option<GraphSketch>,
     intent: Intent,
+    reserved: ReservedUse,
     is_first_import: bool,
 }
 
@@ -58,6 +64,7 @@ impl Write {
             record: encoded,
             sketch: None,
             intent,
+            reserved: ReservedUse::of(record),
             is_first_import: false,
         }
     }
@@ -148,9 +155,10 @@ impl Writes {
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
-        let Write { record, demand, sketch, mut intent, is_first_import } = write;
+        let Write { record, demand, sketch, mut intent, reserved, is_first_import } = write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
+        reserved.ensure_not_ahead(&self.cluster).await?;
         // Calls are exempt, so that they never wait for the leader. Their gaps are charged with them.
         if demand.inserts == 0 && self.cluster.latest().is_some_and(|latest| are_ids_over_share(&latest.value)) {
             intent.ration();
@@ -159,7 +167,12 @@ impl Writes {
         let reservation = self.reserve_room(demand, sketch, is_placed).await?;
         self.admission().admit(kind, Instant::now())?;
         let (reader, log) = (self.cluster.reader(START_WAIT).await?, self.cluster.update_log().await?);
-        if let Some(claim) = self.grants.ensure(caller, &intent, reader, log).await? {
+        let mut budgets = grants::budgets(reader)?;
+        // A token takes only one source for these in an epoch, and without it could not even flag a number.
+        if reserved.is_reservation() {
+            budgets.sources_per_token = u64::MAX;
+        }
+        if let Some(claim) = self.grants.ensure(caller, &intent, reader, log, budgets).await? {
             let encoded = claim.encode();
             let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
             spend_allowance(caller, &encoded)?;
@@ -167,7 +180,7 @@ impl Writes {
             if let Some(reservation) = reservation {
                 reservation.logged_at(position);
             }
-            self.grants.confirm(caller, &intent, reader, position).await?;
+            self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
         spend_allowance(caller, &record)?;
         Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation })
@@ -203,7 +216,8 @@ impl Writes {
             // Without its declaration nobody can tell whose it is. It is left to lapse, which delays results by 20 s.
             let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end().await?) };
             let intent = Intent::without_ids(Some(token), import.sources.first().cloned());
-            self.grants.ensure(caller, &intent, self.cluster.reader(START_WAIT).await?, log).await?;
+            let reader = self.cluster.reader(START_WAIT).await?;
+            self.grants.ensure(caller, &intent, reader, log, grants::budgets(reader)?).await?;
         }
         self.admit_order(caller, &Record::Source(SourceChange::EndImport { began })).await?.append().await
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use tidewater_client::{Acknowledgement, SourceStatus, Wanted};
+use tidewater_client::{Acknowledgement, SourceStatus};
 use tidewater_model::{InvalidSource, Source};
 
 use crate::connection::Connection;
@@ -62,13 +62,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             output.print(&Acknowledgement { position }, |_| format!("The ids of {source} below {below} are closed."))
         }
         Arguments::HandOver { source, to, output, connection } => {
-            let client = connection.client()?;
-            let position = client.hand_over(source.clone(), &to).await?;
-            let caveat = match client.status(Wanted::including(position)).await {
-                Ok(_) => "",
-                Err(_) => " Until supersteps resume, its old owner can still write it.",
-            };
-            output.print(&Acknowledgement { position }, |_| format!("{source} belongs to {to}.{caveat}"))
+            let position = connection.client()?.hand_over(source.clone(), &to).await?;
+            output.print(&Acknowledgement { position }, |_| format!("{source} belongs to {to}."))
         }
     }
 }

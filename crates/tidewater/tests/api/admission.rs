@@ -115,6 +115,31 @@ async fn an_analyst_takes_and_sees_only_sources_of_its_own() {
 }
 
 #[tokio::test]
+async fn an_old_owner_is_refused_once_a_handover_is_acknowledged_though_no_superstep_shows_it() {
+    let site = Site::start(&["--workers", "1"]).await;
+    let switch = Source::new("switch").unwrap();
+    let call = |seq| Batch::numbered(switch.clone(), seq, [insert(1, 2, 1, 0)]);
+    for gateway in site.client(Role::Writer).for_each_gateway() {
+        site.await_position(gateway.write(&call(0)).await.unwrap()).await;
+    }
+    let worker = site.cluster.node("worker-0");
+    worker.freeze();
+    site.client(Role::Admin).hand_over(switch.clone(), "admin").await.unwrap();
+    let attempts = site.client(Role::Writer).with_patience(Duration::ZERO);
+    let attempts = attempts.for_each_gateway().map(async |gateway| {
+        let batch = call(1);
+        let (written, closed) = tokio::join!(gateway.write(&batch), gateway.close(switch.clone(), u64::MAX));
+        assert!(written.is_err() && closed.is_err(), "{written:?}, {closed:?}");
+    });
+    join_all(attempts).await;
+    worker.thaw();
+
+    let position = site.client(Role::Admin).write(&call(1)).await.unwrap();
+    let sources = site.client(Role::Admin).sources(None, position).await.unwrap();
+    assert_eq!(sources[0].lowest_open, Some(2));
+}
+
+#[tokio::test]
 async fn only_its_own_token_ends_an_import_and_orders_are_bounded() {
     let site = Site::start(&["--workers", "1"]).await;
     let order = async |role, path: &str, body: Value| site.post(role, path, "application/json", body.to_string()).await;

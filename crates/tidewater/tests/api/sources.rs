@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use tidewater_model::BulkChunk;
+
 use super::*;
 
 #[tokio::test]
@@ -42,6 +44,57 @@ async fn budgets_refuse_through_every_gateway_and_what_was_acknowledged_applies_
     assert_eq!(refusals.len(), 12);
     assert!(refusals.iter().all(|refusal| refusal.to_string().contains("budget of 20")));
     assert_eq!(edges(&cluster).await[1], [5, 6, 18, 0]);
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
+async fn ids_that_have_yet_to_be_reserved_can_be_neither_closed_nor_used() {
+    let cluster = start(&["--workers", "1"]).await;
+    let client = cluster.client();
+    let unused = client.reserve(1).await.unwrap();
+    let (source, far) = (unused.source, 1 << 50);
+    let refusals = [
+        client.close(source.clone(), far).await,
+        client.close_runs(source.clone(), &[0..=1, unused.first_seq + 2..=far]).await,
+        client.write(&Batch::numbered(source.clone(), far, [Change::Flag(8)])).await,
+    ];
+    for refusal in refusals {
+        assert!(refusal.unwrap_err().to_string().contains("have yet to be given out"));
+    }
+
+    client.close(source, unused.first_seq + 1).await.unwrap();
+    run(&cluster, &["flag", "7"]).unwrap();
+    await_position(&cluster, client.log_end().await.unwrap().position).await;
+    assert_eq!(get(&cluster, "/v1/subscribers/7").await.json()["score"], 1000);
+}
+
+#[tokio::test]
+async fn a_token_that_has_used_up_its_sources_can_still_flag_and_goes_on_with_a_higher_budget() {
+    let mut cluster = start(&["--workers", "1", "--sources-per-token", "2"]).await;
+    for name in ["a", "b"] {
+        apply(&cluster, name, &[insert(1, 2, 1, 0)]).await;
+    }
+    let third = Batch::numbered(Source::new("c").unwrap(), 0, [insert(1, 2, 1, 0)]);
+    let refusal = cluster.client().write(&third).await.unwrap_err().to_string();
+    assert!(refusal.contains("raise the budget"), "{refusal}");
+    run(&cluster, &["flag", "7"]).unwrap();
+
+    cluster.crash();
+    cluster.resume(&["--workers", "1", "--sources-per-token", "10"]);
+    eventually("the new budget to hold", async || cluster.client().write(&third).await.is_ok()).await;
+    assert_eq!(edges(&cluster).await, [[1, 2, 3, 0]]);
+}
+
+#[tokio::test]
+async fn a_repeated_row_of_a_chunk_does_not_move_the_window() {
+    let cluster = start(&["--workers", "2", "--window", "7s"]).await;
+    apply(&cluster, "file", &[insert(1, 2, 1, 100)]).await;
+    let rows = [Edge { src: 3, dst: 4, weight: 1, time: 1_000 }, Edge { src: 5, dst: 6, weight: 1, time: 101 }];
+    let object = BulkChunk::pack(Source::new("file").unwrap(), 0, &rows).1;
+    let stored = post(&cluster, "/v1/imports/chunks?source=file&seq=0", "application/vnd.tidewater", object).await;
+    let logged = post(&cluster, "/v1/imports", "application/json", stored.json().to_string()).await;
+    await_position(&cluster, logged.json()["position"].as_u64().unwrap()).await;
+    assert_eq!(edges(&cluster).await, [[1, 2, 1, 100], [5, 6, 1, 101]]);
     run(&cluster, &["verify"]).unwrap();
 }
 

@@ -1,0 +1,66 @@
+//! Making sure that no gateway takes a write from a source's old owner once a handover has been acknowledged.
+//!
+//! Supersteps report handovers, but they may stand still, or not reach a gateway. So a handover also counts as a change
+//! of the operators' orders, in the control log. A gateway relies on its grants only for a short *lease* after it has
+//! read that log to its true end, and a handover is acknowledged only when every earlier lease has run out.
+
+use std::time::{Duration, Instant};
+
+use tidewater_engine::Control;
+use tidewater_host::Log;
+use tidewater_model::Position;
+use tokio::sync::Mutex;
+
+use super::LEADER_LIMIT;
+use crate::refusal::Refusal;
+
+const LEASE: Duration = Duration::from_secs(1);
+/// The machines' clocks need not agree, nor run at quite the same rate.
+const LEASE_OUTLASTED: Duration = Duration::from_millis(1_100);
+
+#[derive(Default)]
+pub struct Handovers(Mutex<Lease>);
+
+#[derive(Default)]
+struct Lease {
+    ends: Option<Instant>,
+    revision: u64,
+    /// Where the update log ended when that revision of the orders had been read.
+    horizon: Position,
+}
+
+impl Handovers {
+    /// A position that every handover has reached which was acknowledged before this call.
+    pub async fn horizon(&self, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
+        let asked = Instant::now();
+        in_time(async {
+            let mut lease = self.0.lock().await;
+            if lease.ends.is_none_or(|ends| ends <= asked) {
+                let ends = Some(Instant::now() + LEASE);
+                control.catch_up().await.map_err(Refusal::unavailable)?;
+                let revision = control.read(|state| state.orders.revision);
+                let horizon = if revision == lease.revision { lease.horizon } else { log.end().await? };
+                *lease = Lease { ends, revision, horizon };
+            }
+            Ok(lease.horizon)
+        })
+        .await
+    }
+}
+
+/// Returns once every gateway heeds the handovers that are in the update log.
+pub async fn announce(control: &Control) -> Result<(), Refusal> {
+    in_time(async {
+        // Otherwise an earlier change of the orders could be taken for this one.
+        control.catch_up().await.map_err(Refusal::unavailable)?;
+        control.change_orders(|_| ()).await.map_err(Refusal::unavailable)
+    })
+    .await?;
+    tokio::time::sleep(LEASE_OUTLASTED).await;
+    Ok(())
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+    let outcome = tokio::time::timeout(LEADER_LIMIT, work).await;
+    outcome.map_err(|_| Refusal::unavailable("the logs cannot say who owns this source just now; try again"))?
+}
