@@ -1,6 +1,7 @@
 //! Alerts to a topic, each at least once. A repeat has the same `cluster`, `superstep` and `id` as the first.
 //!
 //! The place up to which Kafka has them all is noted beside a committed offset, where Kafka lets any text be kept.
+//! Kafka forgets that in time, so a feed without a place tells a gap, unless it is the first that its topic has had.
 
 use std::convert::Infallible;
 
@@ -16,6 +17,7 @@ use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Subscription, 
 use tidewater_model::{Position, Superstep};
 
 use crate::kafka::{QUESTION_LIMIT, insist};
+use crate::topic::Topic;
 use crate::{Error, Figures, Kafka, persist};
 
 const SENDS_AT_ONCE: usize = 10_000;
@@ -64,16 +66,22 @@ struct OfCluster<T> {
 }
 
 impl AlertFeed {
-    /// Goes on through any outage of either side. A new group starts at the present.
+    /// Goes on through any outage of either side. A group without a place starts at the present.
     pub async fn run(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
         self.kafka.provide(&self.topic).await?;
         let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group, DefaultConsumerContext)?);
-        let after = match insist(|| self.place(&group)).await? {
-            Some(place) => place,
-            None => {
-                let present = persist(|| client.status(Wanted::LATEST)).await?;
-                AlertPlace { cluster: Some(present.value.cluster), superstep: present.superstep }
+        let is_first = self.is_first().await;
+        let after = if let Some(place) = insist(|| self.place(&group)).await? {
+            place
+        } else {
+            let present = persist(|| client.status(Wanted::LATEST)).await?;
+            let (cluster, superstep) = (Some(present.value.cluster), present.superstep);
+            if !is_first {
+                tracing::warn!("Kafka has no place for the group {}, so the feed begins with a gap", self.group);
+                self.publish(&producer, &AlertEvent::Gap { after: 0, superstep }, cluster).await?;
+                figures.alert_gaps.inc();
             }
+            AlertPlace { cluster, superstep }
         };
         insist(|| self.keep_place(&group, after)).await?;
         tracing::info!("sending the alerts after {after} to {}", self.topic);
@@ -84,6 +92,22 @@ impl AlertFeed {
             outcome = self.relay(client, after, &producer, &group, figures) => outcome,
             () = reports => Err(Error::Kafka("the consumer has closed".into())),
         }
+    }
+
+    /// Whether no feed has ever sent to the topic. That it is empty proves nothing, as there may have been nothing to
+    /// tell. So the first feed makes another topic, which stays empty and which Kafka never forgets.
+    async fn is_first(&self) -> bool {
+        let made = self.kafka.provide(&format!("{}-started", self.topic)).await;
+        let is_empty = async {
+            let topic = Topic::new(&self.kafka, &self.topic)?;
+            for partition in (0..).take(self.kafka.existing_partitions(&self.topic)?) {
+                if topic.offsets(partition).await?.end > 0 {
+                    return Ok(false);
+                }
+            }
+            Ok::<_, Error>(true)
+        };
+        made.unwrap_or(false) && is_empty.await.unwrap_or(false)
     }
 
     async fn relay(

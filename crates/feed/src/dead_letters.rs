@@ -1,27 +1,35 @@
 //! Where the records go that are not calls: unchanged, with headers that say where each came from and what is wrong.
+//!
+//! A record that cannot be unpacked, or that the topic of letters will not take, gets a *pointer*: a letter that has
+//! only those headers. Whoever tries it again reads the record from its own topic.
 
+use std::ffi::CString;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
-use rdkafka::Message;
+use futures::future::join_all;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::{Header, Headers, OwnedHeaders, OwnedMessage};
+use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders, OwnedMessage};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::util::Timeout;
+use rdkafka::{Message, bindings as native};
 
 use crate::ledger::PARTITION_MAX;
 use crate::mapping::Flaw;
 use crate::topic::TopicId;
-use crate::{Error, Kafka};
+use crate::{CallFeed, Error};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
+const TOPIC_HEADER: &str = "tidewater-topic";
 const SOURCE_HEADER: &str = "tidewater-source";
 const TOPIC_ID_HEADER: &str = "tidewater-topic-id";
 const PARTITION_HEADER: &str = "tidewater-partition";
 const OFFSET_HEADER: &str = "tidewater-offset";
 const TIMESTAMP_HEADER: &str = "tidewater-timestamp";
+/// In a pointer, the last offset that it stands for. It is empty in a letter that holds its record.
+const POINTS_TO_HEADER: &str = "tidewater-points-to";
 
 /// What a letter says of its record. That is all that is needed to give the call the id and the time that it had.
 pub(crate) struct Origin {
@@ -31,11 +39,13 @@ pub(crate) struct Origin {
     pub partition: i32,
     pub offset: u64,
     pub timestamp_ms: Option<i64>,
+    /// For a pointer, the topic that has its records, and the last one's offset.
+    pub points_to: Option<(String, u64)>,
 }
 
 impl Origin {
     /// `None` for anything that no feed set aside.
-    pub fn of(letter: &OwnedMessage) -> Option<Self> {
+    pub fn of(letter: &BorrowedMessage) -> Option<Self> {
         let source: String = header(letter, SOURCE_HEADER)?;
         Some(Self {
             name: source.strip_prefix("kafka:")?.rsplit_once(':')?.0.into(),
@@ -43,70 +53,125 @@ impl Origin {
             partition: header(letter, PARTITION_HEADER).filter(|number| (0..=PARTITION_MAX).contains(number))?,
             offset: header(letter, OFFSET_HEADER)?,
             timestamp_ms: header(letter, TIMESTAMP_HEADER),
+            points_to: header(letter, TOPIC_HEADER).zip(header(letter, POINTS_TO_HEADER)),
         })
     }
 }
 
-/// A letter keeps its record's own headers and ours follow them, so the last of a name counts.
-fn header<T: FromStr>(letter: &OwnedMessage, key: &str) -> Option<T> {
-    let value = letter.headers()?.iter().filter(|header| header.key == key).last()?.value?;
+/// A letter keeps its record's own headers and ours follow them, so the last of a name counts. The Rust binding panics
+/// at a name that is not UTF-8, which any producer can send, so this asks the C library.
+#[allow(unsafe_code)]
+fn header<T: FromStr>(letter: &BorrowedMessage, key: &str) -> Option<T> {
+    let key = CString::new(key).ok()?;
+    let (mut headers, mut value, mut length) = (std::ptr::null_mut(), std::ptr::null(), 0);
+    // SAFETY: the letter owns its headers and their values, and outlives this. No pointer is followed after an error.
+    let value = unsafe {
+        let is_found = |code| RDKafkaErrorCode::from(code) == RDKafkaErrorCode::NoError;
+        if !is_found(native::rd_kafka_message_headers(letter.ptr(), &raw mut headers))
+            || !is_found(native::rd_kafka_header_get_last(headers, key.as_ptr(), &raw mut value, &raw mut length))
+            || value.is_null()
+        {
+            return None;
+        }
+        std::slice::from_raw_parts(value.cast::<u8>(), length)
+    };
     str::from_utf8(value).ok()?.parse().ok()
 }
 
 /// Sets aside the records of one topic.
-pub(crate) struct DeadLetters {
+pub(crate) struct DeadLetters<'a> {
     producer: Arc<FutureProducer>,
-    topic: String,
-    origin: (String, TopicId),
+    feed: &'a CallFeed,
+    topic_id: TopicId,
     count: usize,
     warned_at: Option<Instant>,
 }
 
-impl DeadLetters {
-    /// For records of the topic that the cluster knows by `name`.
-    pub fn new(kafka: &Kafka, topic: &str, name: &str, topic_id: TopicId) -> Result<Self, Error> {
-        let origin = (name.into(), topic_id);
-        Ok(Self { producer: kafka.producer()?, topic: topic.into(), origin, count: 0, warned_at: None })
+/// What a letter stands for.
+struct Subject<'a> {
+    partition: i32,
+    offsets: RangeInclusive<u64>,
+    flaw: &'a Flaw,
+}
+
+impl<'a> Subject<'a> {
+    fn of(record: &OwnedMessage, flaw: &'a Flaw) -> Self {
+        let offset = record.offset().cast_unsigned();
+        Self { partition: record.partition(), offsets: offset..=offset, flaw }
+    }
+}
+
+impl<'a> DeadLetters<'a> {
+    pub fn new(feed: &'a CallFeed, topic_id: TopicId) -> Result<Self, Error> {
+        Ok(Self { producer: feed.kafka.producer()?, feed, topic_id, count: 0, warned_at: None })
     }
 
-    /// Returns once Kafka has them all.
+    /// Returns once Kafka has a letter for each.
     pub async fn send(&mut self, letters: &[(&OwnedMessage, Flaw)]) -> Result<(), Error> {
-        try_join_all(letters.iter().map(|(record, flaw)| self.send_one(record, flaw))).await?;
-        self.count += letters.len();
-        if let Some((_, flaw)) = letters.last()
-            && self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY)
-        {
-            tracing::warn!("{} records have gone to {}, the last because {flaw}", self.count, self.topic);
-            self.warned_at = Some(Instant::now());
+        let whole =
+            async |(record, flaw): &(&OwnedMessage, Flaw)| self.post(&Subject::of(record, flaw), Some(record)).await;
+        for (outcome, letter) in join_all(letters.iter().map(whole)).await.into_iter().zip(letters) {
+            // Kafka refuses a batch as a whole, so a letter may have been refused for another's sake.
+            if outcome.is_err() && whole(letter).await.is_err() {
+                self.point_to(&Subject::of(letter.0, &letter.1)).await?;
+            }
+        }
+        if let Some((_, flaw)) = letters.last() {
+            self.count(letters.len(), flaw);
         }
         Ok(())
     }
 
-    async fn send_one(&self, record: &OwnedMessage, flaw: &Flaw) -> Result<(), Error> {
-        let (partition, offset) = (record.partition(), record.offset());
-        let (name, topic_id) = &self.origin;
-        let timestamp = record.timestamp().to_millis().map(|milliseconds| milliseconds.to_string());
-        let mut headers = record.headers().cloned().unwrap_or_else(OwnedHeaders::new);
-        for (key, value) in [
-            ("tidewater-topic", record.topic()),
-            (PARTITION_HEADER, &partition.to_string()),
-            (OFFSET_HEADER, &offset.to_string()),
-            (SOURCE_HEADER, &format!("kafka:{name}:{partition}")),
-            ("tidewater-error", &flaw.to_string()),
-            (TOPIC_ID_HEADER, &topic_id.to_string()),
-            (TIMESTAMP_HEADER, &timestamp.unwrap_or_default()),
-        ] {
-            headers = headers.insert(Header { key, value: Some(value) });
+    /// Returns once Kafka has a pointer to a batch that cannot be unpacked.
+    pub async fn send_unreadable(&mut self, partition: i32, offsets: RangeInclusive<u64>) -> Result<(), Error> {
+        let flaw =
+            &Flaw::Unreadable("in a batch that can be unpacked: it is damaged, or passes receive.message.max.bytes");
+        self.point_to(&Subject { partition, offsets, flaw }).await?;
+        self.count(1, flaw);
+        Ok(())
+    }
+
+    fn count(&mut self, letters: usize, flaw: &Flaw) {
+        self.count += letters;
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            tracing::warn!("{} records have gone to {}, the last because {flaw}", self.count, self.feed.dead_letters);
+            self.warned_at = Some(Instant::now());
         }
-        let letter = FutureRecord { key: record.key(), payload: record.payload(), ..FutureRecord::to(&self.topic) };
-        let Err((error, _)) = self.producer.send(letter.headers(headers), Timeout::Never).await else { return Ok(()) };
+    }
+
+    /// Nothing that a producer chose is in a pointer, so a refusal is the fault of the topic of letters.
+    async fn point_to(&self, subject: &Subject<'_>) -> Result<(), Error> {
+        let Err(error) = self.post(subject, None).await else { return Ok(()) };
         let advice = match error {
             KafkaError::MessageProduction(RDKafkaErrorCode::MessageSizeTooLarge) => ". Raise its max.message.bytes",
             _ => "",
         };
+        let (Subject { partition, offsets, flaw }, topic) = (subject, &self.feed.dead_letters);
         Err(Error::Stuck(format!(
-            "offset {offset} of partition {partition} is not a call, as {flaw}, and {} will not take it: {error}{advice}",
-            self.topic
+            "offset {} of partition {partition} is not a call, as {flaw}, and {topic} will not take it: {error}{advice}",
+            offsets.start()
         )))
+    }
+
+    /// Without the record, the letter is a pointer.
+    async fn post(&self, subject: &Subject<'_>, record: Option<&OwnedMessage>) -> Result<(), KafkaError> {
+        let (Subject { partition, offsets, flaw }, CallFeed { topic, source, dead_letters, .. }) = (subject, self.feed);
+        let timestamp = record.and_then(|record| record.timestamp().to_millis()).map(|time| time.to_string());
+        let mut headers = record.and_then(Message::headers).cloned().unwrap_or_else(OwnedHeaders::new);
+        for (key, value) in [
+            (TOPIC_HEADER, topic),
+            (PARTITION_HEADER, &partition.to_string()),
+            (OFFSET_HEADER, &offsets.start().to_string()),
+            (SOURCE_HEADER, &format!("kafka:{source}:{partition}")),
+            ("tidewater-error", &flaw.to_string()),
+            (TOPIC_ID_HEADER, &self.topic_id.to_string()),
+            (TIMESTAMP_HEADER, &timestamp.unwrap_or_default()),
+            (POINTS_TO_HEADER, &record.map_or_else(|| offsets.end().to_string(), |_| String::new())),
+        ] {
+            headers = headers.insert(Header { key, value: Some(value) });
+        }
+        let (key, payload) = (record.and_then(Message::key), record.and_then(Message::payload));
+        let letter = FutureRecord { key, payload, ..FutureRecord::to(dead_letters) };
+        self.producer.send(letter.headers(headers), Timeout::Never).await.map(drop).map_err(|(error, _)| error)
     }
 }

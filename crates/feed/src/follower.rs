@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
@@ -23,17 +23,18 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::dead_letters::DeadLetters;
 use crate::figures::{PartitionFigures, unix_time};
+use crate::fingerprint::Fingerprint;
 use crate::inserts::{Insert, write};
-use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, sift};
-use crate::ledger::{Ledger, Standing};
+use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, sift};
+use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing};
 use crate::mapping::Flaw;
+use crate::probe::{Found, Probe};
 use crate::progress::Progress;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Figures};
 
 /// A successor reads again at most what came in this time.
 const SETTLE_EVERY: Duration = Duration::from_secs(5);
-const CLOSINGS_AT_ONCE: usize = 16;
 
 /// The partitions that a feed has.
 type Partitions = BTreeMap<i32, Progress>;
@@ -47,6 +48,8 @@ pub(crate) struct Follower<'a> {
     ledger: Ledger<'a>,
     topic: Topic,
     topic_id: TopicId,
+    /// How many partitions the topic had when the feed started. More may be added.
+    claimed: i32,
     consumer: Arc<StreamConsumer<Rebalances>>,
     rebalances: watch::Receiver<()>,
 }
@@ -64,11 +67,12 @@ impl<'a> Follower<'a> {
         let topic_id = topic.id().await?;
         let (notifier, rebalances) = watch::channel(());
         let consumer = feed.kafka.consumer(&feed.group, Rebalances(notifier))?;
-        let follower = Self { feed, client, figures, has_tried_letters, ledger, topic, topic_id, consumer, rebalances };
-
         let partitions = Vec::from_iter((0..).take(feed.kafka.existing_partitions(&feed.topic)?));
-        let claims = stream::iter(&partitions).map(Ok);
-        claims.try_for_each_concurrent(CLOSINGS_AT_ONCE, |&partition| follower.ledger.claim(partition)).await?;
+        let claimed = partitions.len() as i32;
+        let follower =
+            Self { feed, client, figures, has_tried_letters, ledger, topic, topic_id, claimed, consumer, rebalances };
+
+        follower.ledger.claim(&partitions).await?;
         if follower.ledger.bound_topic().await?.is_none() {
             follower.begin_at_oldest(&partitions).await?;
         }
@@ -79,8 +83,8 @@ impl<'a> Follower<'a> {
     }
 
     pub async fn run(mut self) -> Result<Infallible, Error> {
-        let CallFeed { kafka, topic, group, source, .. } = self.feed;
-        let mut dead_letters = DeadLetters::new(kafka, &self.feed.dead_letters, source, self.topic_id)?;
+        let CallFeed { topic, group, .. } = self.feed;
+        let mut dead_letters = DeadLetters::new(self.feed, self.topic_id)?;
         self.figures.partitions.lock().clear();
         self.consumer.subscribe(&[topic])?;
         tracing::info!("following {topic} in the group {group}");
@@ -91,14 +95,19 @@ impl<'a> Follower<'a> {
         let mut resumed = Some(Partitions::new());
         let mut deadline = Instant::now();
         loop {
-            let mut records = Vec::new();
+            let (mut records, mut is_blocked) = (Vec::new(), false);
             tokio::select! {
                 arrived = arrivals.next() => {
                     let mut arrived = arrived.ok_or_else(|| Error::Kafka("the consumer has closed".into()))?;
-                    if arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count() > 0 {
-                        resumed = None;
+                    let lost = arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count();
+                    (records, is_blocked) = sift(arrived)?;
+                    // The library may lose its place at a damaged batch, which must be set aside before the feed resumes.
+                    if lost > 0 && !is_blocked {
+                        // A partition may have lost its end, which only the very last records can show.
+                        for (partition, progress) in resumed.take().unwrap_or_default() {
+                            self.keep_last_record(partition, &progress).await?;
+                        }
                     }
-                    records = sift(arrived)?;
                 }
                 _ = self.rebalances.changed() => resumed = None,
                 () = sleep_until(deadline) => {}
@@ -115,7 +124,14 @@ impl<'a> Follower<'a> {
             }
             if let Some(partitions) = &mut resumed {
                 self.apply(&records, &mut dead_letters, partitions).await?;
-            } else {
+                if is_blocked {
+                    self.set_unreadable_aside(&mut dead_letters, std::mem::take(partitions)).await?;
+                    resumed = None;
+                } else {
+                    self.note_progress(&records, partitions)?;
+                }
+            }
+            if resumed.is_none() {
                 // Whatever has arrived came from the group's offsets, and will come again if it is needed.
                 resumed = Some(self.resume().await?);
                 deadline = Instant::now();
@@ -141,6 +157,7 @@ impl<'a> Follower<'a> {
     async fn resume(&self) -> Result<Partitions, Error> {
         let topic = &self.feed.topic;
         let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
+        self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
         let standings = self.ledger.standings(assigned.into_iter()).await?;
         self.ensure_same_topic().await?;
         let mut losses = Vec::new();
@@ -154,6 +171,7 @@ impl<'a> Follower<'a> {
             }
         }
         self.ensure_none_deleted(&losses)?;
+        self.ensure_none_replaced(&standings).await?;
         let mut places = TopicPartitionList::new();
         for (&partition, standing) in &standings {
             places.add_partition_offset(topic, partition, Offset::Offset(standing.read_below.cast_signed()))?;
@@ -210,16 +228,22 @@ impl<'a> Follower<'a> {
         if standing.read_below < read_below {
             self.ledger.close_below(self.ledger.read_mark(partition), read_below).await?;
         }
+        self.keep_last_record(partition, progress).await?;
         progress.settle();
         self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
         Ok(())
+    }
+
+    async fn keep_last_record(&self, partition: i32, progress: &Progress) -> Result<(), Error> {
+        let Some(record) = progress.last_record() else { return Ok(()) };
+        self.ledger.note_last_record(partition, record).await
     }
 
     /// Writes each record, or sets it aside.
     async fn apply(
         &self,
         records: &[OwnedMessage],
-        dead_letters: &mut DeadLetters,
+        dead_letters: &mut DeadLetters<'_>,
         partitions: &mut Partitions,
     ) -> Result<(), Error> {
         let sources =
@@ -243,7 +267,20 @@ impl<'a> Follower<'a> {
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
         dead_letters.send(&flawed).await?;
         flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());
+        for (partition, record) in BTreeMap::from_iter(records.iter().map(|record| (record.partition(), record))) {
+            progress_of(partitions, partition).note_last_record(Fingerprint::of(record));
+        }
+        self.figures.records.inc_by(records.len() as u64);
+        self.figures.dead_letters.inc_by(flawed.len() as u64);
+        for (partition, time) in newest_calls {
+            let newest_call = u64::from(time).min(unix_time());
+            self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.newest_call = newest_call);
+        }
+        Ok(())
+    }
 
+    /// Only for when every record that the consumer has delivered has been applied, the last of which are these.
+    fn note_progress(&self, records: &[OwnedMessage], partitions: &mut Partitions) -> Result<(), Error> {
         for element in self.consumer.position()?.elements() {
             if let (Offset::Offset(offset), Some(progress)) =
                 (element.offset(), partitions.get_mut(&element.partition()))
@@ -251,18 +288,34 @@ impl<'a> Follower<'a> {
                 progress.note_position(offset.cast_unsigned());
             }
         }
-        self.figures.records.inc_by(records.len() as u64);
-        self.figures.dead_letters.inc_by(flawed.len() as u64);
         for (partition, figures) in &mut *self.figures.partitions.lock() {
             figures.read_below = progress_of(partitions, *partition).read_below();
-            if let Some(&time) = newest_calls.get(partition) {
-                figures.newest_call = u64::from(time).min(unix_time());
-            }
         }
         if let Err(error) = self.commit(records) {
             tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
         }
         Ok(())
+    }
+
+    /// Gets each partition past the batches that come next in it and cannot be unpacked, and tells the cluster.
+    async fn set_unreadable_aside(
+        &self,
+        dead_letters: &mut DeadLetters<'_>,
+        mut partitions: Partitions,
+    ) -> Result<(), Error> {
+        let probe = Probe::new(&self.feed.kafka, &self.feed.topic)?;
+        for (&partition, progress) in &mut partitions {
+            while !progress.has_many_gaps()
+                && let next = progress.read_below()
+                && let Some(batch) = probe.unreadable_batch(partition, Offset::Offset(next.cast_signed())).await?
+            {
+                let offsets = next.max(*batch.start())..=next.max(*batch.end());
+                dead_letters.send_unreadable(partition, offsets.clone()).await?;
+                progress.note_unreadable(offsets);
+                self.figures.dead_letters.inc();
+            }
+        }
+        self.settle(partitions).await.map(drop)
     }
 
     fn commit(&self, records: &[OwnedMessage]) -> Result<(), KafkaError> {
@@ -279,6 +332,24 @@ impl<'a> Follower<'a> {
 
     async fn ensure_same_topic(&self) -> Result<(), Error> {
         if self.topic.id().await? == self.topic_id { Ok(()) } else { Err(self.made_anew()) }
+    }
+
+    /// A record that is not there any more proves nothing, since Kafka may have deleted it for its age.
+    async fn ensure_none_replaced(&self, standings: &BTreeMap<i32, Standing>) -> Result<(), Error> {
+        if standings.values().all(|standing| standing.last_record.is_none()) {
+            return Ok(());
+        }
+        let probe = Probe::new(&self.feed.kafka, &self.feed.topic)?;
+        for (&partition, &Standing { read_below, last_record, .. }) in standings {
+            if let Some(known) = last_record
+                && let Found::Record(record) = probe.at(partition, Offset::Offset(known.offset().cast_signed())).await?
+                && Fingerprint::of(&record).is_some_and(|found| found.offset() == known.offset() && found != known)
+            {
+                self.ensure_same_topic().await?;
+                return Err(self.cut_short(partition, known.offset(), read_below));
+            }
+        }
+        Ok(())
     }
 
     /// Each loss is a partition, the offset that is needed, and the oldest that Kafka has.
@@ -307,17 +378,12 @@ impl<'a> Follower<'a> {
 
     fn cut_short(&self, partition: i32, offset: u64, read_below: u64) -> Error {
         Error::Stuck(format!(
-            "partition {partition} of {} has gone back to offset {offset}, but all ids below {read_below} are used, so \
-             new records would be taken for repeats. Give it a new --source, and close that source's ids below the \
-             first record that is new",
+            "partition {partition} of {} has gone back to offset {offset} or below, but all ids below {read_below} are used, so \
+             new records would be taken for repeats. Give it a new --source, and close that source's \
+             `:{partition}:read` below the first record that is new",
             self.feed.topic
         ))
     }
-}
-
-/// The group has no offset for a partition, or the partition has no longer the one that was asked for.
-fn is_lost_place(error: &KafkaError) -> bool {
-    error.rdkafka_error_code() == Some(RDKafkaErrorCode::AutoOffsetReset)
 }
 
 fn progress_of(partitions: &mut Partitions, partition: i32) -> &mut Progress {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::{Client, DefaultClientContext};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::OwnedMessage;
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
 use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
@@ -45,10 +45,19 @@ impl Kafka {
     }
 
     /// A consumer that is assigned its partitions, and tells when it reaches the end of one. It never joins its group.
-    pub(crate) fn lone_consumer(&self) -> Result<Arc<StreamConsumer<EndsExpected>>, Error> {
-        let tuned = [("group.id", "tidewater-feed"), ("check.crcs", "true")];
-        let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", "earliest")]].concat();
-        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(EndsExpected)?, StreamConsumer::client))
+    pub(crate) fn lone_consumer(&self) -> Result<Arc<StreamConsumer<Reports>>, Error> {
+        self.assigned_consumer(&[], "earliest")
+    }
+
+    /// The same, for one that is moved often, and never by the library.
+    pub(crate) fn probing_consumer(&self) -> Result<Arc<StreamConsumer<Reports>>, Error> {
+        self.assigned_consumer(&[("fetch.wait.max.ms", "20"), ("queued.min.messages", "1000")], "error")
+    }
+
+    fn assigned_consumer(&self, tuned: &[(&str, &str)], reset: &str) -> Result<Arc<StreamConsumer<Reports>>, Error> {
+        let tuned = [&[("group.id", "tidewater-feed"), ("check.crcs", "true")], tuned].concat();
+        let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", reset)]].concat();
+        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(Reports::default())?, StreamConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.
@@ -62,7 +71,7 @@ impl Kafka {
     }
 
     /// How many partitions a topic has, if it exists.
-    fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
+    pub(crate) fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
         let admin = self.admin()?;
         let metadata = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT));
         let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.0.brokers)))?;
@@ -79,10 +88,10 @@ impl Kafka {
         self.partitions(topic)?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.0.brokers)))
     }
 
-    /// Makes a topic, unless it exists.
-    pub(crate) async fn provide(&self, topic: &str) -> Result<(), Error> {
+    /// Makes a topic, unless it exists. Returns whether it did not.
+    pub(crate) async fn provide(&self, topic: &str) -> Result<bool, Error> {
         if self.partitions(topic)?.is_some() {
-            return Ok(());
+            return Ok(false);
         }
         let (admin, new) = (self.admin()?, NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE)));
         match admin.create_topics([&new], &AdminOptions::new()).await?.pop() {
@@ -95,7 +104,7 @@ impl Kafka {
         while self.partitions(topic)?.is_none() {
             tokio::time::sleep(RETRY_PAUSE / 10).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     pub(crate) fn admin(&self) -> Result<AdminClient<DefaultClientContext>, Error> {
@@ -125,18 +134,27 @@ impl ConsumerContext for Rebalances {
     }
 }
 
-/// The library reports the end of a partition as an error, which must not be logged as one.
-pub(crate) struct EndsExpected;
+/// Keeps the text of the last error that a consumer's stream has given. The library reports the end of a partition as
+/// one too, which must not be logged.
+#[derive(Default)]
+pub(crate) struct Reports(Mutex<String>);
 
-impl ClientContext for EndsExpected {
-    fn error(&self, error: KafkaError, reason: &str) {
-        if error.rdkafka_error_code() != Some(RDKafkaErrorCode::PartitionEOF) {
-            tracing::warn!("{error}: {reason}");
-        }
+impl Reports {
+    pub(crate) fn last_reason(&self) -> String {
+        self.0.lock().clone()
     }
 }
 
-impl ConsumerContext for EndsExpected {}
+impl ClientContext for Reports {
+    fn error(&self, error: KafkaError, reason: &str) {
+        if error.rdkafka_error_code() != Some(RDKafkaErrorCode::PartitionEOF) && !is_unreadable_batch(&error) {
+            tracing::warn!("{error}: {reason}");
+        }
+        *self.0.lock() = reason.into();
+    }
+}
+
+impl ConsumerContext for Reports {}
 
 /// Calls [`contact_all_brokers`] now and then while a client is in use, so that it never trusts one broker for ever.
 fn with_failover<T: Send + Sync + 'static, C: ClientContext + 'static>(
@@ -164,24 +182,45 @@ pub(crate) async fn insist<T>(call: impl Fn() -> Result<T, KafkaError>) -> Resul
     }
 }
 
-/// The library gets over passing errors by itself.
-pub(crate) fn sift(arrived: Vec<Result<OwnedMessage, KafkaError>>) -> Result<Vec<OwnedMessage>, KafkaError> {
+/// The records that have arrived, and whether they end at a batch that cannot be unpacked. The library may have passed
+/// over that one, so whatever came after it is left out, and the consumer must be given its places anew.
+pub(crate) fn sift<T>(arrived: Vec<Result<T, KafkaError>>) -> Result<(Vec<T>, bool), KafkaError> {
     let mut records = Vec::new();
     for arrival in arrived {
         match arrival {
             Ok(record) => records.push(record),
-            Err(error) if is_lasting(&error) => return Err(error),
-            Err(error) => tracing::warn!("waiting for Kafka: {error}"),
+            Err(error) if is_unreadable_batch(&error) => return Ok((records, true)),
+            Err(error) => wait_out(error)?,
         }
     }
-    Ok(records)
+    Ok((records, false))
 }
 
-/// Whether an error needs a person. Left to itself, the library would skip the records that it cannot unpack.
+/// The library gets over passing errors by itself.
+pub(crate) fn wait_out(error: KafkaError) -> Result<(), KafkaError> {
+    if is_lasting(&error) {
+        return Err(error);
+    }
+    tracing::warn!("waiting for Kafka: {error}");
+    Ok(())
+}
+
+/// It is too large once unpacked, or is damaged.
+pub(crate) fn is_unreadable_batch(error: &KafkaError) -> bool {
+    matches!(error.rdkafka_error_code(), Some(RDKafkaErrorCode::BadCompression | RDKafkaErrorCode::BadMessage))
+}
+
+/// The group has no offset for a partition, or the partition has no longer the one that was asked for.
+pub(crate) fn is_lost_place(error: &KafkaError) -> bool {
+    error.rdkafka_error_code() == Some(RDKafkaErrorCode::AutoOffsetReset)
+}
+
+/// Whether an error needs a person.
 fn is_lasting(error: &KafkaError) -> bool {
     use RDKafkaErrorCode as Code;
     let code = error.rdkafka_error_code();
-    matches!(code, Some(Code::BadCompression | Code::BadMessage | Code::NotImplemented | Code::LogTruncation))
+    is_unreadable_batch(error)
+        || matches!(code, Some(Code::NotImplemented | Code::LogTruncation))
         || matches!(code, Some(Code::GroupAuthorizationFailed | Code::TopicAuthorizationFailed))
         || matches!(error, KafkaError::MessageConsumptionFatal(_))
 }

@@ -6,19 +6,23 @@
 //! | `kafka:NAME:PARTITION` | The call at this offset has been applied, or there is none. A dead letter's id stays open |
 //! | `kafka:NAME:PARTITION:read` | Every id below here that is still open is a dead letter's |
 //! | `kafka:NAME:PARTITION:lost` | Dead letters below here may have been given up, so a seen id does not prove a call |
+//! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that is known to have been read |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, SourceStatus};
 use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
+use crate::fingerprint::Fingerprint;
 use crate::topic::TopicId;
 use crate::{Error, persist};
 
 /// No topic has more partitions.
 pub(crate) const PARTITION_MAX: i32 = 999_999;
+pub(crate) const CLOSINGS_AT_ONCE: usize = 16;
 
 /// The sources of one topic.
 pub(crate) struct Ledger<'a> {
@@ -33,6 +37,7 @@ pub(crate) struct Standing {
     pub read_below: u64,
     /// The stretches of open ids below the highest that is seen.
     pub gaps: u64,
+    pub last_record: Option<Fingerprint>,
 }
 
 impl<'a> Ledger<'a> {
@@ -53,15 +58,37 @@ impl<'a> Ledger<'a> {
         self.source(partition, ":read")
     }
 
+    fn last_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":last")
+    }
+
     fn lost_mark(&self, partition: i32) -> Source {
         self.source(partition, ":lost")
     }
 
-    /// Takes a partition's sources, so that no other token can use up a quiet partition's ids.
-    pub async fn claim(&self, partition: i32) -> Result<(), Error> {
-        self.close_below(self.calls(partition), 0).await?;
-        self.close_below(self.lost_mark(partition), 0).await?;
-        self.close_below(self.read_mark(partition), 0).await
+    /// Takes these partitions' sources, so that no other token can use up a quiet partition's ids.
+    ///
+    /// A feed makes the mark of what is read before it uses any id. So ids that are used without one were another
+    /// writer's, whoever owns the source by now, and the records at those offsets would be passed over.
+    pub async fn claim(&self, partitions: &[i32]) -> Result<(), Error> {
+        let listed = self.list().await?;
+        for &partition in partitions.iter().filter(|&&it| !listed.contains_key(&self.read_mark(it))) {
+            let (calls, mark) = (self.calls(partition), self.read_mark(partition));
+            if let Some(highest) = listed.get(&calls).and_then(|status| status.highest) {
+                return Err(Error::Stuck(format!(
+                    "something other than a feed has used or closed ids of {calls}, up to {highest}, so records would \
+                     be taken for repeats. Give the feed a new --source, or to go on without those records, run:\n  \
+                     tidewater sources close {mark} --below 0"
+                )));
+            }
+        }
+        let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
+            self.close_below(self.calls(partition), 0).await?;
+            self.close_below(self.lost_mark(partition), 0).await?;
+            self.close_below(self.last_mark(partition), 0).await?;
+            self.close_below(self.read_mark(partition), 0).await
+        });
+        claims.await
     }
 
     /// The topic whose offsets these ids are, once any feed has said.
@@ -85,8 +112,13 @@ impl<'a> Ledger<'a> {
         let standing = |partition| Standing {
             read_below: lowest_open(self.calls(partition)).max(lowest_open(self.read_mark(partition))),
             gaps: listed.get(&self.calls(partition)).map_or(0, |status| status.gaps),
+            last_record: Some(lowest_open(self.last_mark(partition))).filter(|&it| it > 0).map(Fingerprint),
         };
         Ok(partitions.map(|partition| (partition, standing(partition))).collect())
+    }
+
+    pub async fn note_last_record(&self, partition: i32, record: Fingerprint) -> Result<(), Error> {
+        self.close_below(self.last_mark(partition), record.0).await
     }
 
     /// Closes the ids of offsets at which a partition has no record.

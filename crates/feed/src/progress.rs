@@ -5,6 +5,8 @@
 
 use std::ops::RangeInclusive;
 
+use crate::fingerprint::Fingerprint;
+
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
 
@@ -20,6 +22,8 @@ pub(crate) struct Progress {
     /// How many records between them were set aside.
     letters: usize,
     has_had_record: bool,
+    /// The last record between them.
+    last_record: Option<Fingerprint>,
 }
 
 impl Progress {
@@ -31,6 +35,7 @@ impl Progress {
             gaps: Vec::new(),
             letters: 0,
             has_had_record: false,
+            last_record: None,
         }
     }
 
@@ -50,12 +55,27 @@ impl Progress {
         &self.gaps
     }
 
+    pub(crate) fn last_record(&self) -> Option<Fingerprint> {
+        self.last_record
+    }
+
+    pub(crate) fn note_last_record(&mut self, record: Option<Fingerprint>) {
+        self.last_record = record;
+    }
+
     /// Takes note of the next record. It must be written or set aside before anything is settled.
     pub(crate) fn note_record(&mut self, offset: u64) {
         assert!(offset >= self.read_below, "a partition's offsets only rise");
         self.has_had_record = true;
         self.note_position(offset);
         self.read_below += 1;
+    }
+
+    /// Takes note of the next batch, which has been set aside unread. Its ids stay open.
+    pub(crate) fn note_unreadable(&mut self, offsets: RangeInclusive<u64>) {
+        self.note_record(*offsets.start());
+        self.note_letter();
+        self.read_below = offsets.end() + 1;
     }
 
     pub(crate) fn note_letter(&mut self) {

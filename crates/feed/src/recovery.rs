@@ -11,13 +11,14 @@ use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
-use tidewater_model::BATCH_UPDATES_MAX;
+use tidewater_model::{BATCH_UPDATES_MAX, Edge};
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
-use crate::kafka::{EndsExpected, sift};
+use crate::kafka::{Reports, sift};
 use crate::ledger::Ledger;
-use crate::topic::TopicId;
+use crate::probe::{Found, Probe};
+use crate::topic::{Topic, TopicId};
 use crate::{Error, Kafka, Mapping};
 
 /// What became of the letters that were tried.
@@ -45,9 +46,19 @@ pub async fn recover(kafka: &Kafka, topic: &str, mapping: &Mapping, client: &Cli
     Recovery::open(kafka, topic, mapping, client, None)?.catch_up().await
 }
 
+enum Arrival {
+    Letter(Option<Origin>, Box<OwnedMessage>),
+    /// Of a partition.
+    End(i32),
+}
+
 /// A reader of dead letters, from the oldest on.
 pub(crate) struct Recovery<'a> {
-    consumer: Arc<StreamConsumer<EndsExpected>>,
+    kafka: &'a Kafka,
+    topic: &'a str,
+    consumer: Arc<StreamConsumer<Reports>>,
+    /// Where the next letter of each partition is.
+    places: BTreeMap<i32, Offset>,
     mapping: &'a Mapping,
     client: &'a Client,
     /// If it is given, only the letters of the topic that the cluster knows by this name are tried.
@@ -63,30 +74,36 @@ pub(crate) struct Recovery<'a> {
 
 impl<'a> Recovery<'a> {
     pub fn open(
-        kafka: &Kafka,
-        topic: &str,
+        kafka: &'a Kafka,
+        topic: &'a str,
         mapping: &'a Mapping,
         client: &'a Client,
         only: Option<&'a str>,
     ) -> Result<Self, Error> {
         let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic)?));
-        let mut start = TopicPartitionList::new();
-        for &partition in &unfinished {
-            start.add_partition_offset(topic, partition, Offset::Beginning)?;
-        }
-        let consumer = kafka.lone_consumer()?;
-        consumer.assign(&start)?;
-        let recovered = Recovered::default();
-        Ok(Self {
-            consumer,
+        let recovery = Self {
+            kafka,
+            topic,
+            consumer: kafka.lone_consumer()?,
+            places: unfinished.iter().map(|&partition| (partition, Offset::Beginning)).collect(),
             mapping,
             client,
             only,
             topics: BTreeMap::new(),
             lost_below: BTreeMap::new(),
             unfinished,
-            recovered,
-        })
+            recovered: Recovered::default(),
+        };
+        recovery.go_to_places()?;
+        Ok(recovery)
+    }
+
+    fn go_to_places(&self) -> Result<(), KafkaError> {
+        let mut places = TopicPartitionList::new();
+        for (&partition, &offset) in &self.places {
+            places.add_partition_offset(self.topic, partition, offset)?;
+        }
+        self.consumer.assign(&places)
     }
 
     /// Tries all the letters that there are.
@@ -99,48 +116,106 @@ impl<'a> Recovery<'a> {
 
     /// Waits for some letters, or for a partition's end, and tries them.
     pub async fn try_more(&mut self) -> Result<(), Error> {
-        let arrivals = self.consumer.stream().map(|arrival| arrival.map(|letter| letter.detach()));
-        let mut arrived = arrivals.ready_chunks(BATCH_UPDATES_MAX).next().await.unwrap_or_default();
-        arrived.retain(|arrival| {
-            let Err(KafkaError::PartitionEOF(partition)) = arrival else { return true };
-            self.unfinished.remove(partition);
-            false
+        let arrivals = self.consumer.stream().map(|arrival| match arrival {
+            Ok(letter) => Ok(Arrival::Letter(Origin::of(&letter), letter.detach().into())),
+            Err(KafkaError::PartitionEOF(partition)) => Ok(Arrival::End(partition)),
+            Err(error) => Err(error),
         });
+        let (arrived, is_blocked) = sift(arrivals.ready_chunks(BATCH_UPDATES_MAX).next().await.unwrap_or_default())?;
         let mut inserts = Vec::new();
-        for letter in sift(arrived)? {
-            inserts.extend(self.read(&letter).await?);
+        for arrival in arrived {
+            match arrival {
+                Arrival::End(partition) => _ = self.unfinished.remove(&partition),
+                Arrival::Letter(origin, letter) => {
+                    self.places.insert(letter.partition(), Offset::Offset(letter.offset() + 1));
+                    inserts.extend(self.read(origin, &letter).await?);
+                }
+            }
         }
         for insert in &inserts {
             *self.recovered.count_of(insert.origin) += 1;
         }
-        for is_doubtful in write(self.client, inserts).await? {
-            *self.recovered.count_of(is_doubtful) -= 1;
-            self.recovered.unreadable += 1;
+        while !inserts.is_empty() {
+            let batch = inserts.drain(..inserts.len().min(BATCH_UPDATES_MAX)).collect();
+            for is_doubtful in write(self.client, batch).await? {
+                *self.recovered.count_of(is_doubtful) -= 1;
+                self.recovered.unreadable += 1;
+            }
         }
-        Ok(())
+        if is_blocked { self.pass_unreadable().await } else { Ok(()) }
     }
 
-    /// The letter's call, and whether its id may have been given up.
-    async fn read(&mut self, letter: &OwnedMessage) -> Result<Option<Insert<bool>>, Error> {
-        let Some((origin, ledger)) = self.known_origin(letter).await? else {
+    /// Moves past the batches that come next among the letters themselves, and cannot be unpacked.
+    async fn pass_unreadable(&mut self) -> Result<(), Error> {
+        let (probe, topic) = (Probe::new(self.kafka, self.topic)?, Topic::new(self.kafka, self.topic)?);
+        for (&partition, place) in &mut self.places {
+            // The consumer goes on from the oldest letter if Kafka has deleted its place, and so must the probe.
+            let kept = topic.offsets(partition).await?;
+            if matches!(*place, Offset::Offset(offset) if !(kept.start..=kept.end).contains(&offset.cast_unsigned())) {
+                *place = Offset::Beginning;
+            }
+            while let Some(batch) = probe.unreadable_batch(partition, *place).await? {
+                tracing::warn!("offsets {batch:?} of partition {partition} of {} cannot be unpacked", self.topic);
+                self.recovered.unreadable += batch.end() - batch.start() + 1;
+                *place = Offset::Offset(batch.end().cast_signed() + 1);
+            }
+        }
+        Ok(self.go_to_places()?)
+    }
+
+    /// The letter's calls, and for each whether its id may have been given up. Only a pointer can have several.
+    async fn read(&mut self, origin: Option<Origin>, letter: &OwnedMessage) -> Result<Vec<Insert<bool>>, Error> {
+        let Some((origin, ledger)) = self.known_origin(origin).await? else {
             self.recovered.foreign += 1;
-            return Ok(None);
+            return Ok(Vec::new());
         };
-        let Ok(call) = self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms) else {
-            self.recovered.unreadable += 1;
-            return Ok(None);
+        let calls = if let Some((topic, last)) = &origin.points_to {
+            self.follow(&origin, topic, *last).await?
+        } else {
+            vec![(origin.offset, self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms).ok())]
         };
-        let Origin { name, partition, offset, .. } = origin;
+        self.recovered.unreadable += calls.iter().filter(|(_, call)| call.is_none()).count() as u64;
+        if calls.iter().all(|(_, call)| call.is_none()) {
+            return Ok(Vec::new());
+        }
+        let Origin { name, partition, .. } = origin;
         let lost_below = match self.lost_below.entry((name, partition)) {
             Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => *unknown.insert(ledger.lost_below(partition).await?),
+            Entry::Vacant(unknown) => {
+                ledger.claim(&[partition]).await?;
+                *unknown.insert(ledger.lost_below(partition).await?)
+            }
         };
-        Ok(Some(Insert { source: ledger.calls(partition), offset, call, origin: offset < lost_below }))
+        let insert = |(offset, call): (u64, Option<Edge>)| {
+            Some(Insert { source: ledger.calls(partition), offset, call: call?, origin: offset < lost_below })
+        };
+        Ok(calls.into_iter().filter_map(insert).collect())
+    }
+
+    /// The offsets and calls of the records that a pointer stands for. What cannot be had any more is one that is no call.
+    async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<(u64, Option<Edge>)>, Error> {
+        let nothing = vec![(origin.offset, None)];
+        let partitions = self.kafka.partitions(topic)?.unwrap_or(0);
+        let Some(first) = i64::try_from(origin.offset).ok().filter(|_| (origin.partition as usize) < partitions) else {
+            return Ok(nothing);
+        };
+        let (probe, mut calls) = (Probe::new(self.kafka, topic)?, Vec::new());
+        let mut found = probe.at(origin.partition, Offset::Offset(first)).await?;
+        while let Found::Record(record) = &found
+            && let offset = record.offset().cast_unsigned()
+            && offset <= last
+        {
+            let call = self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis());
+            calls.push((offset, call.ok()));
+            found = if offset < last { probe.next().await? } else { Found::Nothing };
+        }
+        let is_had = !calls.is_empty() && Topic::new(self.kafka, topic)?.id().await? == origin.topic_id;
+        Ok(if is_had { calls } else { nothing })
     }
 
     /// The offset in a letter from another topic of the same name would use up the id of some other call.
-    async fn known_origin(&mut self, letter: &OwnedMessage) -> Result<Option<(Origin, Ledger<'a>)>, Error> {
-        let Some(origin) = Origin::of(letter).filter(|origin| self.only.is_none_or(|name| name == origin.name)) else {
+    async fn known_origin(&mut self, origin: Option<Origin>) -> Result<Option<(Origin, Ledger<'a>)>, Error> {
+        let Some(origin) = origin.filter(|origin| self.only.is_none_or(|name| name == origin.name)) else {
             return Ok(None);
         };
         let Ok(ledger) = Ledger::new(self.client, &origin.name) else { return Ok(None) };

@@ -1,6 +1,7 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
 mod histories;
+mod odd_records;
 mod stops;
 
 use std::collections::BTreeSet;

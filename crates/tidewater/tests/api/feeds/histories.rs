@@ -148,7 +148,7 @@ impl<'a> History<'a> {
             let prefix = Source::new(format!("kafka:{}:{partition}", self.topic)).unwrap();
             eventually(&self.account(), async || {
                 let sources = self.cluster.client().sources(Some(prefix.clone()), 0).await.unwrap();
-                sources.iter().any(|source| source.lowest_open >= Some(end))
+                sources.iter().any(|it| !it.source.as_str().ends_with(":last") && it.lowest_open >= Some(end))
             })
             .await;
         }

@@ -5,11 +5,13 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..5, async |scene| match scene {
+    in_parallel(0..7, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
         3 => letters_are_given_up_only_once_tried_and_are_then_not_called_recovered(&kafka).await,
+        4 => on_ids_that_another_writer_has_used(&kafka).await,
+        5 => on_another_record_than_it_read_at_an_offset(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -39,6 +41,27 @@ async fn on_a_topic_that_was_made_anew(kafka: &Kafka) {
     assert_stops(&mut feed("restarted"), "made anew");
     let _renamed = feed("renamed --source second");
     assert_eq!(await_calls(&cluster, 120).await, 120);
+}
+
+/// A partition that has lost its end and grown again looks like this. Only a broker's disk could make it so, and so it
+/// is what the cluster knows of the record that is changed here.
+async fn on_another_record_than_it_read_at_an_offset(kafka: &Kafka) {
+    kafka.create("regrown", PARTITIONS).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |group| kafka.feed(&cluster, &format!("calls --topic regrown {MAPPING} --group {group}"));
+    let (client, mark) = (cluster.client(), Source::new("kafka:regrown:0:last").unwrap());
+    let known = async || client.sources(Some(mark.clone()), 0).await.unwrap().pop().and_then(|it| it.lowest_open);
+    for (group, last) in [("first", 9), ("second", 19)] {
+        kafka.send("regrown", "none", calls(0..30)).await;
+        let _running = feed(group);
+        eventually("the last record to be known", async || known().await.is_some_and(|it| it >> 20 == last)).await;
+    }
+    // No hash is greater than the greatest, which one record in a million has.
+    let other = known().await.unwrap() + 1;
+    client.close(mark.clone(), other).await.unwrap();
+    if other >> 20 == 19 {
+        assert_stops(&mut feed("third"), "has gone back to offset 19");
+    }
 }
 
 async fn on_records_that_kafka_has_deleted(kafka: &Kafka) {
@@ -73,15 +96,33 @@ async fn on_records_that_kafka_has_deleted(kafka: &Kafka) {
     eventually("it goes on", async || edges(&cluster).await.iter().any(|edge| edge[0] == 447_700_900_999)).await;
 }
 
+/// The topic of letters has no room even for a pointer.
 async fn on_a_letter_that_kafka_will_not_take(kafka: &Kafka) {
     kafka.create("bulky", PARTITIONS).await;
-    let small = NewTopic::new("small", 1, TopicReplication::Fixed(1)).set("max.message.bytes", "1000");
+    let small = NewTopic::new("small", 1, TopicReplication::Fixed(1)).set("max.message.bytes", "100");
     kafka.admin().create_topics([&small], &AdminOptions::new()).await.unwrap();
     let cluster = start(&["--workers", "1"]).await;
     kafka.send("bulky", "none", [json!({"from": {"number": 1}, "to": 2, "note": "x".repeat(2_000)}).to_string()]).await;
     assert_stops(&mut kafka.feed(&cluster, "calls --topic bulky --dead-letters small"), "max.message.bytes");
     let _mended = kafka.feed(&cluster, &format!("calls --topic bulky {MAPPING} --group mended"));
     await_calls(&cluster, 1).await;
+}
+
+async fn on_ids_that_another_writer_has_used(kafka: &Kafka) {
+    kafka.create("taken", PARTITIONS).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |options| kafka.feed(&cluster, &format!("calls --topic taken {MAPPING} --group {options}"));
+    apply(&cluster, "kafka:taken:1", &[Change::Unflag(1); 4]).await;
+    kafka.send("taken", "none", calls(0..30)).await;
+    let remedy = "sources close kafka:taken:1:read --below 0";
+    assert_stops(&mut feed("first"), remedy);
+
+    run(&cluster, &Vec::from_iter(remedy.split(' '))).unwrap();
+    let resigned = feed("resigned");
+    assert_eq!(await_calls(&cluster, 26).await, 26);
+    drop(resigned);
+    let _renamed = feed("renamed --source untaken");
+    assert_eq!(await_calls(&cluster, 56).await, 56);
 }
 
 /// Every other record lacks the field that the first mapping wants, so each leaves a gap.
