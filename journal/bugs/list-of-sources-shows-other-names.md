@@ -14,7 +14,7 @@ The leader filters by owner before it cuts the page.
 
 ## Test
 
-`admission::an_analyst_takes_and_sees_only_sources_of_its_own`. It failed at `next` when the filter was moved back behind the cut.
+`admission::an_analyst_takes_and_sees_only_sources_of_its_own`. It checks the names and `next`. With the filter moved back behind the cut it failed, on a page that had none of the analyst's own.
 
 ## Cost
 

@@ -12,6 +12,8 @@ A call's id is its offset, and the feed compared only the topic's length with th
 
 The cluster keeps a hash of the id that Kafka gives the topic. A feed compares it when it starts, when it resumes and every five seconds, stops with status 78 if it differs, and asks for a new `--source`.
 
+On a loaded machine the topic was once made anew between that comparison and the question for its offsets. The feed stopped, but blamed a partition that had lost its end. It now compares again after that question.
+
 ## Test
 
 `feeds::stops::a_feed_stops_rather_than_drop_a_call`, in `on_a_topic_that_was_made_anew`, which also follows the advice. It failed with the two comparisons taken out.

@@ -160,9 +160,14 @@ impl<'a> Follower<'a> {
         self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
         let standings = self.ledger.standings(assigned.into_iter()).await?;
         self.ensure_same_topic().await?;
+        let mut kept = Vec::new();
+        for &partition in standings.keys() {
+            kept.push(self.topic.offsets(partition).await?);
+        }
+        // The topic may have been made anew while those were asked for.
+        self.ensure_same_topic().await?;
         let mut losses = Vec::new();
-        for (&partition, &Standing { read_below, .. }) in &standings {
-            let offsets = self.topic.offsets(partition).await?;
+        for ((&partition, &Standing { read_below, .. }), offsets) in standings.iter().zip(kept) {
             if read_below > offsets.end {
                 return Err(self.cut_short(partition, offsets.end, read_below));
             }
