@@ -66,7 +66,7 @@ pub use publish::{
 pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
 pub use restored_log::Segment;
 pub use settings::{ClusterSettings, Limits, Settings};
-pub use shared_store::SharedStore;
+pub use shared_store::{EVERY_MACHINE, SharedStore};
 pub use sickness::Sickness;
 pub use sources::{Intent, SkippedMarks, SourceBudgets, SourceFigures, SourcePage, SourceReport, Verdict};
 pub use worker::{PolicyMaker, Worker, WorkerConfig, WorkerVitals};

@@ -33,7 +33,7 @@ requests! {
     /// What can be asked of a coordinator.
     enum ToCoordinator in to_coordinator {
         /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
-        Heartbeat { heartbeat: crate::protocol::Heartbeat } -> HeartbeatReply;
+        Heartbeat { heartbeat: Box<crate::protocol::Heartbeat> } -> HeartbeatReply;
         /// How many workers it hears from. A standby asks this of the active one, and says how many it hears itself.
         WorkersHeard { heard_by_asker: Option<usize> } -> usize;
         /// What its clock says, since 1970.
@@ -61,6 +61,8 @@ pub(crate) struct Heartbeat {
     pub epoch: u64,
     /// Why it has given up that epoch, if it has.
     pub trouble: Option<Trouble>,
+    /// Whether the store now has an object that it could not read in that epoch.
+    pub has_regained_object: bool,
     /// How long its supersteps are taking just now.
     pub pace: Duration,
     pub checks: CheckResults,

@@ -14,6 +14,7 @@ use tidewater_model::format::{Format, FormatError, take};
 use tidewater_model::{ClusterId, Position};
 
 use crate::ControlState;
+use crate::shared_store::{Loss, read_again};
 use crate::tasks::RETRY_PAUSE;
 
 const SEGMENT: Format = Format { name: "segment of a backup's log", tag: *b"TWsg", version: 1 };
@@ -120,16 +121,16 @@ impl WholeLogReader {
     async fn fetch_segment(&mut self) -> Result<(), LogError> {
         let first = self.fetched + 1;
         let key = Segment::key(self.prefix.cluster, first);
-        let object = match self.host.store.get(&key).await {
-            Ok(object) => object,
-            Err(StoreError::Missing(_)) => return Err(LogError::Trimmed(self.position + 1)),
-            Err(StoreError::Unavailable(_)) => {
+        let answer = self.host.store.get(&key).await;
+        let records = match read_again(&self.host, &key, answer, |object| Segment::decode(first, object)).await {
+            Ok(segment) => segment.records,
+            Err(Loss::Damaged(error)) => return Err(LogError::Untrustworthy(format!("{key}: {error}"))),
+            Err(Loss::Store(StoreError::Missing(_))) => return Err(LogError::Trimmed(self.position + 1)),
+            Err(Loss::Store(StoreError::Unavailable(_))) => {
                 self.host.runtime.sleep(RETRY_PAUSE).await;
                 return Ok(());
             }
         };
-        let Segment { records, .. } =
-            Segment::decode(first, &object).map_err(|error| LogError::Untrustworthy(format!("{key}: {error}")))?;
         let passed = (self.position - self.fetched) as usize;
         self.fetched += records.len() as Position;
         self.unread.extend(records.into_iter().skip(passed));

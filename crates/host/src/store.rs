@@ -14,7 +14,7 @@ pub enum StoreError {
     Unavailable(String),
 }
 
-/// Immutable objects under names like `a/b/c`. Every call has a time limit. Callers bring their own checksums.
+/// Immutable objects under names like `a/b/c`. Every call fails if the store falls silent. Callers bring their own checksums.
 #[async_trait]
 pub trait Store: Send + Sync {
     /// Returns once the object is saved. Nobody ever sees half of it.
@@ -22,6 +22,12 @@ pub trait Store: Send + Sync {
 
     /// The whole object.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
+
+    /// The same, for a caller that did not believe the last answer. A store with several endpoints begins each
+    /// `attempt` at another.
+    async fn get_again(&self, key: &str, _attempt: usize) -> Result<Bytes, StoreError> {
+        self.get(key).await
+    }
 
     /// Whether there is such an object, without reading it.
     async fn contains(&self, key: &str) -> Result<bool, StoreError>;

@@ -1,8 +1,10 @@
 //! Objects in a folder or on S3, through the `object_store` crate.
 //!
-//! A frozen S3 server accepts connections and never answers, so every call has a short limit of ours and moves on to
-//! the next endpoint. The one that last answered is asked first. A read does not wait for that limit to try again:
+//! A frozen S3 server accepts connections and never answers, so every call has a short limit on silence and moves on
+//! to the next endpoint. The one that last answered is asked first. A read does not wait for that limit to try again:
 //! behind a sound endpoint there may be a dead server, which some requests are sent to and others are not.
+
+mod transfer;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -21,15 +23,13 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use tidewater_host::{Store, StoreError};
 use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::transfer::{SILENCE_LIMIT, Uploader, download, in_time};
 use crate::OpenError;
 use crate::reserve::{CACHE_MARGIN, Reserve, STORE_MARGIN};
 
-/// How long an endpoint may stay silent.
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
-/// A transfer is given this much time for its bytes on top of that.
-const BYTES_PER_SECOND_MIN: f64 = 2e6;
 /// A read is hedged once it has taken this many times as long to begin as the last one did, so that a store which is
 /// merely busy is not given more to do.
 const HEDGE_LATENCIES: u32 = 3;
@@ -159,6 +159,7 @@ struct Objects {
     endpoints: Vec<Endpoint>,
     favourite: AtomicUsize,
     hedger: Arc<Hedger>,
+    uploader: Arc<Uploader>,
     reserve: Option<Reserve>,
     runtime: Handle,
 }
@@ -166,29 +167,70 @@ struct Objects {
 impl Objects {
     fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Arc<dyn Store> {
         let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
-        Arc::new(Self { endpoints, favourite: AtomicUsize::new(0), hedger, reserve, runtime: runtime.clone() })
+        let (favourite, uploader) = Default::default();
+        Arc::new(Self { endpoints, favourite, hedger, uploader, reserve, runtime: runtime.clone() })
     }
 
-    /// Tries the endpoints in turn. Some stores tell each other of new objects late, so a miss moves on as well.
+    /// Tries the endpoints in turn, from the favourite. Any one's word that there is no such object will do.
     async fn in_turn<T, F>(&self, key: &str, call: impl Fn(Endpoint, Key) -> F) -> Result<T, StoreError>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let favourite = self.favourite.load(Ordering::Relaxed);
-        let (mut missing, mut reasons) = (false, Vec::new());
-        for index in (favourite..self.endpoints.len()).chain(0..favourite) {
-            match self.runtime.spawn(call(self.endpoints[index].clone(), Key::from(key))).await {
+        self.in_turn_from(self.favourite.load(Ordering::Relaxed), key, call).await.map_err(|failures| {
+            let is_missing = failures.len() < self.endpoints.len();
+            if is_missing { StoreError::Missing(key.into()) } else { StoreError::Unavailable(failures.join("; ")) }
+        })
+    }
+
+    /// Some stores tell each other of new objects late, so a miss moves on as well. The error has a reason for each
+    /// endpoint that failed in some other way.
+    async fn in_turn_from<T, F>(
+        &self,
+        first: usize,
+        key: &str,
+        call: impl Fn(Endpoint, Key) -> F,
+    ) -> Result<T, Vec<String>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let mut failures = Vec::new();
+        for index in (first..self.endpoints.len()).chain(0..first) {
+            let call = self.runtime.spawn(call(self.endpoints[index].clone(), Key::from(key)));
+            let _abort = AbortOnDrop(call.abort_handle());
+            match call.await {
                 Ok(Ok(answer)) => {
                     self.favourite.store(index, Ordering::Relaxed);
                     return Ok(answer);
                 }
-                Ok(Err(StoreError::Missing(_))) => missing = true,
-                Ok(Err(StoreError::Unavailable(reason))) => reasons.push(reason),
-                Err(cancelled) => reasons.push(cancelled.to_string()),
+                Ok(Err(StoreError::Missing(_))) => {}
+                Ok(Err(StoreError::Unavailable(reason))) => failures.push(reason),
+                Err(cancelled) => failures.push(cancelled.to_string()),
             }
         }
-        Err(if missing { StoreError::Missing(key.into()) } else { StoreError::Unavailable(reasons.join("; ")) })
+        Err(failures)
+    }
+
+    /// Callers take a missing object for lost, so every endpoint must have said that it is.
+    async fn get_from(&self, first: usize, key: &str) -> Result<Bytes, StoreError> {
+        let get = |store: Endpoint, key: Key| {
+            let hedger = Arc::clone(&self.hedger);
+            async move { download(&store, &key, in_time(hedger.begin(&store, &key)).await?).await }
+        };
+        self.in_turn_from(first, key, get).await.map_err(|failures| match failures.is_empty() {
+            true => StoreError::Missing(key.into()),
+            false => StoreError::Unavailable(failures.join("; ")),
+        })
+    }
+}
+
+/// A transfer may go on for long, and must not keep its share of the link once nobody wants it.
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }
 
@@ -196,32 +238,27 @@ impl Objects {
 impl Store for Objects {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         let put = |store: Endpoint, key: Key| {
-            let (object, reserve) = (object.clone(), self.reserve.clone());
-            let bytes = object.len() as u64;
-            let put = async move {
+            let (object, reserve, uploader) = (object.clone(), self.reserve.clone(), Arc::clone(&self.uploader));
+            async move {
                 if let Some(reserve) = reserve {
-                    reserve.ensure_room(bytes).await?;
+                    in_time(reserve.ensure_room(object.len() as u64)).await?;
                 }
-                store.put(&key, object.into()).await.map(drop)
-            };
-            in_time(bytes, put)
+                uploader.put(&store, &key, object).await
+            }
         };
         self.in_turn(key, put).await.map_err(no_such_bucket)
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-        let get = |store: Endpoint, key: Key| {
-            let hedger = Arc::clone(&self.hedger);
-            async move {
-                let found = in_time(0, hedger.begin(&store, &key)).await?;
-                in_time(found.meta.size, found.bytes()).await
-            }
-        };
-        self.in_turn(key, get).await
+        self.get_from(self.favourite.load(Ordering::Relaxed), key).await
+    }
+
+    async fn get_again(&self, key: &str, attempt: usize) -> Result<Bytes, StoreError> {
+        self.get_from(attempt % self.endpoints.len(), key).await
     }
 
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-        match self.in_turn(key, |store, key| async move { in_time(0, store.head(&key)).await }).await {
+        match self.in_turn(key, |store, key| async move { in_time(store.head(&key)).await }).await {
             Err(StoreError::Missing(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }
@@ -230,7 +267,7 @@ impl Store for Objects {
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let list = |store: Endpoint, folder: Key| async move {
             let (mut objects, mut keys) = (store.list(Some(&folder)), Vec::new());
-            while let Some(object) = in_time(0, objects.try_next()).await? {
+            while let Some(object) = in_time(objects.try_next()).await? {
                 keys.push(object.location.into());
             }
             Ok(keys)
@@ -239,7 +276,7 @@ impl Store for Objects {
     }
 
     async fn delete(&self, key: &str) -> Result<(), StoreError> {
-        match self.in_turn(key, |store, key| async move { in_time(0, store.delete(&key)).await }).await {
+        match self.in_turn(key, |store, key| async move { in_time(store.delete(&key)).await }).await {
             Err(StoreError::Missing(_)) => Ok(()),
             outcome => outcome,
         }
@@ -283,17 +320,6 @@ impl Hedger {
             outcome = ask(first) => outcome,
             found = repeats => Ok(found),
         }
-    }
-}
-
-/// Holds a call that moves `bytes` to its time limit.
-async fn in_time<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> Result<T, StoreError> {
-    let limit = SILENCE_LIMIT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-    match tokio::time::timeout(limit, call).await {
-        Ok(Ok(answer)) => Ok(answer),
-        Ok(Err(object_store::Error::NotFound { path, .. })) => Err(StoreError::Missing(path)),
-        Ok(Err(error)) => Err(StoreError::Unavailable(error.to_string())),
-        Err(_) => Err(StoreError::Unavailable(format!("no answer in {limit:.0?}"))),
     }
 }
 

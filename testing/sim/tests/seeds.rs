@@ -262,6 +262,39 @@ fn nothing_is_saved_to_or_deleted_from_a_store_that_took_the_place_of_the_cluste
 }
 
 #[test]
+fn an_empty_store_takes_the_place_of_the_clusters_only_on_an_operators_word() {
+    passes(Scenario::UnmountedStore, 20, &["records trimmed"]);
+    passes(Scenario::AdoptedStore, 10, &["records trimmed"]);
+}
+
+#[test]
+fn no_chunk_is_saved_on_the_word_of_coordinators_beside_a_copy() {
+    passes(Scenario::CopyBesideCoordinators, 10, &[]);
+}
+
+#[test]
+fn one_bad_answer_of_the_store_is_not_taken_for_the_truth() {
+    passes(Scenario::BadDownload, 10, &[]);
+}
+
+#[test]
+fn a_halt_ends_by_itself_when_the_store_has_what_was_missing() {
+    passes(Scenario::DenyingStore, 30, &["halts that ended by themselves"]);
+    passes(Scenario::ReturningImport, 10, &[]);
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_ever_for_one_object() {
+    passes(Scenario::UnreadableObject, 10, &["fallbacks to an older checkpoint"]);
+    passes(Scenario::LoneSurvivor, 10, &["fallbacks to an older checkpoint"]);
+}
+
+#[test]
+fn a_worker_with_its_part_of_the_checkpoint_is_taken_back_while_the_store_is_down() {
+    passes(Scenario::ReturningCache, 20, &[]);
+}
+
+#[test]
 fn no_one_machine_outvotes_the_others_about_the_store() {
     passes(Scenario::PrivateMachine, 30, &["private stores found out"]);
 }

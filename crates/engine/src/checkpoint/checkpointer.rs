@@ -12,6 +12,7 @@ use super::{Barrier, FOLDER, Origin};
 use crate::Epoch;
 use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
+use crate::shared_store::mark_key;
 use crate::tasks::Task;
 
 /// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
@@ -125,6 +126,10 @@ impl Checkpointer {
         let cache = Arc::clone(&self.host.cache);
         let Epoch { cluster, nonce, .. } = *self.epoch;
         self.clearing = Some(Task::spawn(&*self.host.runtime, async move {
+            // A worker's folder may be the store's, by mistake. What is stale in a cache is still needed there.
+            if cache.contains(&mark_key(cluster)).await != Ok(false) {
+                return;
+            }
             let is_stale = |key: &String| {
                 Origin::of(key).is_some_and(|it| it.cluster == cluster && (it.nonce != nonce || it.barrier < base))
             };
@@ -147,6 +152,24 @@ mod tests {
     use crate::peers::in_memory;
     use crate::shard::tests::{cycle, insert};
     use crate::{Checkpoint, Settings};
+
+    #[test]
+    fn a_cache_that_is_the_clusters_store_is_not_cleared() {
+        for is_the_store in [false, true] {
+            let outcome = in_memory(1, Settings::default(), async move |peers| {
+                let (host, old) = (peers.host(), super::super::key(peers.epoch(), 1, super::super::Kind::Sequencer));
+                host.cache.put(&old, "".into()).await?;
+                if is_the_store {
+                    host.cache.put(&mark_key(peers.epoch().cluster), "".into()).await?;
+                }
+                let mut checkpointer = Checkpointer::new(&peers);
+                checkpointer.clear_cache_before(2);
+                host.runtime.sleep(Duration::from_secs(1)).await;
+                Ok(host.cache.contains(&old).await?)
+            });
+            assert_eq!(outcome.unwrap(), [is_the_store]);
+        }
+    }
 
     #[test]
     fn a_base_and_the_delta_after_it_read_back_as_the_graph() {

@@ -15,11 +15,11 @@ use super::{Kind, key, open};
 use crate::Checkpoint;
 use crate::error::EpochError;
 use crate::memory::{LOADED_BYTES_PER_STORED_BYTE, LOADED_SLOT_BYTES, MemoryGuard};
+use crate::shared_store::{Loss, read_again};
 use crate::tasks::RETRY_PAUSE;
 
 /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
-const LOG_LIMIT: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 32;
 
 /// One worker's partition in a checkpoint, as it was stored.
@@ -114,18 +114,22 @@ impl<'a> Loader<'a> {
         }
         let mut turn = None;
         loop {
-            let outcome = self.host.store.get(&key).await;
+            let answer = self.host.store.get(&key).await;
             drop(turn);
-            match outcome {
-                Err(error @ StoreError::Unavailable(_)) => {
-                    if self.is_out_of_patience().await {
+            match read_again(self.host, &key, answer, |object| open(&key, object)).await {
+                Err(Loss::Store(error @ StoreError::Unavailable(_))) => {
+                    let now = self.host.runtime.now();
+                    if now >= *self.down_since.lock().get_or_insert(now) + STORE_PATIENCE {
                         *self.awaited.lock() = Some(key);
                         return Err(error.into());
                     }
                 }
                 outcome => {
                     *self.down_since.lock() = None;
-                    return Ok(open(&key, &outcome?)?);
+                    return outcome.map_err(|loss| match loss {
+                        Loss::Store(error) => error.into(),
+                        Loss::Damaged(error) => error.into(),
+                    });
                 }
             }
             self.host.runtime.sleep(RETRY_PAUSE).await;
@@ -133,19 +137,9 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// Once the log has been trimmed, nothing can stand in for the store, so it is waited for however long it takes.
-    async fn is_out_of_patience(&self) -> bool {
-        let now = self.host.runtime.now();
-        let down_since = *self.down_since.lock().get_or_insert(now);
-        if now < down_since + STORE_PATIENCE {
-            return false;
-        }
-        let first_record = async { self.host.updates.read_after(0).next().await };
-        if matches!(self.host.runtime.within(LOG_LIMIT, first_record).await, Some(Ok(_))) {
-            return true;
-        }
+    /// From now on it waits for the store as if that had never failed.
+    pub(crate) fn renew_patience(&self) {
         *self.down_since.lock() = None;
-        false
     }
 
     /// The object for which it last gave up waiting, if it has since this was last called.

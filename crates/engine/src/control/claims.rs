@@ -224,6 +224,11 @@ impl ControlState {
             self.serve(epoch.settings.programs.clone());
         }
 
+        // This epoch looks at the update log for itself, and halts them all again if that is still not what it was.
+        if !epoch.is_shadow {
+            self.replicas.iter_mut().flat_map(|other| &mut other.halted).for_each(|halt| halt.is_shared = false);
+        }
+
         let replica = &mut self.replicas[epoch.replica];
         if let Some(borrowed) = borrowed {
             replica.checkpoints = borrowed;

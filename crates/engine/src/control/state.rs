@@ -31,7 +31,7 @@ pub enum ControlRecord {
     Declare { epoch: u64, declaration: Declaration },
     /// Says that every part of a checkpoint is in the store.
     Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
-    /// Stops a replica until an operator has restarted a worker, or skipped what could not be read.
+    /// Stops a replica until something has changed, or an operator has skipped what could not be read.
     Halt { epoch: u64, halt: Halt },
     /// An operator's decision that this position of the update log counts as empty, for ever. If it is a stray
     /// record, so does every other stray up to `log_end`, since strays seldom come alone.
@@ -86,7 +86,10 @@ pub enum SkipError {
         "only a record on which the cluster has halted, in every replica, can be skipped, and position {0} is not one"
     )]
     NotHaltedOn(Position),
-    #[error("a checkpoint holds position {0}, so a later recovery could bring it back; restore from a backup instead")]
+    #[error(
+        "a checkpoint holds position {0}. If another replica has saved it, restart a worker of the one that halted on it; \
+         otherwise that checkpoint cannot be read, and is given up if you accept the loss explicitly"
+    )]
     Checkpointed(Position),
     #[error("position {0} may hold acknowledged updates: {1}. Put it back, or accept their loss explicitly")]
     WouldLose(Position, String),
@@ -279,16 +282,22 @@ impl ControlState {
 
     /// What would be left out by skipping this position, if that is allowed.
     ///
-    /// Every replica must have halted on it. Those epochs apply nothing more, and every later one starts from a state
-    /// that has the decision and a checkpoint from before the position. So no two recoveries can differ over it.
+    /// Every replica must have halted on something that it cannot read, and one on this. Those epochs apply nothing more,
+    /// and every later one starts from a state that has the decision and a checkpoint from before the position. So no two
+    /// recoveries can differ over it. A replica that halted on it has failed to read its own later checkpoints, so those
+    /// may be given up.
     pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
         let started = self.replicas.iter().filter(|replica| replica.epoch.is_some());
-        let halts: Option<Vec<_>> = started
-            .map(|replica| replica.halted.as_ref()?.unreadable.as_ref().filter(|(at, _)| *at == position))
-            .collect();
-        let worst = halts.into_iter().flatten().max_by_key(|(_, omission)| omission.may_lose_updates);
+        let halts: Option<Vec<_>> = started.map(|replica| replica.halted.as_ref()?.unreadable.as_ref()).collect();
+        let on_it = halts.into_iter().flatten().filter(|(at, _)| *at == position);
+        let worst = on_it.max_by_key(|(_, omission)| omission.may_lose_updates);
         let (_, omission) = worst.ok_or(SkipError::NotHaltedOn(position))?;
-        if self.checkpoints().any(|checkpoint| checkpoint.cutoff >= position) {
+        let keeps_it = |replica: &ReplicaState| {
+            let unreadable = replica.halted.as_ref().and_then(|halt| halt.unreadable.as_ref());
+            let has_tried_them = unreadable.is_some_and(|(at, _)| *at <= position);
+            replica.checkpoints.iter().any(|kept| kept.cutoff >= position) && !(accepts_loss && has_tried_them)
+        };
+        if self.replicas.iter().any(keeps_it) {
             Err(SkipError::Checkpointed(position))
         } else if omission.may_lose_updates && !accepts_loss {
             Err(SkipError::WouldLose(position, omission.reason.clone()))
@@ -330,7 +339,12 @@ impl ControlState {
             ControlRecord::Claim(epoch) if self.may_claim(&epoch) => self.begin(epoch),
             ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
             ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
-                self.replicas.iter_mut().for_each(|replica| replica.commit(epoch, base, head, cutoff));
+                // A late record of an epoch that has ended could bring back what has been skipped since.
+                let may_commit = |replica: &&mut ReplicaState| replica.is_running(epoch) || self.skipped.is_empty();
+                self.replicas
+                    .iter_mut()
+                    .filter(may_commit)
+                    .for_each(|replica| replica.commit(epoch, base, head, cutoff));
                 self.resize_if_safe();
             }
             ControlRecord::Halt { epoch, halt } => {
@@ -341,6 +355,7 @@ impl ControlState {
                     if !omission.may_lose_updates {
                         self.skipped_strays.push(position..=log_end);
                     }
+                    self.replicas.iter_mut().for_each(|it| it.checkpoints.retain(|kept| kept.cutoff < position));
                     self.skipped.insert(position, Omission { is_accepted: true, ..omission });
                 }
             }
@@ -489,6 +504,49 @@ mod tests {
         }
     }
 
+    fn lost_import(epoch: u64, position: Position) -> ControlRecord {
+        let omission = Omission { reason: String::new(), may_lose_updates: true, is_accepted: false };
+        let halt = Halt { reason: String::new(), unreadable: Some((position, omission)), is_shared: false };
+        ControlRecord::Halt { epoch, halt }
+    }
+
+    fn accept_loss(position: Position) -> ControlRecord {
+        ControlRecord::Skip { position, accepts_loss: true, log_end: 9 }
+    }
+
+    fn saved(epoch: u64, cutoff: Position) -> ControlRecord {
+        ControlRecord::Checkpoint { epoch, base: cutoff, head: cutoff, cutoff }
+    }
+
+    #[test]
+    fn a_skip_gives_up_the_unreadable_checkpoints_that_would_bring_its_position_back() {
+        let before = [claim(1, 0), saved(1, 6), saved(1, 7), saved(1, 8), claim(2, 0), lost_import(2, 7)];
+        let state = fold(before.into_iter().chain([accept_loss(7), saved(2, 9)]));
+        assert!(state.skipped.contains_key(&7));
+        assert_eq!(Vec::from_iter(state.checkpoints().map(|kept| kept.cutoff)), [6]);
+    }
+
+    #[test]
+    fn a_halt_for_all_does_not_hold_a_replica_that_has_looked_at_the_log_since() {
+        let halt = Halt { reason: String::new(), unreadable: None, is_shared: true };
+        let halts = [1, 2].map(|epoch| ControlRecord::Halt { epoch, halt: halt.clone() });
+        let mut state = fold([claim_for(0, 2, 1), claim_for(1, 2, 2)].into_iter().chain(halts));
+        assert!(state.halt_in_force().is_some());
+        state.apply(5, claim_for(0, 2, 3));
+        assert_eq!((state.halt_in_force(), state.halt_of(1).is_some()), (None, true));
+    }
+
+    #[test]
+    fn replicas_that_halted_on_different_positions_can_skip_both() {
+        let halted = [claim_for(0, 2, 1), claim_for(1, 2, 2), lost_import(1, 7), lost_import(2, 8)];
+        let state = fold(halted.clone().into_iter().chain([accept_loss(7), accept_loss(8)]));
+        assert_eq!((state.skipped.len(), state.halt_of(0), state.halt_of(1)), (2, None, None));
+
+        // One of them has read the first position, and saved it, so that is not lost.
+        let state = fold(halted.into_iter().chain([saved(2, 7), accept_loss(7)]));
+        assert!(state.skipped.is_empty());
+    }
+
     #[test]
     fn only_the_position_that_halted_the_cluster_is_skipped_and_no_update_is_lost_unasked() {
         let halt = |may_lose_updates| {
@@ -507,7 +565,8 @@ mod tests {
             (vec![halt(false), skip(8, true)], false),
             (vec![skip(7, true), halt(false)], false),
             (vec![halt(true), claim(2, 0), skip(7, true)], false),
-            (vec![checkpoint(7), halt(true), skip(7, true)], false),
+            (vec![checkpoint(7), halt(true), skip(7, false)], false),
+            (vec![checkpoint(7), halt(false), skip(7, false)], false),
         ] {
             let state = fold([claim(1, 0)].into_iter().chain(records.clone()));
             assert_eq!(state.skipped.len(), usize::from(is_skipped), "{records:?}");

@@ -9,6 +9,7 @@ mod tests;
 
 use std::time::Duration;
 
+use super::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
 use super::quarantine::Failure;
 use super::roster::{Merit, Roster, Target};
 use super::worker_pool::{GATHERING, WorkerPool};
@@ -124,16 +125,15 @@ impl Membership {
             };
         }
 
-        let is_held = state.halt_of(self.replica).is_some()
-            && !replica.members().iter().any(|member| pool.detector().has_restarted(member));
+        let is_halted = state.halt_of(self.replica).is_some();
         let fault = self.fault(pool, state, is_last_in_step, now);
         pool.excuse_shared_restart(now);
         let roster = Roster::new(pool, state, self.target, now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let is_needed = fault.is_some() || replica.epoch.is_none();
         let members = roster.choose(is_needed);
-        let reason = if is_held {
-            None
+        let reason = if is_halted {
+            reason_to_retry(pool, state, &members, now)
         } else if is_needed {
             fault.or_else(|| Some(format!("{} workers are ready", members.len())))
         } else {
@@ -163,8 +163,18 @@ impl Membership {
         is_recovering: bool,
         now: Duration,
     ) -> Option<String> {
-        let can_load =
-            state.replica(self.replica).checkpoints.is_empty() || !chosen.iter().any(|member| pool.lacks_store(member));
+        let replica = state.replica(self.replica);
+        // Without the store, this recovery waits for it or replays the log. Any chance of the caches is better.
+        if !replica.has_recovered()
+            && roster.members().iter().any(|member| pool.lacks_store(member))
+            && regains_caches(replica, chosen, |one, other| one.name == other.name)
+        {
+            return Some(CACHES_ARE_BACK.into());
+        }
+        // A worker that has restarted may have done so with an empty disk.
+        let can_load = replica.checkpoints.is_empty()
+            || !chosen.iter().any(|member| pool.lacks_store(member))
+            || regains_caches(replica, chosen, Member::eq);
         let is_safe = can_load && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
         let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));

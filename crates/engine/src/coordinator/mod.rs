@@ -9,6 +9,7 @@ mod convener;
 mod diagnosis;
 mod failure_detector;
 mod garbage_collector;
+mod halts;
 mod membership;
 mod provenance;
 mod quarantine;

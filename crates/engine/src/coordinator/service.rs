@@ -170,7 +170,7 @@ impl Service for CoordinatorState {
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| async move {
             match request {
-                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(heartbeat).await),
+                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(*heartbeat).await),
                 ToCoordinator::ForeignStore { name, reply } => {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
                     reply.with(())

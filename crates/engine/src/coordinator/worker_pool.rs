@@ -217,7 +217,19 @@ mod tests {
                 CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, graph_percent: 0 };
             let (member, pace) = (member(name), Duration::ZERO);
             let own_replica = Some(0);
-            pool.hear(Heartbeat { member, own_replica, replica: 0, epoch: 1, trouble: None, pace, checks }, SECOND);
+            pool.hear(
+                Heartbeat {
+                    member,
+                    own_replica,
+                    replica: 0,
+                    epoch: 1,
+                    trouble: None,
+                    has_regained_object: false,
+                    pace,
+                    checks,
+                },
+                SECOND,
+            );
         }
         let mut state = ControlState::default();
         let epoch = Epoch { members: vec![member("well"), member("blamed")], ..Epoch::on_machines([0]) };

@@ -1,5 +1,6 @@
 //! Fetching the bulk chunks that a worker is to read.
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::{BulkChunk, ClusterId, Edge, Omission, Position};
@@ -8,6 +9,7 @@ use crate::EpochError;
 use crate::leader::Wave;
 use crate::memory::CHUNK_ROW_BYTES;
 use crate::peers::Peers;
+use crate::shared_store::{Loss, read_again};
 use crate::tasks::{RETRY_PAUSE, Task};
 
 /// Reads this worker's chunk of each wave. All workers wait for the slowest fetch, so the next is begun a wave early.
@@ -19,8 +21,7 @@ pub(crate) struct ChunkReader {
 /// An object on its way from the store.
 struct Fetch {
     key: String,
-    /// `None` if it is missing.
-    object: oneshot::Receiver<Option<bytes::Bytes>>,
+    object: oneshot::Receiver<Result<Bytes, StoreError>>,
     _task: Task,
 }
 
@@ -34,7 +35,9 @@ impl ChunkReader {
                 peers.memory().ensure_room(admitted.chunk.rows * CHUNK_ROW_BYTES)?;
                 let key = key(&admitted.chunk);
                 let fetch = ahead.filter(|fetch| fetch.key == key).unwrap_or_else(|| Fetch::begin(peers.host(), key));
-                admitted.sequence(fetch.finish(peers.epoch().cluster, admitted.position, &admitted.chunk).await?)
+                admitted.sequence(
+                    fetch.finish(peers.host(), peers.epoch().cluster, admitted.position, &admitted.chunk).await?,
+                )
             }
             None => Vec::new(),
         };
@@ -50,36 +53,38 @@ pub(crate) async fn read_chunk(
     position: Position,
     chunk: &BulkChunk,
 ) -> Result<Vec<Edge>, EpochError> {
-    Fetch::begin(host, chunk.key(cluster)).finish(cluster, position, chunk).await
+    Fetch::begin(host, chunk.key(cluster)).finish(host, cluster, position, chunk).await
 }
 
 impl Fetch {
-    /// Waits out an outage of the store, which a new epoch would only meet again.
     fn begin(host: &Host, key: String) -> Self {
         let (sender, object) = oneshot::channel();
         let (own_host, own_key) = (host.clone(), key.clone());
-        let task = Task::spawn(&*host.runtime, async move {
-            let found = loop {
-                match own_host.store.get(&own_key).await {
-                    Ok(object) => break Some(object),
-                    Err(StoreError::Missing(_)) => break None,
-                    Err(error) => tracing::warn!("could not read an import, and will try again: {error}"),
-                }
-                own_host.runtime.sleep(RETRY_PAUSE).await;
-            };
-            drop(sender.send(found));
-        });
+        let task = Task::spawn(&*host.runtime, async move { drop(sender.send(own_host.store.get(&own_key).await)) });
         Self { key, object, _task: task }
     }
 
-    /// A chunk is part of the log, so one that is missing or damaged is as grave as a damaged record.
-    async fn finish(self, cluster: ClusterId, position: Position, chunk: &BulkChunk) -> Result<Vec<Edge>, EpochError> {
+    /// A chunk is part of the log, so one that is missing or damaged is as grave as a damaged record. An outage of the
+    /// store is waited out, since a new epoch would only meet it again.
+    async fn finish(
+        self,
+        host: &Host,
+        cluster: ClusterId,
+        position: Position,
+        chunk: &BulkChunk,
+    ) -> Result<Vec<Edge>, EpochError> {
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
-        match self.object.await {
-            Ok(Some(object)) => chunk.unpack(&object).map_err(|error| lost(error.to_string())),
-            Ok(None) => Err(lost("that is missing".into())),
-            // The task is dropped unfinished only when the node is shutting down.
-            Err(oneshot::Canceled) => std::future::pending().await,
+        // The task is dropped unfinished only when the node is shutting down.
+        let Ok(mut answer) = self.object.await else { return std::future::pending().await };
+        loop {
+            match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {
+                Ok(rows) => return Ok(rows),
+                Err(Loss::Damaged(error)) => return Err(lost(error.to_string())),
+                Err(Loss::Store(StoreError::Missing(_))) => return Err(lost("that is missing".into())),
+                Err(Loss::Store(error)) => tracing::warn!("could not read an import, and will try again: {error}"),
+            }
+            host.runtime.sleep(RETRY_PAUSE).await;
+            answer = host.store.get(&self.key).await;
         }
     }
 }

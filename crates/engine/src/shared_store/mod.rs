@@ -4,6 +4,8 @@
 //! name or marker that the original had. So a node takes its own store's word for neither of the two things on which
 //! data depends: that an object is saved, and that one is gone. Other nodes must find the same in theirs.
 
+mod doubts;
+mod marks;
 mod vote;
 mod voters;
 
@@ -16,6 +18,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Store, StoreError};
 
+pub(crate) use self::doubts::{Doubts, Loss, read_again};
+pub(crate) use self::marks::mark_key;
 use self::vote::decide;
 pub(crate) use self::vote::{Finding, Search, Vote};
 use self::voters::VoterSource;
@@ -24,12 +28,14 @@ use crate::calls::{ask, ask_all};
 use crate::protocol::{to_coordinator, to_worker};
 use crate::{Control, Member};
 
+/// The machine of a coordinator that is sure to have every worker's store, whatever their machines are called.
+pub const EVERY_MACHINE: &str = "*";
+
 /// A voter may have to ask a slow store several times.
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 const FOREIGN: &str = "this node's store is not the cluster's (is the share mounted, and the bucket right?)";
-const REPLACED: &str = "it has none of the checkpoints behind which the log is trimmed";
 const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they all reach the same store?";
 
 /// A node's store, which fails as unavailable wherever the cluster's store would have answered differently.
@@ -55,7 +61,8 @@ pub struct SharedStore {
     voter_source: VoterSource,
     /// Workers whose word is enough, if they all have an object. That spares a large cluster a vote on each.
     verifiers: Mutex<Vec<Address>>,
-    /// The verifiers must have this one too. Otherwise all their stores may have been replaced at once.
+    /// The verifiers must have this one too. Otherwise all their stores may have been replaced at once. So a node's
+    /// first object is put to a vote.
     last_confirmed: Mutex<Option<String>>,
     /// An object that only one of the two stores has, while this node's is known to be foreign.
     mismatch: Mutex<Option<String>>,
@@ -102,11 +109,12 @@ impl SharedStore {
 
     async fn ask_others(&self, key: &str) -> Result<(), StoreError> {
         let checkpoint_keys = Vec::from_iter(self.last_confirmed.lock().clone());
-        let verifiers = self.verifiers.lock().clone();
+        let (verifiers, is_first) = (self.verifiers.lock().clone(), checkpoint_keys.is_empty());
         let search = to_worker::Search { search: Search { key: key.into(), checkpoint_keys } };
         let has_object =
             |finding: Option<Option<Finding>>| finding.flatten() == Some(Finding { has_object: true, lag: 0 });
-        if !verifiers.is_empty()
+        if !is_first
+            && !verifiers.is_empty()
             && ask_all(&self.host, &verifiers, &search, SEARCH_LIMIT).await.into_iter().all(has_object)
         {
             return Ok(());
@@ -115,7 +123,16 @@ impl SharedStore {
         if matches!(self.voter_source, VoterSource::Log(_)) && !self.hears_any(&voters.workers).await {
             return self.confirm_by_coordinator(key, voters).await;
         }
-        ensure_not_replaced(self.compare(key, true, &voters).await?, &voters)
+        let finding = self.compare(key, true, &voters).await?;
+        marks::ensure_not_replaced(&*self.host.store, finding, &voters).await?;
+        if is_first { marks::mark(&*self.host.store, &voters).await } else { Ok(()) }
+    }
+
+    async fn confirm_miss(&self, key: &str, outcome: Result<Bytes, StoreError>) -> Result<Bytes, StoreError> {
+        if let Err(StoreError::Missing(_)) = outcome {
+            self.compare(key, false, &self.voters().await).await?;
+        }
+        outcome
     }
 
     async fn hears_any(&self, workers: &[Member]) -> bool {
@@ -123,12 +140,16 @@ impl SharedStore {
         FuturesUnordered::from_iter(answers).any(async |answer| answer.is_some()).await
     }
 
-    /// Writes are taken while workers are away. The coordinator is then the only voter, and the newest checkpoint
-    /// is what ties its store to theirs.
+    /// Writes are taken while workers are away. The coordinator is then the only voter. A fresh copy of the store has
+    /// the newest checkpoint too, so its word counts only if it shares their machine, and with that their mount.
     async fn confirm_by_coordinator(&self, key: &str, voters: Voters) -> Result<(), StoreError> {
         let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
-        let votes = self.vote(&search, &Voters { workers: Vec::new(), ..voters }).await;
-        let is_confirmed = decide(&votes) == Some(Finding { has_object: true, lag: 0 });
+        let votes = self.vote(&search, &Voters { workers: Vec::new(), ..voters.clone() }).await;
+        let speaks_for_workers = |vote: &Vote| {
+            vote.machine == EVERY_MACHINE || voters.workers.iter().all(|worker| worker.machine == vote.machine)
+        };
+        let is_confirmed =
+            votes.iter().all(speaks_for_workers) && decide(&votes) == Some(Finding { has_object: true, lag: 0 });
         if is_confirmed { Ok(()) } else { Err(unavailable(UNCONFIRMED)) }
     }
 
@@ -144,7 +165,11 @@ impl SharedStore {
         if let Some(newest) = voters.checkpoint_keys.first()
             && !self.host.store.contains(newest).await?
         {
-            ensure_not_replaced(self.compare(newest, false, &voters).await?, &voters)?;
+            let finding = self.compare(newest, false, &voters).await?;
+            // While the log is whole, supersteps go on with any store that the nodes share.
+            if voters.is_only_copy {
+                marks::ensure_not_replaced(&*self.host.store, finding, &voters).await?;
+            }
         }
         if mismatch.is_some() {
             tracing::info!("this node's store is the cluster's again");
@@ -228,11 +253,6 @@ impl SharedStore {
     }
 }
 
-/// If every voter has the same new store, that is taken to be the operator's doing, unless data would be lost by it.
-fn ensure_not_replaced(finding: Finding, voters: &Voters) -> Result<(), StoreError> {
-    if voters.is_only_copy && finding.lag == voters.checkpoint_keys.len() { Err(unavailable(REPLACED)) } else { Ok(()) }
-}
-
 fn unavailable(reason: &str) -> StoreError {
     StoreError::Unavailable(reason.into())
 }
@@ -249,11 +269,11 @@ impl Store for SharedStore {
 
     /// Callers check what they are given, so an object is good wherever it comes from.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-        let outcome = self.host.store.get(key).await;
-        if let Err(StoreError::Missing(_)) = outcome {
-            self.compare(key, false, &self.voters().await).await?;
-        }
-        outcome
+        self.confirm_miss(key, self.host.store.get(key).await).await
+    }
+
+    async fn get_again(&self, key: &str, attempt: usize) -> Result<Bytes, StoreError> {
+        self.confirm_miss(key, self.host.store.get_again(key, attempt).await).await
     }
 
     /// This is how other nodes look into this store, so it is not checked.

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
-use tidewater_model::Position;
+use tidewater_model::{ClusterId, Position};
 
 use crate::calls::ask;
 use crate::checkpoint::identifying_keys;
@@ -22,6 +22,7 @@ const WORKERS_ASKED: usize = 4;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Voters {
     pub position: Position,
+    pub cluster: Option<ClusterId>,
     /// A few workers of each replica that is in step, on as many machines as possible.
     pub workers: Vec<Member>,
     pub coordinator: Option<Address>,
@@ -33,7 +34,6 @@ pub(crate) struct Voters {
 
 impl Voters {
     pub(crate) fn of(state: &ControlState) -> Self {
-        let is_trimming = state.epochs().any(|epoch| epoch.settings.trim_after.is_some());
         let is_trimmed = state.retention.due() > 0 || state.restoration.as_ref().is_some_and(|it| it.saved > 0);
         let mut checkpoints = Vec::from_iter(state.checkpoints());
         checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
@@ -42,10 +42,11 @@ impl Voters {
         let voting = state.epochs().filter(|epoch| !is_any_in_step || state.is_in_step(epoch.replica));
         Self {
             position: state.position,
+            cluster: state.cluster,
             workers: voting.flat_map(|epoch| sample(&epoch.members)).collect(),
             coordinator: state.coordinator.clone(),
             checkpoint_keys: checkpoints.into_iter().flat_map(identifying_keys).collect(),
-            is_only_copy: is_trimming && is_trimmed && state.checkpoints().next().is_some(),
+            is_only_copy: is_trimmed && state.checkpoints().next().is_some(),
         }
     }
 }

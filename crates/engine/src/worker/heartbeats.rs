@@ -51,7 +51,7 @@ impl Heartbeats {
                 .await;
             }
             let heartbeat = self.status.heartbeat(self.is_spare, self.checks.results());
-            let request = to_coordinator::Heartbeat { heartbeat };
+            let request = to_coordinator::Heartbeat { heartbeat: Box::new(heartbeat) };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
             if reply.is_some() {
                 self.status.note_answer();

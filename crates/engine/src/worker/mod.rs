@@ -14,8 +14,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use tidewater_graph::Partition;
-use tidewater_host::{Address, Host, Service};
+use tidewater_host::{Address, Host, Service, Store};
 use tidewater_model::Rank;
 use tidewater_placement::Policy;
 
@@ -31,7 +32,7 @@ use crate::migrate::LastPlan;
 use crate::peers::{Mailbox, Peers};
 use crate::publish::{Pins, ResultVersions};
 use crate::restored_log::{Prefix, with_whole_log};
-use crate::shared_store::SharedStore;
+use crate::shared_store::{Doubts, SharedStore};
 use crate::tasks::{Task, race};
 use crate::{Catalog, Control, ControlState, Epoch, Member};
 
@@ -181,8 +182,9 @@ impl Worker {
         loop {
             // A newer epoch ends this one, wherever it has got to.
             let (epoch, control) = assigned;
+            let doubts = Doubts::about(&host.store);
             assigned = race(status.await_epoch_after(epoch.number), async {
-                self.take_part(epoch, control).await;
+                join(self.take_part(Arc::clone(&epoch), control, doubts.clone()), self.watch(&epoch, &doubts)).await;
                 std::future::pending().await
             })
             .await;
@@ -201,14 +203,22 @@ impl Worker {
         tasks
     }
 
+    /// Tells the coordinators when the store has something that this epoch lacked, so that a halt ends with its cause.
+    async fn watch(&self, epoch: &Epoch, doubts: &Doubts) {
+        let WorkerState { host, status, versions, .. } = &*self.state;
+        let is_serving = || versions.has_completed_in(epoch.number) && status.is_at_work().is_ok();
+        doubts.await_better_answer(&*host.runtime, is_serving).await;
+        status.note_regained_object(epoch);
+    }
+
     /// Runs an epoch, if it names this worker, until something goes wrong.
-    async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState) {
+    async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
         let state = &*self.state;
         let Some(rank) = epoch.members.iter().position(|member| *member == state.config.member) else { return };
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
         let prefix = Prefix::of(&control);
-        let host = with_whole_log(&state.host, move || prefix);
+        let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);
         let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
         let outcome = contain_async(Driver::run(state, peers, control)).await;

@@ -5,6 +5,7 @@
 //! Readers are served from the old epoch's results until that superstep completes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Graph;
@@ -15,6 +16,8 @@ use crate::leader::{Leader, LeaderRequests, Sequencer};
 use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
 use crate::{Control, ControlState, EpochError};
+
+const LOG_LIMIT: Duration = Duration::from_secs(3);
 
 /// What the first superstep starts from.
 pub(super) struct Recovered {
@@ -38,6 +41,23 @@ impl Aggregate for LoadFailures {
     const TAG: [u8; 4] = *b"load";
 }
 
+/// 1 if the leader can read the update log from its start.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct WholeLog(u64);
+
+impl Aggregate for WholeLog {
+    const TAG: [u8; 4] = *b"whol";
+}
+
+/// Whether the log alone can stand in for the checkpoints. All workers get the same answer.
+async fn is_log_whole(peers: &mut Peers) -> Result<bool, EpochError> {
+    let (host, mut outbox) = (peers.host().clone(), Outbox::default());
+    let is_whole = async { host.updates.end().await == Ok(0) || host.updates.read_after(0).next().await.is_ok() };
+    outbox.add(WholeLog((peers.is_leader() && host.runtime.within(LOG_LIMIT, is_whole).await == Some(true)).into()));
+    Ok(peers.exchange(outbox).await?.sum::<WholeLog>().0 > 0)
+}
+
 /// Takes over the newest checkpoint that every worker can read its share of, or else the empty graph.
 ///
 /// Spares are the last to be ready, since nothing is in their caches. So everyone does all that it can before it waits
@@ -59,9 +79,15 @@ pub(super) async fn recover(
 
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
-    let mut checkpoints = kept.iter();
+    let (mut checkpoints, mut has_store_failed) = (kept.iter(), false);
     let (cutoff, (mut shard, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
+            // Once the log has been trimmed, nothing else can stand in for the store, so they are all tried again.
+            if has_store_failed && !is_log_whole(peers).await? {
+                (checkpoints, has_store_failed, passed_over) = (kept.iter(), false, None);
+                loader.renew_patience();
+                continue;
+            }
             break (0, start(peers, Graph::new(peers.rank()), Sequencer::default()));
         };
         let started = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
@@ -92,6 +118,7 @@ pub(super) async fn recover(
             }
             break (checkpoint.cutoff, (shard, leader));
         }
+        has_store_failed |= failures.awaiting_store > 0;
         if failures.awaiting_store == failures.all {
             passed_over.get_or_insert((checkpoint.cutoff, awaited));
         }

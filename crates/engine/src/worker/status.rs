@@ -33,6 +33,7 @@ struct State {
     control: ControlState,
     /// Why this worker has given it up, if it has.
     trouble: Option<Trouble>,
+    has_regained_object: bool,
     pace: Pace,
     /// Whether a coordinator has asked for a trial of the processor since the last one.
     is_trial_wanted: bool,
@@ -98,6 +99,10 @@ impl EpochStatus {
         });
     }
 
+    pub(super) fn note_regained_object(&self, epoch: &Epoch) {
+        self.state.with(|state| state.has_regained_object |= state.epoch_number() == epoch.number);
+    }
+
     /// Whether this worker takes part in the newest epoch, or else why not.
     pub(super) fn is_at_work(&self) -> Result<(), String> {
         self.state.with(|state| match (&state.epoch, &state.trouble) {
@@ -143,6 +148,7 @@ impl EpochStatus {
             replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
             epoch: state.epoch_number(),
             trouble: state.trouble.clone(),
+            has_regained_object: state.has_regained_object,
             pace: state.pace.at(self.runtime.now()),
             checks,
         })

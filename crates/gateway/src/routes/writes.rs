@@ -161,14 +161,18 @@ pub async fn log_chunk(
 
 /// Looks for a stored chunk in the generations that are open.
 async fn find_chunk(reader: &Reader, cluster: ClusterId, stored: &StoredChunk) -> Result<(BulkChunk, Bytes), Refusal> {
+    let mut refusal =
+        Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk, or not any more; store it first");
     for generation in reader.control().read(|state| state.chunks.open()).rev() {
         let chunk = unexamined(stored, generation);
         match reader.store().get(&chunk.key(cluster)).await {
+            Ok(object) => return Ok((chunk, object)),
             Err(StoreError::Missing(_)) => {}
-            object => return Ok((chunk, object?)),
+            // While one endpoint is down, nothing is known to be missing. It may yet be found in the other generation.
+            Err(error) => refusal = error.into(),
         }
     }
-    Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk, or not any more; store it first"))
+    Err(refusal)
 }
 
 /// Enough of a chunk's record to find its object and unpack it.

@@ -26,8 +26,9 @@ struct OpenSegment {
 }
 
 impl OpenSegment {
-    /// Some of the next durable records, perhaps none. `None` if the reader must seek again.
-    fn read(&mut self) -> Result<Option<Vec<Entry>>, LogError> {
+    /// Some of the next durable records, perhaps none. `None` if the reader must seek again. Damage to the
+    /// records up to `unwanted` is stepped over.
+    fn read(&mut self, unwanted: Position) -> Result<Option<Vec<Entry>>, LogError> {
         let header = self.segment.header()?;
         let (last, limit) = match self.sealed_end {
             Some(end) if self.place.position >= end => return Ok(None),
@@ -41,7 +42,15 @@ impl OpenSegment {
             None if header.mark == self.place => return Ok(Some(Vec::new())),
             None => (header.mark.position, header.mark.offset),
         };
-        let (mut entries, end) = self.segment.read_durable(self.place, limit)?;
+        let (mut entries, end) = match self.segment.read_durable(self.place, limit) {
+            Err(damage @ LogError::Untrustworthy(_)) if self.place.position < unwanted => {
+                let end = Place { offset: limit, position: last };
+                self.place =
+                    if unwanted >= last { end } else { self.segment.find(self.place, unwanted, end)?.ok_or(damage)? };
+                return self.read(unwanted);
+            }
+            outcome => outcome?,
+        };
         entries.retain(|entry| entry.position <= last);
         self.place = end;
         Ok(Some(entries))
@@ -84,7 +93,7 @@ impl FolderCursor {
                 self.open = self.seek()?;
             }
             let Some(open) = &mut self.open else { return Ok(None) };
-            let Some(mut entries) = open.read()? else {
+            let Some(mut entries) = open.read(self.delivered)? else {
                 self.open = None;
                 continue;
             };

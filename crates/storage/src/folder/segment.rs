@@ -29,6 +29,8 @@ const HEADER_BYTES: usize = 56;
 const FRAME_BYTES: usize = 12;
 /// One read always holds a whole record.
 const READ_BYTES_MAX: u64 = (FRAME_BYTES + RECORD_BYTES_MAX) as u64;
+/// In a search for a record, so many lengths in a row must fit before a checksum is worth computing.
+const FRAMES_FOLLOWED: u64 = 8;
 /// The lock is held for microseconds. Giving up on a holder that was only slow costs a new file, and nothing else.
 const LOCK_PATIENCE: Duration = Duration::from_millis(100);
 const LOCK_PAUSE: Duration = Duration::from_micros(50);
@@ -106,6 +108,23 @@ impl Segment {
             }
             records => Ok(records),
         }
+    }
+
+    /// The place after the record at `position`, somewhere between damage at `from` and `end`. The damage may have
+    /// struck lengths, so every offset is tried. The next record is known by its checksum, which holds its position.
+    pub fn find(&self, from: Place, position: Position, end: Place) -> Result<Option<Place>, LogError> {
+        let bytes = end.offset.min(self.length()?).saturating_sub(from.offset);
+        let rest = Bytes::from(self.read_at(from.offset, bytes as usize)?);
+        let after_frame = |at: usize| {
+            let length = u32::from_le_bytes(*rest.get(at..)?.first_chunk()?) as usize;
+            Some(at + FRAME_BYTES + length).filter(|&next| length <= RECORD_BYTES_MAX && next <= rest.len())
+        };
+        let frames = (end.position - position).min(FRAMES_FOLLOWED);
+        let is_start = |&at: &usize| {
+            (0..frames).try_fold(at, |at, _| after_frame(at)).is_some()
+                && take_record(&mut rest.slice(at..), position + 1).is_some()
+        };
+        Ok((0..rest.len()).find(is_start).map(|at| Place { offset: from.offset + at as u64, position }))
     }
 
     /// Makes `payloads` durable and visible, if the segment still takes any.

@@ -250,3 +250,31 @@ async fn writers_may_be_frozen_at_any_moment() {
         assert!(follower.next().await == Ok(entry));
     }
 }
+
+#[tokio::test]
+async fn damage_stops_only_the_readers_that_want_the_damaged_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let entries = fill(&*open(folder.path(), 1 << 20), 9).await;
+    let segment = segments(folder.path()).pop().unwrap();
+    let sound = fs::read(&segment).unwrap();
+    let record_bytes = (sound.len() - HEADER_BYTES) / entries.len();
+    let third = HEADER_BYTES + 2 * record_bytes;
+    // One bit of each byte of the third record, its length included, and then all of it and half of the next.
+    let flips = (third..third + record_bytes).map(|at| (at..at + 1, sound[at] ^ 1));
+    for (range, byte) in flips.chain([(third..third + record_bytes * 3 / 2, 0)]) {
+        fs::write(&segment, &sound).unwrap();
+        edit(&segment, |bytes| bytes[range].fill(byte));
+        let log = open(folder.path(), 1 << 20);
+        for after in [4, 8] {
+            let mut reader = log.read_after(after);
+            for entry in &entries[after as usize..] {
+                assert_eq!(reader.next().await.as_ref(), Ok(entry));
+            }
+        }
+        assert!(matches!(log.read_after(2).next().await, Err(LogError::Untrustworthy(_))));
+        assert!(complaint(&*log, 9).await.contains("record 3 is damaged"));
+        let mut at_the_end = log.read_after(9);
+        log.append("one more".into()).await.unwrap();
+        assert_eq!(at_the_end.next().await.unwrap().payload, "one more");
+    }
+}

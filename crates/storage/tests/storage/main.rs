@@ -7,5 +7,6 @@ mod folder_log;
 mod folder_store;
 mod kafka_faults;
 mod kafka_log;
+mod s3_faults;
 mod s3_store;
 mod servers;

@@ -83,7 +83,8 @@ fn litter(cluster: &Cluster) -> Option<String> {
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> = control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into()]).collect();
+    let kept: Vec<String> =
+        control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
     objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
 }

@@ -15,6 +15,7 @@ use fastrand::Rng;
 use tidewater_engine::Limits;
 use tidewater_model::hash::mix_all;
 
+use self::scripted::misleading_stores;
 use self::scripted::{feeds, healing, health, nodes, programs, readers, replicas, sickness, storage, time, turns};
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -155,6 +156,24 @@ pub enum Scenario {
     CalmConverging,
     /// Like `storm`, with those programs
     StormConverging,
+    /// Nothing counts as saved in an empty store that every node finds at once
+    UnmountedStore,
+    /// An empty store takes the place of a lost one when an operator says so
+    AdoptedStore,
+    /// The coordinators' word for a chunk is not taken while the workers on other machines are away
+    CopyBesideCoordinators,
+    /// A trimmed cluster comes back by itself after its store has denied having what it holds
+    DenyingStore,
+    /// One download with a wrong byte halts nothing
+    BadDownload,
+    /// A halt ends by itself when the missing import is back, even if every worker has been replaced
+    ReturningImport,
+    /// A trimmed cluster recovers from an older checkpoint if one object of the newest gives errors
+    UnreadableObject,
+    /// While the store is down, a worker that has its part of the checkpoint is taken back
+    ReturningCache,
+    /// With the other replica down, one saves checkpoints and chunks, and outlives a lost object
+    LoneSurvivor,
 }
 
 impl Scenario {
@@ -216,6 +235,15 @@ impl Scenario {
             Self::PrivateMachine => storage::private_machine(load).await,
             Self::ReplacedStore => storage::replaced_store(load).await,
             Self::CoordinatorsOnACopy => storage::coordinators_on_a_copy(load).await,
+            Self::UnmountedStore => misleading_stores::unmounted_store(load).await,
+            Self::AdoptedStore => misleading_stores::adopted_store(load).await,
+            Self::CopyBesideCoordinators => misleading_stores::copy_beside_coordinators(load).await,
+            Self::DenyingStore => misleading_stores::denying_store(load).await,
+            Self::BadDownload => misleading_stores::bad_download(load).await,
+            Self::ReturningImport => misleading_stores::returning_import(load).await,
+            Self::UnreadableObject => misleading_stores::unreadable_object(load).await,
+            Self::ReturningCache => misleading_stores::returning_cache(load).await,
+            Self::LoneSurvivor => misleading_stores::lone_survivor(load).await,
             Self::StoreOutage => storage::store_outage(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
@@ -309,6 +337,20 @@ impl Scenario {
             Self::TwoMachines => (setup.machines, setup.spares) = (2, 0),
             Self::ReplacedStore | Self::CollectedImport => {
                 (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::ZERO), 1)
+            }
+            Self::UnmountedStore | Self::AdoptedStore => {
+                (settings.trim_after, settings.limits.deltas_max) = (pick(rng, [None, Some(Duration::ZERO)]), 1)
+            }
+            Self::DenyingStore | Self::UnreadableObject | Self::BadDownload => {
+                (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::ZERO), 1)
+            }
+            Self::LoneSurvivor => {
+                (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::ZERO), 1);
+                (setup.replicas, setup.workers, setup.spares) = (2, rng.usize(2..=4), 0);
+            }
+            Self::CopyBesideCoordinators => setup.machines = setup.machines.max(2),
+            Self::ReturningCache => {
+                (setup.spares, settings.trim_after, settings.limits.deltas_max) = (0, Some(Duration::ZERO), 1)
             }
             Self::PrivateMachine => setup.workers = setup.workers.max(2),
             // Every machine then has two workers.

@@ -1,6 +1,6 @@
 //! The shared store, which is across the network, and a node's own disk, which is not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -22,13 +22,43 @@ const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::f
 pub(crate) struct Bucket {
     /// Faults and scenarios change these at will, behind the nodes' backs.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub flaws: Mutex<Flaws>,
     /// While there are any, everything fails.
     outages: AtomicUsize,
     /// Everything that was ever put, and when, in order.
     past: Mutex<Vec<(Duration, String, Bytes)>>,
 }
 
+/// How a bucket misleads its readers, though its objects are whole.
+#[derive(Default)]
+pub(crate) struct Flaws {
+    /// How many reads and look-ups in a hundred are told that there is no such object.
+    pub denied_percent: u8,
+    /// The objects that give an error.
+    pub unreadable: BTreeSet<String>,
+    /// The objects whose next download has a wrong byte.
+    pub spoiled_once: BTreeSet<String>,
+}
+
 impl Bucket {
+    fn look_up(&self, key: &str, world: &World) -> Result<Option<Bytes>, StoreError> {
+        let flaws = self.flaws.lock();
+        if flaws.unreadable.contains(key) {
+            return Err(StoreError::Unavailable("a bad sector".into()));
+        }
+        let is_denied = flaws.denied_percent > 0 && world.rng().u8(..100) < flaws.denied_percent;
+        Ok(self.objects.lock().get(key).cloned().filter(|_| !is_denied))
+    }
+
+    fn download(&self, key: String, world: &World) -> Result<Bytes, StoreError> {
+        match self.look_up(&key, world)? {
+            Some(object) if self.flaws.lock().spoiled_once.remove(&key) => {
+                Ok(object.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == object.len() / 2)).collect())
+            }
+            found => found.ok_or(StoreError::Missing(key)),
+        }
+    }
+
     /// The same objects, kept apart from now on.
     pub(crate) fn copy(&self) -> Self {
         Self { objects: Mutex::new(self.objects.lock().clone()), ..Self::default() }
@@ -110,15 +140,14 @@ impl Store for StoreClient {
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
         let (is_checkpoint, key) = (key.starts_with(CHECKPOINTS), key.to_owned());
-        let object = self
-            .request(move |bucket| bucket.objects.lock().get(&key).cloned().ok_or(StoreError::Missing(key)))
-            .await??;
+        let world = Arc::clone(&self.world);
+        let object = self.request(move |bucket| bucket.download(key, &world)).await??;
         Ok(if is_checkpoint { self.world.mutator.pass(Channel::Checkpoints, object) } else { object })
     }
 
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-        let key = key.to_owned();
-        self.request(move |bucket| bucket.objects.lock().contains_key(&key)).await
+        let (key, world) = (key.to_owned(), Arc::clone(&self.world));
+        Ok(self.request(move |bucket| bucket.look_up(&key, &world)).await??.is_some())
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

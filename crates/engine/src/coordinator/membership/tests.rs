@@ -48,6 +48,7 @@ impl Scene {
             replica: 0,
             epoch: 0,
             trouble: None,
+            has_regained_object: false,
             pace: Duration::ZERO,
             checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, graph_percent: 0 },
         })
@@ -479,4 +480,24 @@ fn workers_on_several_machines_that_stay_without_the_store_are_left_out_in_the_e
     "de".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
     assert!(scene.run("abcde", 110).is_empty());
     assert_eq!(scene.run("abcde", 20), ["abc"]);
+}
+
+#[test]
+fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
+    for (restarts, epochs) in [(0, 1), (1, 0)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+        assert_eq!(scene.run("ab", 10), ["ab"]);
+        scene.worker('c').member.incarnation += restarts;
+        assert_eq!(scene.run("abc", 60).len(), epochs);
+    }
+}
+
+#[test]
+fn a_halted_cluster_tries_again_when_its_workers_have_been_replaced() {
+    let mut scene = Scene::running(2, "ab");
+    scene.give_up('a', None, true);
+    assert_eq!(scene.run("ab", 60), ["no"]);
+    assert_eq!(scene.run("cd", 60), ["cd"]);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::CommandFactory;
+use tidewater_engine::EVERY_MACHINE;
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
@@ -65,7 +66,9 @@ impl<'a> Planner<'a> {
     }
 
     fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
-        self.node("coordinator", format!("coordinator-{number}"), vec![format!("--listen={address}")])
+        // Workers only pose as machines here. They have this one's folders, and the same settings.
+        let flags = vec![format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
+        self.node("coordinator", format!("coordinator-{number}"), flags)
     }
 
     fn gateway(&self, number: u32, address: SocketAddr) -> Node {

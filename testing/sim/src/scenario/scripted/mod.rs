@@ -3,6 +3,7 @@
 pub(super) mod feeds;
 pub(super) mod healing;
 pub(super) mod health;
+pub(super) mod misleading_stores;
 pub(super) mod nodes;
 pub(super) mod programs;
 pub(super) mod readers;
