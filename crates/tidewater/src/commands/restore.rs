@@ -3,13 +3,14 @@
 //! One control record says that a restore has begun, and no epoch can be claimed after it. All of the backup is then put
 //! into the store under the new identity, and a second record adopts it. The update log gets one record, which
 //! says that it is not a whole history.
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, checkpoint};
 use tidewater_host::{LogError, Store};
-use tidewater_model::{ClusterId, Position, Record, Time};
+use tidewater_model::{ClusterId, Position, Record, Superstep, Time};
 use tidewater_storage::StoreSpec;
 
 use super::backup::archive::{
@@ -110,6 +111,17 @@ fn has_loaded(state: &ControlState) -> bool {
     state.checkpoints().any(|checkpoint| checkpoint.epoch.number > 0)
 }
 
+/// The old cluster went on after its backup, and clients may have seen numbers that no backup has. So the new one leaps
+/// far past the backup's. It leaps at least to the present in microseconds, which passes a cluster that was itself
+/// restored from this backup.
+fn superstep_to_pass(backed_up: Superstep, now: Duration) -> Superstep {
+    /// A billion records' worth, even where replicas take a thousand numbers for each.
+    const LEAP: Superstep = 1 << 40;
+    /// However wrong the clock is, numbers stay exact as JavaScript's.
+    const CLOCK_MAX: u128 = 1 << 52;
+    (backed_up + LEAP).max(now.as_micros().min(CLOCK_MAX) as Superstep)
+}
+
 /// Puts a backup in place, or whatever of it an earlier attempt has left undone. Returns the new cluster's identity.
 pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
     let manifest = &backup.manifest;
@@ -128,7 +140,7 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
         checkpoint: manifest.saved.as_ref().map(|saved| saved.in_cluster(cluster)),
         saved: manifest.saved_cutoff(),
         declared: Declaration {
-            superstep: manifest.superstep,
+            superstep: superstep_to_pass(manifest.superstep, control.host().runtime.unix_time()),
             cutoff: manifest.cutoff,
             log_checksum: backup.log.checksum,
         },

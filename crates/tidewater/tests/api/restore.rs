@@ -99,6 +99,25 @@ async fn a_restored_cluster_has_the_graph_the_ids_and_the_settings_under_a_new_i
 }
 
 #[tokio::test]
+async fn a_restored_cluster_passes_every_superstep_that_was_shown_even_after_the_backup() {
+    let last_shown = async |cluster: &Cluster| {
+        for number in 0..30 {
+            apply(cluster, &format!("later-{number}"), &[Change::Flag(number)]).await;
+        }
+        cluster.client().status(Wanted::LATEST).await.unwrap().superstep
+    };
+    let old = start(&["--workers", "1"]).await;
+    run(&old, &["backup", "--out", "backup"]).unwrap();
+    let mut shown = last_shown(&old).await;
+    for _ in 0..2 {
+        let new = start_restored(&old, "backup", &["--workers", "1"]).await;
+        let first = new.client().status(Wanted::LATEST).await.unwrap().superstep;
+        assert!(first > shown, "superstep {first} came after {shown}");
+        shown = last_shown(&new).await;
+    }
+}
+
+#[tokio::test]
 async fn a_restored_cluster_takes_a_model_as_any_other_does() {
     let old = start(&["--workers", "1"]).await;
     await_position(&old, 0).await;
