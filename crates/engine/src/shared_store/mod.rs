@@ -263,6 +263,8 @@ impl Store for SharedStore {
         if self.is_foreign() {
             self.check().await?;
         }
+        // An object that is put again is in whatever store there is now, so it no longer tells that from the cluster's.
+        self.last_confirmed.lock().take_if(|confirmed| confirmed == key);
         self.host.store.put(key, object).await?;
         self.confirm(key).await
     }
