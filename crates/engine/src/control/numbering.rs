@@ -51,6 +51,11 @@ impl Numbering {
         }
     }
 
+    /// Whether [`cutoff_of`](Self::cutoff_of) knows this number's cutoff. It does not if an earlier rule gave the number.
+    pub(crate) fn tells_cutoff_of(self, superstep: Superstep) -> bool {
+        matches!(self, Self::ByCutoff { origin } if superstep > origin)
+    }
+
     /// The least number that this cutoff can have, or 0 if numbers do not follow from cutoffs.
     pub(crate) fn first_of(self, cutoff: Position) -> Superstep {
         match self {

@@ -237,10 +237,12 @@ impl Feed {
     }
 
     /// Whether the client was told of results that every serving replica has too: not of other programs', and not of a
-    /// replica that has since been found to differ.
+    /// replica that has since been found to differ. Their cutoff must be known too, which it is not once the cluster
+    /// has gone down to one replica.
     fn is_comparable(&self) -> bool {
         let is_doubted = |state: &ControlState| {
             self.told <= state.served.boundary.max(state.refused_through)
+                || !state.numbering.tells_cutoff_of(self.told)
                 || state.replica(Numbering::replica_of(self.told, REPLICAS_MAX)).dispute.is_some()
         };
         !self.reader.0.control.read(is_doubted)
