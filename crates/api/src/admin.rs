@@ -101,13 +101,27 @@ pub struct LogEnd {
     pub window_s: Option<u32>,
 }
 
-/// A superstep's results, and those of a run from scratch on the same graph.
+/// A superstep's results, and those of a run from scratch on the same graph. Of several replicas, it is of the first that
+/// was wrong, or else of the last that was checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recomputation {
+    /// The replica that made both.
+    pub replica: usize,
     /// The cutoff of both.
     pub cutoff: u64,
-    /// A checksum of every result as it was being served, in hexadecimal.
+    /// A checksum of every result and ranking as it was being served, in hexadecimal.
     pub incremental_digest: String,
     /// The same of the run from scratch. It must be equal.
     pub full_run_digest: String,
+    /// Whether the second copies, which answer reads too, were the same as the first, before and after.
+    pub copies_agree: bool,
+    /// The replicas that answer reads, and could not be checked.
+    pub unchecked_replicas: Vec<usize>,
+}
+
+impl Recomputation {
+    /// Whether anything that was compared differs.
+    pub fn is_wrong(&self) -> bool {
+        self.incremental_digest != self.full_run_digest || !self.copies_agree
+    }
 }

@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct Wanted {
-    /// Only this superstep or a later one.
+    /// Only this superstep or a later one. A read without it is no older than any gateway's earlier answers.
     pub min_superstep: u64,
     /// Only a superstep that includes this position of the log.
     pub min_cutoff: u64,
@@ -119,6 +119,9 @@ pub struct Ring {
 pub struct Pinned {
     /// Pass this as `pin` to an export on the same gateway.
     pub pin: String,
+    /// With `check_replica`: whether the second copies of the results, which no export reads, are the same as the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies_agree: Option<bool>,
 }
 
 /// A table of one superstep.

@@ -336,12 +336,22 @@ impl Client {
 
     /// Holds a superstep still, so that several exports agree.
     pub async fn pin(&self, wanted: Wanted) -> Result<Pin, Error> {
+        Ok(self.pin_with(&[], wanted).await?.0)
+    }
+
+    /// The same from one replica. It also returns whether the second copies of the results are the same as the first.
+    pub async fn pin_to_check(&self, replica: usize, wanted: Wanted) -> Result<(Pin, bool), Error> {
+        self.pin_with(&[("check_replica", replica)], wanted).await
+    }
+
+    async fn pin_with(&self, query: &[(&str, usize)], wanted: Wanted) -> Result<(Pin, bool), Error> {
         let pin = self.session.persist(answer_limit(wanted) + PINNING_LIMIT, |gateway| async move {
-            let request = gateway.request(Method::POST, "/v1/pins").query(&self.session.not_behind(wanted));
-            let Stamped { superstep, cutoff, value: Pinned { pin } } = gateway.fetch(request).await?;
+            let request =
+                gateway.request(Method::POST, "/v1/pins").query(query).query(&self.session.not_behind(wanted));
+            let Stamped { superstep, cutoff, value: Pinned { pin, copies_agree } } = gateway.fetch(request).await?;
             self.session.saw(superstep);
             let client = Self { session: self.session.only(gateway, PINNED_PATIENCE) };
-            Ok(Pin::new(client, pin, Stamp { superstep, cutoff }))
+            Ok((Pin::new(client, pin, Stamp { superstep, cutoff }), copies_agree == Some(true)))
         });
         pin.await
     }

@@ -26,6 +26,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
     runtime.spawn(coordinator.run().map(drop).boxed());
     for name in (0..workers).map(|rank| format!("worker-{rank}")) {
         let config = WorkerConfig {
+            build: 0,
             member: Member { name: name.clone(), machine: name.clone(), address: (&*name).into(), incarnation: 0 },
             coordinators: vec!["coordinator".into()],
             is_spare: false,

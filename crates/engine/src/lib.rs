@@ -60,8 +60,8 @@ pub use health::{Dependency, Health, Monitor};
 pub use in_memory::example_cluster;
 pub use peers::{Route, Traffic};
 pub use publish::{
-    Contact, Contacts, Crossing, Crossings, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary, Threshold,
-    VertexResult, WorkerReport,
+    Contact, Contacts, Crossing, Crossings, Digests, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary,
+    Threshold, VertexResult, WorkerReport,
 };
 pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
 pub use restored_log::Segment;

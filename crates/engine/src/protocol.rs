@@ -53,6 +53,8 @@ requests! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub member: Member,
+    /// See [`WorkerConfig::build`](crate::WorkerConfig::build).
+    pub build: u64,
     /// The replica that it was started for. A spare has none.
     pub own_replica: Option<usize>,
     /// The replica whose epochs it follows, which is another's while it stands in there.
@@ -148,6 +150,8 @@ requests! {
         CallBack { asker: Address, incarnation: u64 } -> bool;
         /// Asks the leader for a superstep numbered above this one, even with no updates.
         Pass { superstep: Superstep } -> ();
+        /// News of a superstep that the control log has as complete, or of a later one of its epoch, with the layout.
+        Completed { proof: Proof } -> Option<News>;
     }
 }
 

@@ -10,6 +10,7 @@ mod comparison;
 mod connections;
 mod entries;
 mod exported_log;
+mod floors;
 mod front;
 mod health;
 mod http;

@@ -36,6 +36,14 @@ pub trait Log: Send + Sync {
     /// The position of the last record, or 0. It may be out of date: only an append proves where the end is.
     async fn end(&self) -> Result<Position, LogError>;
 
+    /// A position that is at or after every record which was durable before this call.
+    ///
+    /// A leader that has been deposed does not know it, and only an append finds it out. So a log that has leaders
+    /// appends `filler`.
+    async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
+        self.append(filler).await
+    }
+
     /// Reads the records after `position`, and goes on as more are appended.
     fn read_after(&self, position: Position) -> Box<dyn LogReader>;
 

@@ -106,6 +106,8 @@ pub struct Read {
     pub answered: Micros,
     /// `min_superstep` and `min_cutoff`.
     pub at_least: Tag,
+    /// Whether it brought a `min_superstep` at all, if only 0.
+    pub has_floor: bool,
     pub question: Question,
     pub answer: Result<(Tag, Answer), Failure>,
 }

@@ -22,7 +22,7 @@ pub enum Check {
     Owners,
     /// A superstep always means the same cutoff, and a later one never a lower one.
     Tags,
-    /// A gateway never goes back, and honours `min_superstep` and `min_cutoff`.
+    /// A gateway never goes back, nor does a read with no floor across gateways. Each honours `min_superstep` and `min_cutoff`.
     Monotonic,
     /// Each crossing of a threshold is told exactly once, in order, or covered by a gap.
     Alerts,

@@ -125,5 +125,5 @@ fn send(judge: &mut Judge, changes: impl IntoIterator<Item = Change>, first_atte
 
 fn read(cutoff: u64, question: Question, answer: Answer) -> Event {
     let answer = Ok((Tag { superstep: cutoff, cutoff }, answer));
-    Event::Read(Read { gateway: 0, asked: 0, answered: 0, at_least: Tag::default(), question, answer })
+    Event::Read(Read { gateway: 0, asked: 0, answered: 0, at_least: Tag::default(), has_floor: true, question, answer })
 }

@@ -89,11 +89,39 @@ pub(crate) async fn read(
     question: Question,
     wanted: Wanted,
 ) -> Result<Answer<()>, ReadError> {
+    read_with(cluster, gateway, question, wanted, true).await
+}
+
+/// The same for a client that keeps no floor, as `curl` behind a load balancer does.
+pub(crate) async fn read_without_floor(
+    cluster: &Cluster,
+    gateway: usize,
+    question: Question,
+    wait: Duration,
+) -> Result<Answer<()>, ReadError> {
+    read_with(cluster, gateway, question, Wanted { wait, ..Wanted::default() }, false).await
+}
+
+async fn read_with(
+    cluster: &Cluster,
+    gateway: usize,
+    question: Question,
+    wanted: Wanted,
+    has_floor: bool,
+) -> Result<Answer<()>, ReadError> {
     let reader = cluster.reader(gateway).await;
     let asked_after = cluster.history.reads.lock().len();
+    let wanted = if has_floor { wanted } else { reader.with_common_floor(wanted).await? };
     let answer = ask(&reader, question, wanted).await?;
     let receipt = Answer { stamp: answer.stamp, layout: Arc::clone(&answer.layout), value: () };
-    cluster.history.reads.lock().push(Read { gateway, wanted, asked_after, answered_at: cluster.world.now(), answer });
+    cluster.history.reads.lock().push(Read {
+        gateway,
+        wanted,
+        has_floor,
+        asked_after,
+        answered_at: cluster.world.now(),
+        answer,
+    });
     Ok(receipt)
 }
 

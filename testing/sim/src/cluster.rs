@@ -232,6 +232,7 @@ impl Cluster {
         let flaw = Arc::clone(&node.flaw);
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {
+            build: 0,
             member: member.clone(),
             coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
             is_spare: node.role == Role::Spare,

@@ -64,6 +64,8 @@ impl Followed {
 pub(crate) struct Read {
     pub gateway: usize,
     pub wanted: Wanted,
+    /// If not, no gateway's earlier answers may be newer.
+    pub has_floor: bool,
     /// How many reads had been answered when this one was asked.
     pub asked_after: usize,
     pub answered_at: Duration,

@@ -39,7 +39,8 @@ impl Load {
         let readers = GATEWAYS.map(|gateway| self.keep_reading(gateway).boxed());
         let is_replicated = self.cluster.setup.lock().is_replicated;
         let feed = is_replicated.then(|| keep_following(&self.cluster, || true).boxed());
-        match select(pin!(meanwhile), select_all(writers.into_iter().chain(readers).chain(feed))).await {
+        let clients = writers.into_iter().chain(readers).chain([self.keep_wandering().boxed()]).chain(feed);
+        match select(pin!(meanwhile), select_all(clients)).await {
             Either::Left((output, _)) => output,
             Either::Right(((never, ..), _)) => match never {},
         }
@@ -50,6 +51,22 @@ impl Load {
             self.cluster.world.sleep_between(WRITE_PAUSES.0, WRITE_PAUSES.1).await;
             let write = self.stream.lock().next();
             client::write(&self.cluster, &GATEWAYS, &write).await;
+        }
+    }
+
+    /// Goes from gateway to gateway with no floor. It asks the second as soon as the first has answered.
+    async fn keep_wandering(&self) -> Infallible {
+        let (cluster, mut rng) = (&self.cluster, self.cluster.world.rng());
+        loop {
+            cluster.world.sleep_between(READ_PAUSES.0 * 10, READ_PAUSES.1).await;
+            let mut gateways = GATEWAYS;
+            rng.shuffle(&mut gateways);
+            for gateway in gateways {
+                let subscriber = Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut rng));
+                let question = pick(&mut rng, [subscriber, Question::Summary, Question::Ranking(2)]);
+                let reading = client::read_without_floor(cluster, gateway, question, Duration::ZERO);
+                cluster.world.within(READ_LIMIT, reading).await;
+            }
         }
     }
 

@@ -310,6 +310,21 @@ fn full_memory_is_reported_and_operators_are_obeyed() {
 }
 
 #[test]
+fn a_read_with_no_floor_never_goes_back_and_outlasts_the_leader() {
+    passes(Scenario::CommonFloor, 60, &[]);
+}
+
+#[test]
+fn an_idle_replica_passes_the_number_of_one_that_is_lost() {
+    passes(Scenario::PassedNumber, 20, &[]);
+}
+
+#[test]
+fn a_new_epoch_counts_only_on_workers_that_were_heard_since_the_fault() {
+    passes(Scenario::UnheardWorker, 20, &[]);
+}
+
+#[test]
 fn what_a_reader_abandons_is_dropped_and_its_pins_give_way() {
     passes(Scenario::GreedyReader, 10, &["requests for pins abandoned"]);
 }

@@ -389,6 +389,24 @@ pub const BUGS: &[Bug] = &[
         replace: "(start + replica as u64 / 10..",
     },
     Bug {
+        name: "A read with no floor trusts a log's end that is not proven",
+        file: "crates/engine/src/reader/common_floor.rs",
+        find: "proven_end(ControlRecord::Marker.encode())",
+        replace: "end()",
+    },
+    Bug {
+        name: "A read with no floor joins a search that began before it",
+        file: "crates/engine/src/reader/common_floor.rs",
+        find: "searches.wanted = searches.begun + 1;",
+        replace: "searches.wanted = searches.finished + 1;",
+    },
+    Bug {
+        name: "Nobody tells the workers of a superstep that their lost leader has logged as complete",
+        file: "crates/engine/src/reader/common_floor.rs",
+        find: "if has_come(&completion) {",
+        replace: "if has_come(&completion) || completion.superstep > 0 {",
+    },
+    Bug {
         name: "A pin is taken from below the floor",
         file: "crates/engine/src/reader/selector.rs",
         find: "&& least.is_met_by(stamp)",

@@ -292,6 +292,8 @@ mod tests {
     fn a_model_goes_to_the_one_program_that_takes_one() {
         let models = resolve(&["cdlp", "by-degree"], Some("5")).unwrap().into_iter().map(|spec| spec.model);
         assert_eq!(Vec::from_iter(models), [None, Some(ModelFile::new("5"))]);
+        let built_in = resolve(&["by-degree"], None).unwrap().remove(0).model;
+        assert_eq!(built_in, Some(ModelFile::new("0")), "or each worker would use that of its own release");
         assert_eq!(resolve(&["cdlp"], Some("5")), Err(CatalogError::ModelTakers(0)));
         assert!(matches!(resolve(&["by-degree"], Some("five")), Err(CatalogError::Parameters { .. })));
     }

@@ -4,6 +4,7 @@ mod assignment;
 mod backups;
 mod chunks;
 mod claims;
+mod completions;
 mod disputes;
 mod meetings;
 mod numbering;
@@ -30,6 +31,7 @@ pub use self::backups::{FinishedBackup, Held, Hold, Restoration};
 pub use self::chunks::Chunks;
 pub use self::claims::Configuration;
 pub(crate) use self::claims::Role;
+pub(crate) use self::completions::Completion;
 pub use self::disputes::{Dispute, TrustError};
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub(crate) use self::numbering::Numbering;
@@ -304,7 +306,7 @@ impl Control {
         Ok(self.read(|state| state.restoration.as_ref().is_some_and(is_logged)))
     }
 
-    async fn read_until(&self, position: Position) -> Result<(), ControlError> {
+    pub(crate) async fn read_until(&self, position: Position) -> Result<(), ControlError> {
         self.until(|state| (state.position >= position).then_some(())).await
     }
 }

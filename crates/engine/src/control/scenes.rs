@@ -159,6 +159,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         is_complete: true,
     };
     for record in [
+        ControlRecord::Complete { epoch: scene.epoch(0), superstep: scene.state.replica(0).declared.superstep },
         ControlRecord::Try {
             revision: 3,
             trial: Some(Trial { replica: 2, programs: vec![program], is_automatic: false }),

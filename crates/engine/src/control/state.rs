@@ -15,11 +15,12 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
 use super::{
-    Arrival, Chunks, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served, SwitchOff, Trial,
+    Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
+    SwitchOff, Trial,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 10 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 11 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +77,8 @@ pub enum ControlRecord {
     Failed { epoch: u64, failure: SwitchOff },
     /// An operator's order to switch a served program on or off. It shares the revisions of [`ControlRecord::Try`].
     Switch { revision: u64, program: String, is_on: bool },
+    /// Every worker has staged this superstep. Nothing of it may be shown until this has been accepted too.
+    Complete { epoch: u64, superstep: Superstep },
 }
 
 /// Why a position may not be skipped.
@@ -141,6 +144,8 @@ pub enum WorkerStatus {
     Standby,
     /// It stays away, because its store is not the cluster's.
     ForeignStore,
+    /// Its binary is not that of the workers which it would join.
+    OtherBuild,
 }
 
 impl WorkerStatus {
@@ -153,6 +158,7 @@ impl WorkerStatus {
             Self::Quarantined => "quarantined",
             Self::Standby => "standby",
             Self::ForeignStore => "foreign_store",
+            Self::OtherBuild => "other_build",
         }
     }
 }
@@ -190,6 +196,8 @@ pub struct ControlState {
     pub replicas: Vec<ReplicaState>,
     /// The highest superstep that any replica has ever declared. It may never complete.
     pub declared: Declaration,
+    /// The highest superstep that any serving replica has completed.
+    pub(crate) completed: Option<Completion>,
     pub(crate) numbering: Numbering,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
@@ -338,6 +346,7 @@ impl ControlState {
         match record {
             ControlRecord::Claim(epoch) if self.may_claim(&epoch) => self.begin(epoch),
             ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
+            ControlRecord::Complete { epoch, superstep } => self.complete(epoch, superstep),
             ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
                 // A late record of an epoch that has ended could bring back what has been skipped since.
                 let may_commit = |replica: &&mut ReplicaState| replica.is_running(epoch) || self.skipped.is_empty();

@@ -69,7 +69,8 @@ impl<'a> Roster<'a> {
         };
         let at_least = |fitness: Fitness| {
             let is_eligible = |member: &Member| is_willing(member) && self.pool.fitness(member, self.now) >= fitness;
-            self.fill(self.pool.detector().responsive(self.now).filter(|heartbeat| is_eligible(&heartbeat.member)))
+            let heard = self.pool.detector().responsive(self.now);
+            self.fill_from_one_build(&Vec::from_iter(heard.filter(|heartbeat| is_eligible(&heartbeat.member))))
         };
         let well = at_least(Fitness::Well);
         let able = at_least(Fitness::Slow);
@@ -113,6 +114,19 @@ impl<'a> Roster<'a> {
     pub(super) fn is_any_unexamined(&self) -> bool {
         let mut heard = self.pool.detector().responsive(self.now).map(|heartbeat| &heartbeat.member);
         heard.any(|member| !self.is_stand_in(member) && !self.pool.is_examined(member))
+    }
+
+    /// An epoch's workers all have one build: that which gives the most of them. In a draw it is that of the replica's
+    /// own workers, and then the one at work.
+    fn fill_from_one_build(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
+        let builds = BTreeSet::from_iter(eligible.iter().map(|heartbeat| heartbeat.build));
+        let choices =
+            builds.into_iter().map(|build| self.fill(eligible.iter().copied().filter(|it| it.build == build)));
+        let rank = |chosen: &Vec<Member>| {
+            let own = chosen.iter().filter(|member| !self.is_stand_in(member)).count();
+            (chosen.len(), own, self.members().iter().any(|member| chosen.contains(member)))
+        };
+        choices.max_by(|one, other| rank(one).cmp(&rank(other))).unwrap_or_default()
     }
 
     fn fill(&self, eligible: impl Iterator<Item = &'a Heartbeat>) -> Vec<Member> {

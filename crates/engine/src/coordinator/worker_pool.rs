@@ -14,7 +14,7 @@ use super::quarantine::{Failure, Quarantine};
 use super::roster::names;
 use crate::protocol::{Heartbeat, Trouble};
 use crate::sickness::FAILED;
-use crate::{ControlState, Member, ReplicaState, Sickness, WorkerStatus, WorkerStatuses};
+use crate::{ControlState, Epoch, Member, ReplicaState, Sickness, WorkerStatus, WorkerStatuses};
 
 /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
 pub(super) const GATHERING: Duration = Duration::from_secs(1);
@@ -170,10 +170,23 @@ impl WorkerPool {
         replica.members().iter().all(is_heard) && !self.has_stopped(replica, now)
     }
 
+    /// Whether its build is not that of any replica that it is meant for.
+    fn has_other_build(&self, worker: &Heartbeat, state: &ControlState) -> bool {
+        let build_of = |epoch: &Epoch| {
+            epoch
+                .members
+                .iter()
+                .find_map(|it| Some(self.detector.latest(&it.name).filter(|last| last.member == *it)?.build))
+        };
+        let epochs = state.epochs().filter(|epoch| worker.is_meant_for(epoch.replica));
+        let builds = Vec::from_iter(epochs.filter_map(|epoch| build_of(epoch)));
+        !builds.is_empty() && !builds.contains(&worker.build)
+    }
+
     /// What to tell operators. `None` until this coordinator has listened for long enough to know.
     pub(super) fn statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
         let at_work = names(state.members());
-        let describe = |Heartbeat { member, .. }: &Heartbeat| {
+        let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let status = match self.sickness(member) {
                 _ if state.orders.retired.contains(name) => WorkerStatus::Retired,
@@ -181,6 +194,7 @@ impl WorkerPool {
                 Some(sickness) => WorkerStatus::Sick(sickness),
                 None if at_work.contains(&**name) => return None,
                 None if self.quarantine.holds(name, now) => WorkerStatus::Quarantined,
+                None if self.has_other_build(heartbeat, state) => WorkerStatus::OtherBuild,
                 None => WorkerStatus::Standby,
             };
             Some((name.clone(), status))
@@ -198,8 +212,8 @@ impl WorkerPool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ControlRecord;
     use crate::sickness::CheckResults;
-    use crate::{ControlRecord, Epoch};
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -220,6 +234,7 @@ mod tests {
             pool.hear(
                 Heartbeat {
                     member,
+                    build: 0,
                     own_replica,
                     replica: 0,
                     epoch: 1,

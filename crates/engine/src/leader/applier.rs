@@ -56,6 +56,8 @@ enum Phase {
     Idle,
     /// From the backlog.
     Applying,
+    /// From nowhere: the superstep takes no records.
+    InPlace,
     /// From whatever has been logged by this time.
     Gathering(Duration),
 }
@@ -189,6 +191,13 @@ impl LogApplier {
         }
     }
 
+    /// Begins a full run at the last superstep's cutoff.
+    pub(super) fn begin_in_place(&mut self, edges: u64) {
+        assert!(self.backlog.is_empty(), "the last superstep has sent all that it took");
+        self.full_run = Some(FullRun::new(edges, self.host.runtime.now()));
+        (self.phase, self.meeting) = (Phase::InPlace, None);
+    }
+
     /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
     pub(super) fn preview(&self, control: &ControlState, edges: u64) -> Option<Preview> {
         let (Self { host, epoch, sequencer, .. }, limits) = (self, self.epoch.settings.limits);
@@ -270,7 +279,8 @@ impl LogApplier {
             self.fill_backlog();
             return Ok(None);
         }
-        let (now, full_run) = (self.host.runtime.now(), self.full_run.as_mut());
+        let (now, full_run) =
+            (self.host.runtime.now(), self.full_run.as_mut().filter(|_| self.phase != Phase::InPlace));
         let until =
             full_run.and_then(|full_run| full_run.ask_for_more(self.sequencer.sources().imports(), &self.epoch, now));
         self.phase = until.map_or(Phase::Idle, Phase::Gathering);

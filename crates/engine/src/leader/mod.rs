@@ -47,7 +47,8 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 /// The leader of one epoch.
 ///
 /// In each superstep its worker calls [`next_wave`](Self::next_wave) until a wave brings the plan, and then
-/// [`confirm`](Self::confirm), [`conclude`](Self::conclude) and [`note_placement`](Self::note_placement).
+/// [`confirm`](Self::confirm), [`complete`](Self::complete), [`conclude`](Self::conclude) and
+/// [`note_placement`](Self::note_placement).
 ///
 /// ```
 /// use std::sync::Arc;
@@ -153,6 +154,17 @@ impl Leader {
         outcome
     }
 
+    /// Logs that every worker has staged the confirmed superstep, and reads that back with no later claim before it.
+    pub async fn complete(&mut self) -> Result<(), EpochError> {
+        let began = self.now();
+        let record =
+            ControlRecord::Complete { epoch: self.epoch.number, superstep: self.scheduler.declared().superstep };
+        let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
+        race(self.control.propose(&record), superseded).await?;
+        self.waited += self.now() - began;
+        self.confirm().await
+    }
+
     /// Follows up a completed superstep, given the inbox with the workers' reports, and the digest of its results.
     pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
         if summary.is_meeting && self.epoch.replicas > 1 {
@@ -175,11 +187,16 @@ impl Leader {
         let began = self.now();
         if self.applier.is_idle() {
             self.await_work().await?;
-            if self.control.read(|state| self.scheduler.needs_new_cutoff(state)) {
+            let needs_new_cutoff = self.control.read(|state| self.scheduler.needs_new_cutoff(state));
+            if needs_new_cutoff {
                 self.applier.move_cutoff().await?;
             }
-            let needs_full_run = self.scheduler.begin(self.requests.take());
-            self.applier.begin(needs_full_run, self.scheduler.edges());
+            let needs_full_run = self.scheduler.begin(self.requests.take(needs_new_cutoff));
+            if needs_full_run && !self.scheduler.is_first() {
+                self.applier.begin_in_place(self.scheduler.edges());
+            } else {
+                self.applier.begin(needs_full_run, self.scheduler.edges());
+            }
             self.preview = self.control.read(|state| self.applier.preview(state, self.scheduler.edges()));
         } else {
             self.applier.gather().await;

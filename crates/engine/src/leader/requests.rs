@@ -15,7 +15,8 @@ use crate::watched::Watched;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PinMoment {
     Next,
-    /// The next, which is to compute everything from scratch.
+    /// One that computes everything from scratch. Unless it is its epoch's first, it takes no new records, so that it can
+    /// be compared with the results that it replaces.
     FullRun,
     /// The next that ends at a meeting.
     Meeting,
@@ -84,7 +85,9 @@ impl LeaderRequests {
         self.pins.until(|(_, requests)| (!requests.is_empty()).then_some(())).await;
     }
 
-    pub(super) fn take(&self) -> Vec<PinRequest> {
-        self.pins.with(|(_, requests)| requests.drain(..).filter(|request| !request.reply.is_canceled()).collect())
+    /// Requests for a full run are left for a later superstep, if this one `must_take_records`.
+    pub(super) fn take(&self, must_take_records: bool) -> Vec<PinRequest> {
+        let is_due = |request: &mut PinRequest| !must_take_records || request.moment != PinMoment::FullRun;
+        self.pins.with(|(_, requests)| requests.extract_if(.., is_due).filter(|it| !it.reply.is_canceled()).collect())
     }
 }

@@ -15,6 +15,7 @@ use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
 use tidewater_placement::LoadReport;
 use tidewater_programs::{Row, Schema};
 
+pub use self::digest::Digests;
 pub(crate) use self::history::HISTORY_MEETINGS;
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};

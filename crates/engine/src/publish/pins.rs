@@ -15,11 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Graph, Neighbour, Slot, clip_common};
 use tidewater_host::Runtime;
-use tidewater_model::hash::mix_all;
 use tidewater_model::{Edge, Position, Rank, Time, VertexId, Weights};
 use tidewater_programs::Row;
 
-use super::{Published, VertexResult};
+use super::{Digests, Published, VertexResult};
 use crate::calls::requests;
 use crate::memory::SHORT_PERCENT;
 
@@ -66,7 +65,9 @@ requests! {
         Contacts { ids: Vec<VertexId>, from: VertexId, limit: usize } -> Option<Vec<Option<crate::Contacts>>>;
         /// For each caller, the time of its edge to the callee.
         LastCalls { callers: Vec<VertexId>, callee: VertexId } -> Option<Vec<Option<Time>>>;
-        Digest -> Option<u64>;
+        Digest -> Option<Digests>;
+        /// Those of the results that it replaced, if it was a full run at their cutoff.
+        ReplacedDigest -> Option<Option<Digests>>;
     }
 }
 
@@ -115,6 +116,7 @@ pub struct Contact {
 pub(crate) struct Pinned {
     published: Arc<Published>,
     graph: Graph,
+    replaced: Option<Digests>,
 }
 
 /// A worker's memory at the end of a superstep.
@@ -153,7 +155,7 @@ impl Pins {
     }
 
     /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
-    pub(crate) fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph) {
+    pub(crate) fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, replaced: Option<Digests>) {
         let summary = &published.summary;
         let resident_bytes = summary.workers[graph.rank()].resident_mebibytes << 20;
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
@@ -164,7 +166,7 @@ impl Pins {
             }
         }
         if !ids.is_empty() {
-            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone() });
+            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone(), replaced });
             let held = || Held { pinned: Arc::clone(&pinned), made: now, lapses_at: now.at + PIN_LEASE };
             self.held.lock().extend(ids.iter().map(|&id| (id, held())));
         }
@@ -243,11 +245,8 @@ impl Pinned {
             PinnedQuery::LastCalls { callers, callee, reply } => {
                 reply.with(Some(callers.iter().map(|&caller| self.last_call(caller, callee)).collect()))
             }
-            PinnedQuery::Digest { reply } => {
-                let results = self.homed_from(0).map(|slot| table.result(slot));
-                let digest = |result: VertexResult| mix_all([result.id].into_iter().chain(result.rows.concat()));
-                reply.with(Some(results.map(digest).fold(0, u64::wrapping_add)))
-            }
+            PinnedQuery::Digest { reply } => reply.with(Some(Digests::of(table, graph.rank()))),
+            PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),
         }
     }
 

@@ -7,7 +7,7 @@ use tidewater_graph::{Partition, Slot};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Schema;
 
-use super::{Layout, Published, ResultVersions, Summary, Table};
+use super::{Digests, Layout, Published, ResultVersions, Summary, Table};
 use crate::EpochError;
 use crate::compute::{Publication, slice_vertices};
 use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -33,6 +33,7 @@ use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 ///     let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 1, ..Stamp::default() };
 ///     let summary = Summary { stamp, ..Summary::default() };
 ///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
+///     publisher.await_staged(&mut peers, &staged).await?;
 ///     publisher.complete(&mut peers, staged).await?;
 ///     Ok(versions.after(0).await.get(7).is_some())
 /// })?;
@@ -153,11 +154,22 @@ impl Publisher {
         Ok(staged)
     }
 
-    /// Waits until every worker has staged its results, checks that they cover the vertices and nothing else, and
-    /// shows them to readers. The leader calls this only once the control log has the superstep's declaration.
+    /// The digests of the results that a full run is about to replace, if they have its cutoff. A home's share must
+    /// then be the same before and after. If it is not, that is also logged, since whoever asked may never hear.
+    pub(crate) fn check_replaced(&self, staged: &Published) -> Option<Digests> {
+        let cutoff = staged.summary.stamp.cutoff;
+        let replaced = self.completed.as_ref().filter(|completed| completed.summary.stamp.cutoff == cutoff)?;
+        let digests = Digests::of(&replaced.table, self.rank);
+        if digests != Digests::of(&staged.table, self.rank) {
+            tracing::error!(cutoff, "the results that this worker served differ from those computed from scratch");
+        }
+        Some(digests)
+    }
+
+    /// Waits until every worker has staged its results, and checks that they cover the vertices and nothing else.
     ///
     /// At a meeting it returns the digest of all workers' results, and otherwise 0.
-    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<u64, EpochError> {
+    pub async fn await_staged(&self, peers: &mut Peers, staged: &Published) -> Result<u64, EpochError> {
         let mut barrier = Outbox::default();
         barrier.add(Rows(self.table.index().used_count() as u64));
         if staged.summary.is_meeting {
@@ -168,6 +180,13 @@ impl Publisher {
         if rows != staged.summary.stamp.vertices * peers.epoch().result_copies() as u64 {
             return Err(EpochError::Inconsistent("the results do not cover the vertices"));
         }
+        Ok(sums.sum::<ResultsDigest>().0)
+    }
+
+    /// Shows the results to readers, as soon as the leader does. It calls this only once the control log has the
+    /// superstep as complete.
+    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
+        peers.exchange_by_leader(Outbox::default()).await?;
         self.versions.complete(staged.proof());
 
         self.superseded = self.completed.replace(staged);
@@ -175,7 +194,7 @@ impl Publisher {
         if let Some(superseded) = self.superseded.as_mut().and_then(Arc::get_mut) {
             superseded.table.catch_up(&self.table);
         }
-        Ok(sums.sum::<ResultsDigest>().0)
+        Ok(())
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
@@ -223,6 +242,8 @@ mod tests {
                 let stamp = Stamp { superstep, cutoff: superstep, vertices, ..Stamp::default() };
                 let staged = stage((&mut peers, &mut shard, &mut publisher), change, stamp).await?;
                 assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
+                publisher.await_staged(&mut peers, &staged).await?;
+                assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
                 publisher.complete(&mut peers, staged).await?;
                 seen.push(versions.after(superstep - 1).await);
             }
@@ -238,7 +259,7 @@ mod tests {
             let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
             let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2, ..Stamp::default() };
             let staged = stage((&mut peers, &mut shard, &mut publisher), Change::Flag(7), stamp).await?;
-            assert!(publisher.complete(&mut peers, staged).await.is_err());
+            assert!(publisher.await_staged(&mut peers, &staged).await.is_err());
             Ok(versions.cutoff())
         });
         assert_eq!(cutoffs.unwrap(), [None; 2]);

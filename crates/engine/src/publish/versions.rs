@@ -1,8 +1,8 @@
 //! Which superstep a worker answers from.
 //!
-//! Results are first *staged*, and are *completed* once every worker has staged them and the superstep's declaration
-//! has been accepted. A worker learns that from the closing barrier. If a failure cuts the barrier short, some workers
-//! may know and others not; so a reader that has been answered from a superstep carries the proof to the others.
+//! Results are first *staged*, and are *completed* once every worker has staged them and the control log has accepted
+//! a record of that. A worker learns it from the closing barrier. If a failure cuts the barrier short, some workers may
+//! know and others not; so a reader that has read the record, or been answered from the superstep, carries the proof.
 //!
 //! The versions outlive epochs. During a recovery the old epoch's table is served, until a whole new one is complete.
 

@@ -1,13 +1,15 @@
 //! Reading results, for a gateway: always from one completed superstep, and never from an earlier one than before.
 //!
 //! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even
-//! its own restart can take it back. After that its floor is whatever it last answered from.
+//! its own restart can take it back. After that its floor is whatever it last answered from. A read that brings no floor
+//! of its own gets one that holds across gateways, from `common_floor.rs`.
 //!
 //! All replicas share that one floor. `selector.rs` chooses among them, and `serving.rs` says which may be shown at all.
 
 mod advance;
 mod clocks;
 mod cluster_clock;
+mod common_floor;
 mod comparison;
 mod feed;
 mod pin;
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use tidewater_host::{Host, LogError, Store, StoreError};
 use tidewater_model::{BulkChunk, Position, Rank, Record, Superstep, Time, VertexId};
 use tidewater_programs::Row;
@@ -30,6 +32,7 @@ use tidewater_programs::Row;
 pub use self::clocks::WrongClock;
 use self::cluster_clock::ClusterClock;
 pub use self::cluster_clock::Present;
+use self::common_floor::{CommonFloor, keep_up_with_completions};
 pub use self::feed::Feed;
 pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
@@ -42,7 +45,7 @@ use crate::publish::Stamped;
 use crate::semaphore::Semaphore;
 use crate::tasks::Task;
 use crate::{
-    Control, ControlError, Intent, Layout, REPLICAS_MAX, SharedStore, SkippedMarks, SourceBudgets, SourcePage,
+    Control, ControlError, Digests, Intent, Layout, REPLICAS_MAX, SharedStore, SkippedMarks, SourceBudgets, SourcePage,
     SourceReport, Stamp, Summary, SwitchOff, Verdict, VertexResult,
 };
 
@@ -85,6 +88,12 @@ pub enum ReadError {
     /// The wait ran out before there was a superstep as recent as was wanted.
     #[error("no superstep that recent has completed yet")]
     NotYet,
+    /// The control log's end could not be found in time.
+    #[error(
+        "the control log does not confirm that no other gateway has answered from a later superstep, and this read \
+         brought no min_superstep (0 takes whatever this gateway has)"
+    )]
+    Unconfirmed,
     /// The workers that have the answer did not give it.
     #[error("the workers that hold these results cannot be reached, or are recovering")]
     Unavailable,
@@ -138,8 +147,9 @@ struct ReaderState {
     clock: Arc<ClusterClock>,
     pin_requests: [Semaphore; REPLICAS_MAX],
     left_trails: LeftTrails,
-    /// They keep `selector` and `clock` up to date.
-    _tasks: [Task; 2],
+    common_floor: Arc<CommonFloor>,
+    /// They keep `selector`, `clock` and `common_floor` up to date.
+    _tasks: [Task; 3],
 }
 
 impl Reader {
@@ -149,14 +159,26 @@ impl Reader {
         let host = control.host().clone();
         let selector = Arc::new(ReplicaSelector::new(&host.runtime, &control));
         let clock = Arc::new(ClusterClock::new(&host, &control));
+        let common_floor = Arc::new(CommonFloor::default());
         let _tasks = [
+            Task::spawn(&*host.runtime, Arc::clone(&common_floor).keep_searching(control.clone())),
             Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&selector))),
             Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading()),
         ];
         let store = SharedStore::following(&host, &control);
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
         let left_trails = LeftTrails::default();
-        Ok(Self(Arc::new(ReaderState { host, control, store, selector, clock, pin_requests, left_trails, _tasks })))
+        Ok(Self(Arc::new(ReaderState {
+            host,
+            control,
+            store,
+            selector,
+            clock,
+            pin_requests,
+            left_trails,
+            common_floor,
+            _tasks,
+        })))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
@@ -208,6 +230,19 @@ impl Reader {
         self.0.selector.latest_of(replica)
     }
 
+    /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
+    /// what is left of the wait.
+    pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {
+        let ReaderState { host, control, selector, common_floor, .. } = &*self.0;
+        let began = host.runtime.now();
+        let left_of = |limit: Duration| (began + limit).saturating_sub(host.runtime.now());
+        // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
+        let floor = host.runtime.within(wanted.wait.max(READ_LIMIT), common_floor.find(control)).await;
+        let floor = floor.ok_or(ReadError::Unconfirmed)?;
+        drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);
+        Ok(Wanted { min_superstep: wanted.min_superstep.max(floor), wait: left_of(wanted.wait), ..wanted })
+    }
+
     /// A superstep's figures.
     pub async fn summary(&self, wanted: Wanted) -> Result<Answer<Arc<Summary>>, ReadError> {
         self.0.selector.summary(wanted).await
@@ -234,6 +269,20 @@ impl Reader {
     /// Has the workers run a superstep, and keep it.
     pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
         self.pin_any(self.0.selector.view().replicas(), wanted, PinMoment::Next).await
+    }
+
+    /// The same from one replica, for a check of that one.
+    pub async fn pin_of(&self, replica: usize, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.pin_any(replica..replica + 1, wanted, PinMoment::Next).await
+    }
+
+    /// Has a replica compute its last superstep again from scratch. Returns the cutoff, and the digests of the results
+    /// that it was serving and of the new ones. It asks only once, since a second run would find nothing wrong.
+    pub async fn recompute(&self, replica: usize) -> Result<(Position, [Digests; 2]), ReadError> {
+        let layout = Arc::clone(self.0.selector.view().shown(replica).ok_or(ReadError::Unavailable)?.layout());
+        let (stamp, pin) = self.request_pin(layout, PinMoment::FullRun).await.ok_or(ReadError::Unavailable)?;
+        let replaced = pin.replaced_digest().await?.ok_or(ReadError::Unavailable)?;
+        Ok((stamp.cutoff, [replaced, pin.digest().await?]))
     }
 
     /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
@@ -360,5 +409,6 @@ async fn follow_replicas(host: Host, control: Control, selector: Arc<ReplicaSele
     let view = selector.view();
     let follow =
         |number| join(replica::watch(&host, &control, view, number), replica::keep_above_floor(&host, view, number));
-    join(selector.keep_judging(), join_all((0..REPLICAS_MAX).map(follow))).await;
+    let completions = keep_up_with_completions(&control, view);
+    join3(selector.keep_judging(), completions, join_all((0..REPLICAS_MAX).map(follow))).await;
 }

@@ -19,7 +19,7 @@ use crate::leader::PinMoment;
 use crate::protocol::{AboutPin, to_worker};
 use crate::publish::{Cursor, PIN_LEASE, Page, PinId, PinnedQuery, pinned_query};
 use crate::tasks::{Task, race};
-use crate::{Contacts, Control, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
+use crate::{Contacts, Control, Digests, Epoch, Layout, Selection, Stamp, Summary, VertexResult};
 
 /// The leader answers when the next superstep completes, and that may be a long one.
 const PINNING_LIMIT: Duration = Duration::from_secs(120);
@@ -256,10 +256,16 @@ impl Pin {
         vertices.iter().map(|vertex| found[&vertex.id].clone()).collect::<Option<_>>().ok_or(ReadError::Unavailable)
     }
 
-    /// A checksum of all results that does not depend on placement.
-    pub async fn digest(&self) -> Result<u64, ReadError> {
+    /// Checksums of all results, and of their second copies.
+    pub async fn digest(&self) -> Result<Digests, ReadError> {
         let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Digest {}));
-        Ok(try_join_all(asking).await?.into_iter().fold(0, u64::wrapping_add))
+        Ok(Digests::total(try_join_all(asking).await?))
+    }
+
+    /// The same of the results that this superstep replaced, if it was a full run at their cutoff.
+    pub(super) async fn replaced_digest(&self) -> Result<Option<Digests>, ReadError> {
+        let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::ReplacedDigest {}));
+        Ok(try_join_all(asking).await?.into_iter().collect::<Option<Vec<_>>>().map(Digests::total))
     }
 
     fn pages<T: DeserializeOwned + Send + 'static, Q: Query<Page<T>> + 'static>(

@@ -252,6 +252,10 @@ impl View {
         let is_own = |layout: &Arc<Layout>| layout.epoch.replica == replica && !layout.epoch.members.is_empty();
         let Some(layout) = layout.filter(is_own) else { return false };
         self.0.update(|known| {
+            // News comes by two ways, and one may overtake the other.
+            if known.replicas[replica].as_ref().is_some_and(|it| it.summarised() > summary.stamp.superstep) {
+                return;
+            }
             let seen = known.replicas[replica].as_ref().map(|it| it.stamp);
             let stamp = seen.filter(|seen| seen.superstep > summary.stamp.superstep).unwrap_or(summary.stamp);
             known.replicas[replica] = Some(ReplicaView { layout, stamp, summary });

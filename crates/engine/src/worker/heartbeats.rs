@@ -21,6 +21,7 @@ pub(super) struct Heartbeats {
     host: Host,
     store: Arc<SharedStore>,
     name: String,
+    build: u64,
     is_spare: bool,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
@@ -32,6 +33,7 @@ impl Heartbeats {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
             name: worker.config.member.name.clone(),
+            build: worker.config.build,
             is_spare: worker.config.is_spare,
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
@@ -50,7 +52,7 @@ impl Heartbeats {
                 )
                 .await;
             }
-            let heartbeat = self.status.heartbeat(self.is_spare, self.checks.results());
+            let heartbeat = self.status.heartbeat(self.build, self.is_spare, self.checks.results());
             let request = to_coordinator::Heartbeat { heartbeat: Box::new(heartbeat) };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
             if reply.is_some() {

@@ -61,6 +61,9 @@ pub struct WorkerConfig {
     pub memory_limit: Option<u64>,
     /// The programs that it can run.
     pub catalog: Catalog,
+    /// Tells its code from any other. Workers share an epoch only if they have the same, since two builds may compute
+    /// different things under one program's name, and together they would give the results of neither.
+    pub build: u64,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
 }
@@ -103,6 +106,7 @@ pub struct WorkerVitals {
 ///     replica: 0,
 ///     memory_limit: None,
 ///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
+///     build: 0,
 ///     policy: None,
 /// };
 /// let worker = Worker::new(cluster.host(), config);

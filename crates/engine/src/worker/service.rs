@@ -65,6 +65,10 @@ impl WorkerService {
             ToWorker::ReachesLogs { reply } => reply.with(reaches_logs(host).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
+            ToWorker::Completed { proof, reply } => reply.with(versions.at_least(proof).map(|published| News {
+                summary: Arc::clone(&published.summary),
+                layout: Some(Arc::clone(published.table.layout())),
+            })),
             ToWorker::Vertex { proof, id, reply } => {
                 reply.with(versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
             }

@@ -141,9 +141,10 @@ impl EpochStatus {
         self.state.with(|state| std::mem::take(&mut state.is_trial_wanted))
     }
 
-    pub(super) fn heartbeat(&self, is_spare: bool, checks: CheckResults) -> Heartbeat {
+    pub(super) fn heartbeat(&self, build: u64, is_spare: bool, checks: CheckResults) -> Heartbeat {
         self.state.with(|state| Heartbeat {
             member: self.member.clone(),
+            build,
             own_replica: if is_spare { None } else { Some(self.replica) },
             replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
             epoch: state.epoch_number(),

@@ -122,7 +122,7 @@ impl<'a> Driver<'a> {
 
         // A full run's rows are in the table already.
         self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
-        self.publish(&plan, &summary, inbox).await?;
+        self.publish(&plan, &summary, inbox, is_full_run).await?;
         timer.end("publish");
 
         self.migration = self.migrate(&plan, &summary).await?;
@@ -196,14 +196,25 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Makes the results readable, once everyone has them and the control log has the superstep's declaration.
-    async fn publish(&mut self, plan: &SuperstepPlan, summary: &Arc<Summary>, inbox: Inbox) -> Result<(), EpochError> {
+    /// Makes the results readable, once everyone has them and the control log says so.
+    async fn publish(
+        &mut self,
+        plan: &SuperstepPlan,
+        summary: &Arc<Summary>,
+        inbox: Inbox,
+        is_full_run: bool,
+    ) -> Result<(), EpochError> {
         let staged = self.publisher.stage(summary, &inbox)?;
-        self.worker.pins.update(&plan.pins, &staged, self.shard.partition());
+        let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
+        self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), replaced);
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
         }
-        let digest = self.publisher.complete(&mut self.peers, staged).await?;
+        let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
+        if let Some(leader) = &mut self.leader {
+            leader.complete().await?;
+        }
+        self.publisher.complete(&mut self.peers, staged).await?;
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
         }

@@ -84,6 +84,16 @@ impl Pins {
             .map_err(|_| Refusal::busy("earlier inquiries and exports have used up the budget"))?
     }
 
+    pub async fn new_pin_of(&self, replica: usize, account: &Account, wanted: Wanted) -> Result<Pin, Refusal> {
+        if replica >= self.cluster.replicas().len() {
+            return Err(Refusal::malformed(format!(
+                "there is no replica {replica}; /v1/status lists those that there are"
+            )));
+        }
+        account.scans.charge(PIN_COST);
+        self.cluster.read(wanted, |reader, wanted| reader.pin_of(replica, wanted)).await
+    }
+
     pub async fn new_pin(&self, account: &Account, wanted: Wanted) -> Result<Pin, Refusal> {
         account.scans.charge(PIN_COST);
         self.cluster.read(wanted, |reader, wanted| reader.pin(wanted)).await

@@ -7,9 +7,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use tidewater_api::{MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
-use tidewater_engine::{self as engine, ControlError, ControlState, Pin, Wanted};
-use tidewater_host::Log;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_engine::{self as engine, ControlError, ControlState, ReadError};
+use tidewater_model::Omission;
 
 use crate::cluster::Cluster;
 use crate::http::Upload;
@@ -18,6 +17,8 @@ use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 
 pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
+/// How long a replica that has made a full run may take to be in step again, before the next is left unchecked.
+const CATCHING_UP_LIMIT: Duration = Duration::from_secs(120);
 
 pub fn describe(orders: &engine::Orders) -> Orders {
     let retired = orders.retired.iter().cloned().collect();
@@ -136,34 +137,42 @@ pub fn skipped(state: &ControlState) -> Vec<Skipped> {
 
 /// Recompute everything from scratch, and compare
 ///
-/// A check for graphs too large for one machine. Results pause as in a recovery, and nothing may be written meanwhile.
+/// A check for graphs too large for one machine. Each serving replica in turn computes its last superstep again, and its
+/// results pause as in a recovery.
 #[utoipa::path(post, path = "/v1/admin/recompute", tag = "Administration",
     responses((status = OK, description = "The digests before and after", body = Recomputation)),
 )]
 pub async fn recompute(State(cluster): State<Arc<Cluster>>) -> Result<Json<Recomputation>, Refusal> {
-    let (reader, wanted) = (cluster.reader(ORDER_LIMIT).await?, Wanted { wait: ORDER_LIMIT, ..Wanted::default() });
+    cluster.figures().await?;
+    let reader = cluster.reader(ORDER_LIMIT).await?;
     if reader.control().read(|state| state.replica_numbers().any(|replica| state.is_last_in_step(replica))) {
         return Err(Refusal::unavailable("only one replica is in step and serving, and a full run would hold it up"));
     }
-    // Each pin is let go before the next, so that workers never hold two whole tables for it.
-    let digest = async |pin: Pin| pin.digest().await.map(|digest| (pin.stamp().cutoff, format!("{digest:016x}")));
-    let (cutoff, incremental_digest) = digest(reader.pin(wanted).await?).await?;
-    let (full_run_cutoff, full_run_digest) = digest(reader.pin_full_run(wanted).await?).await?;
-    if !are_only_meetings(cluster.update_log().await?, cutoff, full_run_cutoff).await? {
-        return Err(Refusal::new(StatusCode::CONFLICT, "updates came between the two runs; stop the writers first"));
-    }
-    Ok(Json(Recomputation { cutoff, incremental_digest, full_run_digest }))
-}
-
-/// Whether nothing but meetings, which change no result, is in the log after one position and up to another.
-async fn are_only_meetings(log: &dyn Log, after: Position, through: Position) -> Result<bool, Refusal> {
-    let mut reader = log.read_after(after);
-    for _ in after..through {
-        if Record::decode(&reader.next().await?.payload) != Ok(Record::Meeting) {
-            return Ok(false);
+    let (mut last, mut unchecked_replicas) = (None, Vec::new());
+    for replica in cluster.replicas().into_iter().filter(|it| !it.shadow && !it.disputed).map(|it| it.replica) {
+        let is_covered = reader.control().until(|state| (!state.is_last_in_step(replica)).then_some(()));
+        let outcome = match tokio::time::timeout(CATCHING_UP_LIMIT, is_covered).await {
+            Ok(_) => reader.recompute(replica).await.ok(),
+            Err(_) => None,
+        };
+        let Some((cutoff, [before, after])) = outcome else {
+            unchecked_replicas.push(replica);
+            continue;
+        };
+        let checked = last.insert(Recomputation {
+            replica,
+            cutoff,
+            incremental_digest: format!("{:016x}", before.homes),
+            full_run_digest: format!("{:016x}", after.homes),
+            copies_agree: before.do_copies_agree() && after.do_copies_agree(),
+            unchecked_replicas: Vec::new(),
+        });
+        // The run has replaced what was wrong, so nothing more may come between that and the answer.
+        if checked.is_wrong() {
+            break;
         }
     }
-    Ok(true)
+    Ok(Json(Recomputation { unchecked_replicas, ..last.ok_or(ReadError::Unavailable)? }))
 }
 
 async fn change_orders(cluster: &Cluster, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
@@ -176,22 +185,4 @@ pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> 
     outcome
         .map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?
         .map_err(Refusal::unavailable)
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_host::MemoryCluster;
-
-    use super::*;
-
-    #[test]
-    fn a_meeting_between_two_runs_is_not_taken_for_an_update() {
-        let cluster = MemoryCluster::default();
-        let log = cluster.host().updates;
-        for record in [Record::Advance(1), Record::Meeting, Record::Advance(2)] {
-            cluster.block_on(log.append(record.encode())).unwrap();
-        }
-        let outcomes = [1, 2, 3].map(|through| cluster.block_on(are_only_meetings(&*log, 1, through)).unwrap());
-        assert_eq!(outcomes, [true, true, false]);
-    }
 }

@@ -25,6 +25,7 @@ use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
+use crate::floors::Asked;
 use crate::health::describe;
 use crate::http::Query;
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
@@ -83,7 +84,7 @@ pub async fn alerts(
     Extension(account): Extension<Arc<Account>>,
     Query(subscription): Query<Subscription>,
     Query(Resumption { after }): Query<Resumption>,
-    Query(wanted): Query<Wanted>,
+    asked: Asked,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
     // Before any wait, so that feeds which start from a future superstep count too.
@@ -92,6 +93,7 @@ pub async fn alerts(
     let place = resumed_place(&headers, after)?;
     let is_foreign = place.is_some_and(|place| place.cluster.is_some_and(|named| named != own));
     let after = if is_foreign { None } else { place.map(|place| place.superstep) };
+    let wanted = asked.floored_unless(after.is_some()).await?;
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     let reader = cluster.reader(wanted.wait()).await?;
@@ -158,7 +160,9 @@ impl Feed {
             let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
             let events = match &outcome {
                 Ok(run) => self.tell(told, run),
-                Err(ReadError::NotYet | ReadError::Unavailable | ReadError::PinLost) => Vec::new(),
+                Err(ReadError::NotYet | ReadError::Unconfirmed | ReadError::Unavailable | ReadError::PinLost) => {
+                    Vec::new()
+                }
                 Err(ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_)) => return None,
             };
             if !events.is_empty() {

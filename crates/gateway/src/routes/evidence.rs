@@ -10,6 +10,7 @@ use tidewater_inquiry::{Inquiry, Scorers};
 use tidewater_model::VertexId;
 
 use super::inquiries::Score;
+use crate::floors::Floored;
 use crate::http::{Id, Query};
 use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
 use crate::pins::{Pins, SharedPin};
@@ -31,7 +32,7 @@ pub async fn of_subscriber(
     Extension(caller): Extension<Caller>,
     Id(id): Id,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
@@ -51,7 +52,7 @@ pub async fn of_ring(
     Extension(caller): Extension<Caller>,
     Id(label): Id,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let answer =
         async |shared: Arc<SharedPin>| gather(&score.open(&scorers, &shared)?, label, &security, &caller).await;

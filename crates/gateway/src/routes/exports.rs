@@ -9,11 +9,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
 use tidewater_engine::{Pages, Pin, ReadError};
 use tidewater_inquiry::Scorers;
+use utoipa::IntoParams;
 
 use crate::budget::Account;
+use crate::floors::{Asked, Floored};
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
 use crate::pins::Pins;
@@ -41,12 +44,13 @@ pub async fn export(
     Extension(caller): Extension<Caller>,
     Segment(table): Segment,
     Query(options): Query<ExportOptions>,
-    Query(wanted): Query<Wanted>,
+    asked: Asked,
     version: Version,
 ) -> Result<Response, Refusal> {
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
+    let wanted = asked.floored_unless(options.pin.is_some()).await?;
     let held = options.pin.as_deref().map(|name| held_pin(&pins, name, wanted)).transpose()?;
     let (lease, _) = pins.admit_scan(&account, Resource::Exports, wanted).await?;
     let refuse = |error| match (&error, &options.pin) {
@@ -155,22 +159,39 @@ fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send 
     flattened.boxed()
 }
 
+/// What a check of the results needs of a pin.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Check {
+    /// Pin this replica and no other, and compare the two copies of its results.
+    check_replica: Option<u8>,
+}
+
 /// Pin a superstep
 ///
 /// Exports on this gateway that name the pin all come from its superstep. It lapses two minutes after its last use,
 /// or six hours after it was made. It does not survive a recovery, and gives way when a worker's memory is short.
-#[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Wanted),
+#[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Check, Wanted),
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),
 )]
 pub async fn pin(
     State(pins): State<Arc<Pins>>,
     Extension(caller): Extension<Caller>,
     Extension(account): Extension<Arc<Account>>,
-    Query(wanted): Query<Wanted>,
+    Query(Check { check_replica }): Query<Check>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let (lease, _) = pins.admit_scan(&account, Resource::Pins, wanted).await?;
-    let pin = pins.new_pin(&account, wanted).await?;
-    Ok(stamped(pin.stamp(), Pinned { pin: pins.named().hold(pin, caller, lease)? }))
+    let (pin, copies_agree) = match check_replica {
+        Some(replica) => {
+            let pin = pins.new_pin_of(replica.into(), &account, wanted).await?;
+            let _timer = account.scans.timer();
+            let digests = pin.digest().await?;
+            (pin, Some(digests.do_copies_agree()))
+        }
+        None => (pins.new_pin(&account, wanted).await?, None),
+    };
+    Ok(stamped(pin.stamp(), Pinned { pin: pins.named().hold(pin, caller, lease)?, copies_agree }))
 }
 
 /// Release a pin

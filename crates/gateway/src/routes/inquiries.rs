@@ -15,6 +15,7 @@ use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
+use crate::floors::Floored;
 use crate::http::{Id, Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
 use crate::pins::{Pins, SharedPin};
@@ -62,7 +63,7 @@ pub async fn lookup(
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
@@ -94,7 +95,7 @@ pub async fn neighbourhoods(
     State(pins): State<Arc<Pins>>,
     Extension(account): Extension<Arc<Account>>,
     Query(Breadth { limit }): Query<Breadth>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
@@ -124,7 +125,7 @@ pub async fn suspects(
     Extension(account): Extension<Arc<Account>>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
@@ -157,7 +158,7 @@ pub async fn contacts(
     Query(Start { from }): Query<Start>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
@@ -180,7 +181,7 @@ pub async fn explanation(
     Id(id): Id,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
@@ -203,7 +204,7 @@ pub async fn ring_of(
     Id(id): Id,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
@@ -223,7 +224,7 @@ pub async fn ring(
     Id(label): Id,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {

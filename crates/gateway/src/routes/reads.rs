@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 use crate::background;
 use crate::budget::Account;
 use crate::cluster::Cluster;
+use crate::floors::Floored;
 use crate::http::{Id, Query};
 use crate::limits::{INLINE_RINGS_MAX, Resource};
 use crate::pins::Pins;
@@ -55,7 +56,7 @@ pub async fn subscriber(
     State(scorers): State<Arc<Scorers>>,
     Id(id): Id,
     Query(Choice { program, raw }): Query<Choice>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value } = cluster.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?;
     let control = cluster.reader(wanted.wait()).await?.control();
@@ -90,7 +91,7 @@ pub async fn rings(
     Extension(account): Extension<Arc<Account>>,
     Query(Head { limit }): Query<Head>,
     Query(choice): Query<Choice>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let limit = limit.unwrap_or(100);
     if limit <= INLINE_RINGS_MAX {

@@ -14,6 +14,7 @@ use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
+use crate::floors::Floored;
 use crate::http::Query;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
@@ -36,7 +37,7 @@ pub async fn status(
     State(cluster): State<Arc<Cluster>>,
     State(numbering): State<Arc<Numbering>>,
     Query(detail): Query<Detail>,
-    Query(wanted): Query<Wanted>,
+    Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
     let Answer { stamp, layout, value: summary } =
         cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;

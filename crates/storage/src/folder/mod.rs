@@ -84,6 +84,11 @@ impl Log for FolderLog {
         on_thread(&self.runtime, move || segments.end()).await
     }
 
+    /// There is one copy, so its end is never out of date. This works on a full disk too.
+    async fn proven_end(&self, _filler: Bytes) -> Result<Position, LogError> {
+        self.end().await
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let watch = self.watch.get_or_init(|| Arc::new(FolderWatch::watch(self.segments.folder())));
         tail::follow(FolderCursor::new(self.segments.clone(), watch.clone(), position))

@@ -1,6 +1,8 @@
 //! `tidewater worker`: one thread that computes, and one for everything else.
 
 use std::convert::Infallible;
+use std::fs::File;
+use std::io::Read;
 use std::net::SocketAddr;
 use std::path::Path;
 
@@ -80,6 +82,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         is_spare: own.spare == Some(true),
         memory_limit: own.memory_limit.as_ref().map(|limit| limit.as_u64()),
         catalog,
+        build: own_build().context("cannot read this program's own file")?,
         policy: None,
     };
     let host = node::host(settings, Some(&dir))?;
@@ -125,6 +128,17 @@ async fn say_what_it_waits_for(vitals: impl Fn() -> WorkerVitals) -> Infallible 
             tracing::warn!("waiting, as {reason}");
         }
     }
+}
+
+/// A checksum of the very file that this process runs, even if another has taken its name since.
+fn own_build() -> std::io::Result<u64> {
+    let mut file = File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?))?;
+    let (mut sum, mut block) = (0, Vec::new());
+    while file.by_ref().take(1 << 16).read_to_end(&mut block)? > 0 {
+        sum = checksum(sum, &block);
+        block.clear();
+    }
+    Ok(sum)
 }
 
 /// No two workers share both a machine and a folder, and a restart changes neither.

@@ -53,7 +53,7 @@ impl Gateway {
         Ok(self.request("POST", path, body, WRITE_PATIENCE)?.accepted()?.json::<Acknowledgement>()?.position)
     }
 
-    pub fn read(&self, question: Question, at_least: Tag) -> Result<(Tag, Answer), Failure> {
+    pub fn read(&self, question: Question, at_least: Option<Tag>) -> Result<(Tag, Answer), Failure> {
         #[derive(Deserialize)]
         struct Rings {
             rings: Vec<Ring>,
@@ -140,15 +140,16 @@ impl Gateway {
             id: VertexId,
             flagged: u64,
         }
-        let (tag, (edges, rows)) = self
-            .pinned(at_least, |pin| Ok((pin("edges", "")?.rows()?, pin("subscribers", "&raw=true")?.rows::<Row>()?)))?;
+        let (tag, (edges, rows)) = self.pinned(Some(at_least), |pin| {
+            Ok((pin("edges", "")?.rows()?, pin("subscribers", "&raw=true")?.rows::<Row>()?))
+        })?;
         Ok((tag, edges, rows.iter().filter(|row| row.flagged != 0).map(|row| row.id).collect()))
     }
 
     /// Pins a superstep, and lends `take` a way to export its tables.
     fn pinned<T>(
         &self,
-        at_least: Tag,
+        at_least: Option<Tag>,
         take: impl FnOnce(&dyn Fn(&str, &str) -> Result<Reply, Failure>) -> Result<T, Failure>,
     ) -> Result<(Tag, T), Failure> {
         #[derive(Deserialize)]
@@ -191,14 +192,9 @@ impl Gateway {
     }
 }
 
-fn query(Tag { superstep, cutoff }: Tag) -> String {
-    let mut query = format!("wait_ms={WAIT_MS}");
-    for (name, least) in [("min_superstep", superstep), ("min_cutoff", cutoff)] {
-        if least > 0 {
-            _ = write!(query, "&{name}={least}");
-        }
-    }
-    query
+fn query(at_least: Option<Tag>) -> String {
+    let floor = |Tag { superstep, cutoff }| format!("&min_superstep={superstep}&min_cutoff={cutoff}");
+    format!("wait_ms={WAIT_MS}{}", at_least.map(floor).unwrap_or_default())
 }
 
 /// The body of a write.

@@ -101,7 +101,14 @@ impl Recorder {
         let writers = (0..state.plan().writers)
             .map(|number| spawn(&state, move |state, rng| writer::write(state, number, rng)))
             .collect();
-        let hopping = [readers::hop, readers::read_own_writes, readers::investigate, readers::follow, readers::export];
+        let hopping = [
+            readers::wander,
+            readers::hop,
+            readers::read_own_writes,
+            readers::investigate,
+            readers::follow,
+            readers::export,
+        ];
         let readers = (0..state.gateways().len())
             .map(|gateway| spawn(&state, move |state, rng| readers::stay(state, gateway, rng)))
             .chain(hopping.map(|reader| spawn(&state, reader)))

@@ -10,9 +10,19 @@ use crate::history::{BatchName, Event, Question, RECEIPT_BATCHES, Tag};
 
 const READ_EVERY: Duration = Duration::from_millis(15);
 
-/// Stays on one gateway and passes nothing, so that only the gateway keeps it from going back.
+/// Stays on one gateway and passes a floor of 0, so that only the gateway keeps it from going back.
 pub fn stay(state: &RecorderState, gateway: usize, mut rng: Rng) {
-    repeat(state, || _ = state.read(gateway, question(state, &mut rng), Tag::default()));
+    repeat(state, || _ = state.read(gateway, question(state, &mut rng), Some(Tag::default())));
+}
+
+/// Goes from gateway to gateway with no floor at all, as `curl` behind a load balancer does.
+pub fn wander(state: &RecorderState, mut rng: Rng) {
+    repeat(state, || {
+        for gateway in 0..state.gateways().len() {
+            let lookup = Question::Lookup(state.load().anyone(&mut rng));
+            state.read(gateway, if rng.u8(..20) == 0 { lookup } else { question(state, &mut rng) }, None);
+        }
+    });
 }
 
 /// Hops between gateways, passing the last superstep that it saw.
@@ -20,7 +30,7 @@ pub fn hop(state: &RecorderState, mut rng: Rng) {
     let mut superstep = 0;
     repeat(state, || {
         let gateway = rng.usize(..state.gateways().len());
-        let tag = state.read(gateway, question(state, &mut rng), Tag { superstep, cutoff: 0 });
+        let tag = state.read(gateway, question(state, &mut rng), Some(Tag { superstep, cutoff: 0 }));
         superstep = tag.map_or(superstep, |tag| tag.superstep);
     });
 }
@@ -30,7 +40,7 @@ pub fn read_own_writes(state: &RecorderState, mut rng: Rng) {
     repeat(state, || {
         let (name, cutoff) = state.latest_acknowledged();
         let question = Question::Receipt(name, state.load().receipt(name));
-        state.read(rng.usize(..state.gateways().len()), question, Tag { superstep: 0, cutoff });
+        state.read(rng.usize(..state.gateways().len()), question, Some(Tag { superstep: 0, cutoff }));
     });
 }
 
@@ -38,7 +48,11 @@ pub fn read_own_writes(state: &RecorderState, mut rng: Rng) {
 pub fn investigate(state: &RecorderState, mut rng: Rng) {
     repeat(state, || {
         let (lookup, suspects) = (Question::Lookup(state.load().anyone(&mut rng)), Question::Suspects { limit: 20 });
-        state.read(rng.usize(..state.gateways().len()), if rng.bool() { lookup } else { suspects }, Tag::default());
+        state.read(
+            rng.usize(..state.gateways().len()),
+            if rng.bool() { lookup } else { suspects },
+            Some(Tag::default()),
+        );
         thread::sleep(10 * READ_EVERY);
     });
 }
@@ -64,7 +78,7 @@ pub fn export(state: &RecorderState, mut rng: Rng) {
         }
         gateway = (gateway + 1) % state.gateways().len();
         let question = if closing.is_none() && rng.u8(..4) == 0 { Question::Subscribers } else { Question::Tables };
-        if let Some(tag) = state.read(gateway, question, Tag { superstep, cutoff: closing.unwrap_or(0) }) {
+        if let Some(tag) = state.read(gateway, question, Some(Tag { superstep, cutoff: closing.unwrap_or(0) })) {
             (superstep, due) = (tag.superstep, Instant::now() + state.plan().export_every);
         }
     });

@@ -155,10 +155,11 @@ impl RecorderState {
     }
 
     /// Asks a gateway, and records how it went.
-    pub fn read(&self, gateway: usize, question: Question, at_least: Tag) -> Option<Tag> {
+    pub fn read(&self, gateway: usize, question: Question, at_least: Option<Tag>) -> Option<Tag> {
         let asked = self.now();
         let answer = self.gateways[gateway].read(question, at_least);
-        let read = Read { gateway, asked, answered: self.now(), at_least, question, answer };
+        let (has_floor, at_least) = (at_least.is_some(), at_least.unwrap_or_default());
+        let read = Read { gateway, asked, answered: self.now(), at_least, has_floor, question, answer };
         if let Ok((tag, answer)) = &read.answer {
             let mut progress = self.progress.lock();
             progress.cutoffs[gateway] = progress.cutoffs[gateway].max(tag.cutoff);

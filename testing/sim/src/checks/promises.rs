@@ -203,12 +203,15 @@ pub(super) fn numbered(reads: &[Read]) -> Verdict {
 }
 
 /// An answer is as recent as was asked for, and as anything that its gateway had answered before, in any of its runs.
+/// One to a read with no floor is as recent as anything that any gateway had answered.
 pub(super) fn forwards(reads: &[Read]) -> Verdict {
     let mut floors = vec![BTreeMap::<usize, u64>::new()];
-    for Read { gateway, wanted, asked_after, answer, .. } in reads {
+    for Read { gateway, wanted, has_floor, asked_after, answer, .. } in reads {
         let Stamp { superstep, cutoff, .. } = answer.stamp;
         let floor = floors[*asked_after].get(gateway).copied().unwrap_or(0).max(wanted.min_superstep);
         require!("forwards", superstep >= floor, "node {gateway} went back from superstep {floor} to {superstep}");
+        let common = floors[*asked_after].values().copied().max().filter(|_| !has_floor).unwrap_or(0);
+        require!("forwards", superstep >= common, "node {gateway} gave superstep {superstep} after another's {common}");
         require!("forwards", cutoff >= wanted.min_cutoff, "{wanted:?} was answered from cutoff {cutoff}");
         let mut raised = floors[floors.len() - 1].clone();
         raised.entry(*gateway).and_modify(|floor| *floor = superstep.max(*floor)).or_insert(superstep);

@@ -15,6 +15,7 @@ use fastrand::Rng;
 use tidewater_engine::Limits;
 use tidewater_model::hash::mix_all;
 
+use self::scripted::floors;
 use self::scripted::misleading_stores;
 use self::scripted::{feeds, healing, health, nodes, programs, readers, replicas, sickness, storage, time, turns};
 use crate::brittle::Brittle;
@@ -174,6 +175,12 @@ pub enum Scenario {
     ReturningCache,
     /// With the other replica down, one saves checkpoints and chunks, and outlives a lost object
     LoneSurvivor,
+    /// A read with no floor is answered wherever the leader is lost, and never by a gateway that may be behind
+    CommonFloor,
+    /// An idle replica passes the number of one that is lost, without waiting for a new cutoff
+    PassedNumber,
+    /// The epoch after a restart does not count on a worker that was lost just before it
+    UnheardWorker,
 }
 
 impl Scenario {
@@ -247,6 +254,9 @@ impl Scenario {
             Self::StoreOutage => storage::store_outage(load).await,
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
+            Self::CommonFloor => floors::common_floor(load).await,
+            Self::PassedNumber => floors::passed_number(load).await,
+            Self::UnheardWorker => healing::unheard_worker(load).await,
             Self::ChangedLog => storage::changed_log(load).await,
             Self::LostImport => storage::lost_import(load).await,
             Self::SkippedRecord => storage::skipped_record(load).await,
@@ -309,7 +319,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
-            Self::TrailingFeed => setup.replicas = 2,
+            Self::TrailingFeed | Self::PassedNumber => setup.replicas = 2,
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)
             }

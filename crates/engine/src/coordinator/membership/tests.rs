@@ -44,6 +44,7 @@ impl Scene {
         let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
         self.workers.entry(name).or_insert(Heartbeat {
             member,
+            build: 0,
             own_replica: name.is_lowercase().then_some(0),
             replica: 0,
             epoch: 0,
@@ -119,6 +120,26 @@ fn a_spare_takes_a_silent_workers_place_and_keeps_it() {
     assert_eq!(scene.run("abS", 2), ["Sab"]);
     assert!(scene.run("abcS", 60).is_empty());
     assert_eq!(scene.run("bcS", 3), ["Sbc"]);
+}
+
+#[test]
+fn an_epoch_has_one_build_while_its_workers_are_upgraded_one_at_a_time() {
+    let mut scene = Scene::running(4, "abcd");
+    for (name, members) in [('a', "bcd"), ('b', "cd"), ('c', "abc"), ('d', "abcd")] {
+        let worker = scene.worker(name);
+        (worker.build, worker.member.incarnation) = (1, 1);
+        assert_eq!(scene.run("abcd", 60), [members]);
+        let statuses = scene.pool.statuses(&scene.state, scene.now).unwrap();
+        assert_eq!(Vec::from_iter(statuses.into_values()), [crate::WorkerStatus::OtherBuild].repeat(4 - members.len()));
+    }
+}
+
+#[test]
+fn a_spare_of_another_build_takes_nobodys_place() {
+    let mut scene = Scene::new(3);
+    scene.worker('S').build = 1;
+    assert_eq!(scene.run("abcS", 5), ["abc"]);
+    assert_eq!(scene.run("abS", 60), ["ab"]);
 }
 
 #[test]

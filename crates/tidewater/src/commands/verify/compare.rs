@@ -24,6 +24,10 @@ pub struct Verdict {
     pub unconverged: Vec<String>,
     /// Those that this binary lacks.
     pub unchecked: Vec<String>,
+    /// The replicas that were compared, in turn. The superstep is that of the last.
+    pub replicas: Vec<usize>,
+    /// Those that may answer reads, and could not be compared.
+    pub unchecked_replicas: Vec<usize>,
     /// The positions of the log that an operator had left out, and that the comparison lacks too.
     pub skipped: Vec<Position>,
     /// Where the log is trimmed, the cutoff of the checkpoint whose calls, marks and ids seen were taken on trust.
@@ -40,7 +44,7 @@ impl Verdict {
 
     /// Whether everything was compared, and is equal.
     pub fn is_exact(&self) -> bool {
-        !self.is_wrong() && self.unchecked.is_empty() && self.skipped.is_empty()
+        !self.is_wrong() && self.unchecked.is_empty() && self.unchecked_replicas.is_empty() && self.skipped.is_empty()
     }
 }
 
@@ -57,6 +61,14 @@ impl fmt::Display for Verdict {
         write!(formatter, "Compared {vertices} vertices and their owners, {edges} edges")?;
         self.checked.iter().try_for_each(|name| write!(formatter, ", all of {name}"))?;
         write!(formatter, ".")?;
+        match &self.replicas[..] {
+            [] | [0] => {}
+            [.., last] if self.is_wrong() => write!(formatter, " It is of replica {last}.")?,
+            all => write!(formatter, " Replicas compared, each at its own superstep: {}.", all.iter().join(", "))?,
+        }
+        for replica in &self.unchecked_replicas {
+            write!(formatter, "\n  not checked, since it did not hold a superstep still: replica {replica}")?;
+        }
         if let Some(saved) = self.trusted {
             let what = "the calls, marks and ids seen";
             write!(
@@ -83,6 +95,7 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
         difference("edges (weight, time)", edges, observed.edges),
         difference("vertices that workers hold", graph.vertices().iter().map(|&id| (id, ())), held),
         difference("owners that homes have on record", observed.owners.into_iter(), observed.directory),
+        (!observed.copies_agree).then(|| "the second copies of the results differ from the first".into()),
     ];
     let checked = observed.programs.iter().map(|program| program.name.clone()).collect();
     let mut unconverged = Vec::new();
@@ -116,6 +129,8 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
         checked,
         unconverged,
         unchecked: observed.unchecked,
+        replicas: Vec::new(),
+        unchecked_replicas: Vec::new(),
         trusted: None,
         skipped,
         differences: differences.into_iter().flatten().collect(),
@@ -170,6 +185,7 @@ mod tests {
             directory: owners.clone(),
             owners,
             programs: ["fraud", "cdlp", "pagerank"].map(publish).into(),
+            copies_agree: true,
             unchecked: Vec::new(),
         };
         (graph, observed)
@@ -179,7 +195,11 @@ mod tests {
     fn nothing_is_called_exact_if_any_of_it_was_left_out() {
         let (graph, observed) = honest();
         let with_own_program = Observed { unchecked: vec!["hops".into()], ..observed.clone() };
-        for verdict in [compare(&graph, vec![3], observed), compare(&graph, Vec::new(), with_own_program)] {
+        let without_a_replica =
+            Verdict { unchecked_replicas: vec![1], ..compare(&graph, Vec::new(), observed.clone()) };
+        for verdict in
+            [without_a_replica, compare(&graph, vec![3], observed), compare(&graph, Vec::new(), with_own_program)]
+        {
             assert!(!verdict.is_wrong() && !verdict.to_string().contains("exact"), "{verdict}");
         }
     }
@@ -187,7 +207,8 @@ mod tests {
     #[test]
     fn every_kind_of_fault_is_found() {
         type Fault = fn(&mut Observed);
-        let faults: [(Fault, &str); 11] = [
+        let faults: [(Fault, &str); 12] = [
+            (|it| it.copies_agree = false, "the second copies"),
             (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 60), and should be (4, 60)"),
             (|it| it.edges.truncate(3), "(5, 6) is missing"),
             (|it| it.edges.push(it.edges[0]), "(1, 2) is there once too often"),

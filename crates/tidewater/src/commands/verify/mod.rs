@@ -9,9 +9,9 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Wanted};
+use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
 use tidewater_engine::Catalog;
 use tidewater_model::Position;
 use tidewater_programs::{ModelFile, ProgramSpec};
@@ -26,6 +26,8 @@ use crate::one_machine::OneMachine;
 use crate::output::Output;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// For a pin from one of several replicas that is not in step, and may be down for good.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(30);
 const PIN_GONE_STATUS: u16 = 410;
 
 #[derive(Debug, clap::Args)]
@@ -42,8 +44,7 @@ pub struct Arguments {
     /// Whose results to write. By default those of the cluster's first program
     #[arg(long, requires = "cutoff")]
     program: Option<String>,
-    /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests.
-    /// Stop the writers first
+    /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests
     #[arg(long, conflicts_with_all = ["cutoff", "min_cutoff"])]
     full_run: bool,
     #[command(flatten)]
@@ -59,10 +60,13 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     }
     if arguments.full_run {
         let both = client.recompute().await?;
-        arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, full_run_digest }| {
+        arguments.output.print(&both, |Recomputation { cutoff, incremental_digest, full_run_digest, .. }| {
             format!("At cutoff {cutoff} the results' digest was {incremental_digest}, and from scratch it is {full_run_digest}.")
         })?;
-        ensure!(both.incremental_digest == both.full_run_digest, "the incremental results were wrong");
+        let Recomputation { replica, unchecked_replicas, .. } = &both;
+        ensure!(both.copies_agree, "the two copies of the results differed in replica {replica}");
+        ensure!(!both.is_wrong(), "the incremental results were wrong in replica {replica}");
+        ensure!(unchecked_replicas.is_empty(), "the replicas {unchecked_replicas:?} could not be checked; try again");
         return Ok(());
     }
     let verdict = verify(&client, catalog, Wanted::including(arguments.min_cutoff)).await?;
@@ -71,17 +75,47 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     Ok(())
 }
 
-/// Checks every result, edge, ring and owner of the latest superstep that satisfies `wanted`.
+/// Checks every result, edge, ring and owner of the latest superstep that satisfies `wanted`, in each replica that
+/// answers reads. The verdict is that of the first replica that is wrong, or else of the last that was checked.
 ///
 /// An error means that the check could not be made. Whether it passed is in the verdict.
 pub async fn verify(client: &Client, catalog: &Catalog, wanted: Wanted) -> Result<Verdict> {
     let status = client.status(wanted).await?.value;
+    let (mut last, mut replicas, mut failures) = (None, Vec::new(), Vec::new());
+    for replica in status.replicas.iter().filter(|it| !it.shadow && !it.disputed).map(|it| it.replica) {
+        match verify_replica(client, catalog, &status, replica, wanted).await {
+            Ok(verdict) => {
+                replicas.push(replica);
+                if last.insert(verdict).is_wrong() {
+                    break;
+                }
+            }
+            Err(error) if error.is::<NoPin>() => failures.push((replica, error)),
+            Err(error) => return Err(error),
+        }
+    }
+    let unchecked_replicas = failures.iter().map(|(replica, _)| *replica).collect();
+    let failure = || failures.pop().map_or_else(|| anyhow!("no replica answers reads"), |(_, error)| error);
+    Ok(Verdict { replicas, unchecked_replicas, ..last.ok_or_else(failure)? })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("replica {0} did not hold a superstep still")]
+struct NoPin(usize);
+
+async fn verify_replica(
+    client: &Client,
+    catalog: &Catalog,
+    status: &Status,
+    replica: usize,
+    wanted: Wanted,
+) -> Result<Verdict> {
     let client = client.with_patience(PATIENCE);
     let gathering = async |held: tidewater_engine::Held| {
         let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
         let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(saved), ..wanted };
         // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
-        let observed = observe(&client, catalog, &status.programs, wanted).await?;
+        let observed = observe(&client, catalog, status, replica, wanted).await?;
         let later = client.status(Wanted::LATEST).await?.value;
         ensure!(later.programs == status.programs, "the cluster's programs changed meanwhile; try again");
         Ok((replay(&client, &held, observed.stamp.cutoff).await?, observed))
@@ -91,14 +125,22 @@ pub async fn verify(client: &Client, catalog: &Catalog, wanted: Wanted) -> Resul
 }
 
 /// A recovery ends every pin, so a download that was cut short begins again with a new one. Nothing else is retried.
-async fn observe(client: &Client, catalog: &Catalog, programs: &[ProgramInfo], wanted: Wanted) -> Result<Observed> {
+async fn observe(
+    client: &Client,
+    catalog: &Catalog,
+    status: &Status,
+    replica: usize,
+    wanted: Wanted,
+) -> Result<Observed> {
     let is_interruption = |error: &Error| {
         error.is_temporary() || matches!(error, Error::Refused(problem) if problem.status == PIN_GONE_STATUS)
     };
-    let began = Instant::now();
+    let is_straggler = status.replicas.len() > 1 && !status.replicas[replica].in_step;
+    let (began, pinner) =
+        (Instant::now(), client.with_patience(if is_straggler { STRAGGLER_PATIENCE } else { PATIENCE }));
     loop {
-        let pin = client.pin(wanted).await?;
-        let observed = Observed::download(client, catalog, &pin, programs).await;
+        let (pin, copies_agree) = pinner.pin_to_check(replica, wanted).await.context(NoPin(replica))?;
+        let observed = Observed::download(client, catalog, &pin, &status.programs, copies_agree).await;
         pin.release().await;
         match observed {
             Err(error) if error.downcast_ref().is_some_and(is_interruption) && began.elapsed() < PATIENCE => {

@@ -20,6 +20,8 @@ pub struct Observed {
     /// The same, by the record of their homes.
     pub directory: Vec<(VertexId, u64)>,
     pub programs: Vec<Published>,
+    /// Whether the second copies of the results are the same as those that were exported.
+    pub copies_agree: bool,
     /// Programs that this binary lacks.
     pub unchecked: Vec<String>,
 }
@@ -39,7 +41,13 @@ pub fn padded<const N: usize>(values: &[u64]) -> [u64; N] {
 }
 
 impl Observed {
-    pub async fn download(client: &Client, catalog: &Catalog, pin: &Pin, programs: &[ProgramInfo]) -> Result<Self> {
+    pub async fn download(
+        client: &Client,
+        catalog: &Catalog,
+        pin: &Pin,
+        programs: &[ProgramInfo],
+        copies_agree: bool,
+    ) -> Result<Self> {
         let edge = |row: &[u64]| Some(((row[0], row[1]), (row[2].try_into().ok()?, row[3].try_into().ok()?)));
         let owner = |row: &[u64]| Some((row[0], row[row.len() - 1]));
         let first = programs.iter().find(|program| program.switched_off.is_none());
@@ -49,8 +57,15 @@ impl Observed {
             table(pin, Export::Owners, None, 2, owner),
             table(pin, Export::Subscribers, Some(&first.name), first.columns.len() + 2, owner),
         )?;
-        let mut observed =
-            Self { stamp: pin.stamp, edges, owners, directory, programs: Vec::new(), unchecked: Vec::new() };
+        let mut observed = Self {
+            stamp: pin.stamp,
+            edges,
+            owners,
+            directory,
+            programs: Vec::new(),
+            copies_agree,
+            unchecked: Vec::new(),
+        };
         for program in programs.iter().filter(|program| program.switched_off.is_none()) {
             match super::reference_for(client, catalog, program).await? {
                 Some(reference) => observed.programs.push(Published::download(pin, &program.name, reference).await?),

@@ -221,3 +221,23 @@ fn machine_of(cluster: &Cluster, worker: usize) -> Vec<usize> {
 fn node_of(cluster: &Cluster, member: &Member) -> usize {
     cluster.nodes_where(|_| true).into_iter().find(|&node| name(node) == member.name).expect("every member is a node")
 }
+
+/// One worker restarts when another has only just fallen silent, and so still looks well.
+pub(crate) async fn unheard_worker(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    recovery(load).await?;
+    let mut workers = cluster.workers();
+    world.rng().shuffle(&mut workers);
+    let (silent, restarted) = (workers[0], workers[1]);
+    let claiming = async {
+        world.sleep(FAILURE_TIMEOUT / 10).await;
+        Fault::Crash(vec![restarted], Disk::Intact).during(cluster, async {}).await;
+        let epoch = cluster.next_epoch().await;
+        let counts_on_it = epoch.members.iter().any(|member| member.name == name(silent));
+        require!("recoveries", !counts_on_it, "epoch {} has a worker that was not heard since the fault", epoch.number);
+        Ok(())
+    };
+    Fault::Freeze(vec![silent]).during(cluster, claiming).await?;
+    recovery(load).await
+}

@@ -1,6 +1,7 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
 pub(super) mod feeds;
+pub(super) mod floors;
 pub(super) mod healing;
 pub(super) mod health;
 pub(super) mod misleading_stores;

@@ -55,7 +55,7 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Reads for ever, allowing no wait beyond the reader's own retries.
+/// Reads for ever, with a floor and without, allowing no wait beyond the reader's own retries.
 pub(super) async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infallible, Violation> {
     let (mut rng, setup) = (cluster.world.rng(), cluster.setup.lock().clone());
     loop {
@@ -64,6 +64,8 @@ pub(super) async fn answered(cluster: &Cluster, gateway: usize) -> Result<Infall
             if is_ranking { Question::Ranking(5) } else { Question::Vertex(Stream::subscriber(setup.shape, &mut rng)) };
         let outcome = client::read(cluster, gateway, question, Wanted::default()).await;
         require!("answered", outcome.is_ok(), "{question:?} at {:?}: {outcome:?}", cluster.world.now());
+        let outcome = client::read_without_floor(cluster, gateway, question, Duration::ZERO).await;
+        require!("answered", outcome.is_ok(), "{question:?} with no floor at {:?}: {outcome:?}", cluster.world.now());
         cluster.world.sleep(Duration::from_millis(rng.u64(..40))).await;
     }
 }

@@ -1,0 +1,57 @@
+//! How recent a read must be. One that brings no `min_superstep` is given the floor that all gateways have in common.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRef, FromRequestParts};
+use axum::http::request::Parts;
+use serde::Deserialize;
+use tidewater_api::Wanted;
+
+use crate::cluster::Cluster;
+use crate::http::Query;
+use crate::refusal::Refusal;
+use crate::state::GatewayState;
+
+/// What a read wants, with a floor: its own, or else one that is no older than any gateway's earlier answers.
+pub struct Floored(pub Wanted);
+
+/// What a read has asked for, on a route where something other than `min_superstep` can vouch for it.
+pub struct Asked {
+    cluster: Arc<Cluster>,
+    wanted: Wanted,
+    has_floor: bool,
+}
+
+impl Asked {
+    /// The read gets the common floor unless it has its own, or `names_superstep` in another way.
+    pub async fn floored_unless(self, names_superstep: bool) -> Result<Wanted, Refusal> {
+        let Self { cluster, wanted, has_floor } = self;
+        if has_floor || names_superstep {
+            return Ok(wanted);
+        }
+        let floored = cluster.read(wanted, |reader, wanted| reader.with_common_floor(wanted)).await?;
+        Ok(Wanted { min_superstep: floored.min_superstep, wait_ms: floored.wait.as_millis() as u64, ..wanted })
+    }
+}
+
+impl FromRequestParts<GatewayState> for Asked {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+        #[derive(Deserialize)]
+        struct Floor {
+            min_superstep: Option<u64>,
+        }
+        let Query(wanted) = Query::from_request_parts(parts, state).await?;
+        let Query(Floor { min_superstep }) = Query::from_request_parts(parts, state).await?;
+        Ok(Self { cluster: FromRef::from_ref(state), wanted, has_floor: min_superstep.is_some() })
+    }
+}
+
+impl FromRequestParts<GatewayState> for Floored {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+        Asked::from_request_parts(parts, state).await?.floored_unless(false).await.map(Self)
+    }
+}
