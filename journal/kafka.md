@@ -172,12 +172,32 @@ After a crash of all brokers Kafka waits for the last leader, and if that disk i
 takes the first live replica, however far behind. The first plan was to force it with only the longest log running, and the
 second with only the log of the latest epoch, as Raft votes. Both are wrong. A deposed leader can hold a long tail that
 nobody followed; and Kafka, unlike Raft, commits an old epoch's records without writing a new one, so the latest epoch can
-be on a replica that missed them. The rule that holds counts copies: see `crates/kafka/src/history.rs`, whose tests are
+be on a replica that missed them. The rule that holds counts copies: see `crates/kafka/src/election.rs`, whose tests are
 those two cases. In the test of this, with the first replica in line left behind on purpose, the cluster was whole 22 to
 25 s after it was started, against 8.5 s for a crash in which Kafka found its own leader.
 
 Two bugs were planted to see the tests fail. Electing Kafka's own choice erased records, and the reader stopped with "the
 topic has changed at position 72". Ignoring the stamp's value let a restored disk return under its old id.
+
+## No disk is trusted
+
+Stamps need a ledger, which separate machines lack, and they miss a flipped bit. So now every start is checked against the other nodes. These ways were weighed, from Kafka's source; only the last of each table was built.
+
+| To keep Kafka from electing a broker that has restarted | Why not |
+|---|---|
+| Remove its mark of a clean shutdown | Needed, but not enough: a partition with nobody eligible still goes to its last leader |
+| Assign its replicas to a lost folder | The broker assigns them back as it starts |
+| A new id at each start | Every restart would copy every log |
+| **Do not start it while it is the last leader of a partition that has none, unless it has everything** | |
+
+| To compare logs | Why not |
+|---|---|
+| Ask the brokers | They must be running, and one that does not lead tells only where its log ends |
+| A port of our own | It needs a guard, and every broker would need the others' addresses |
+| **Post outlines among Kafka's settings, and read them from the controllers' log** | |
+
+Controllers have no such place while they have no leader, so each stands in for Kafka on its own port. TLS and logins were not written again in Rust: Kafka takes three kinds of key store and
+five kinds of login, and any that was left out would have stopped working. A relay of 170 lines of Java uses Kafka's own classes instead.
 
 ## Wrong guesses
 

@@ -53,7 +53,7 @@ keep() {
         </dev/null >>"$logs/$label.log" 2>&1 &
 }
 
-# A disk is formatted once. Kafka must never get an empty one back under an old id.
+# A disk is formatted once.
 kafka() {
     local options=(--id "$1" --port "$2" --host "$host" --controllers "$controllers" --dir "$dir/kafka-$1")
     [ -z "${KAFKA_JARS:-}" ] || options+=(--jars "$KAFKA_JARS")

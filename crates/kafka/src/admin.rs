@@ -2,27 +2,32 @@
 //!
 //! The client library has none of these calls, and Kafka's command-line tools start a JVM for each.
 
-use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    AddRaftVoterRequest, AlterPartitionReassignmentsRequest, DescribeQuorumRequest, ElectLeadersRequest,
-    MetadataRequest, RemoveRaftVoterRequest, RequestHeader, ResponseHeader, TopicName, UnregisterBrokerRequest,
-    add_raft_voter_request, alter_partition_reassignments_request as reassign, describe_quorum_request,
-    describe_quorum_response::ReplicaState, elect_leaders_request,
+    AddRaftVoterRequest, AlterPartitionReassignmentsRequest, DescribeQuorumRequest, DescribeQuorumResponse,
+    ElectLeadersRequest, IncrementalAlterConfigsRequest, MetadataRequest, RemoveRaftVoterRequest, TopicName,
+    UnregisterBrokerRequest, add_raft_voter_request, alter_partition_reassignments_request as reassign,
+    describe_quorum_request, describe_quorum_response::ReplicaState, elect_leaders_request,
+    incremental_alter_configs_request as alter,
 };
-use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use kafka_protocol::protocol::{Encodable, Request};
 use uuid::Uuid;
 
-use crate::{Error, Node, Voter};
+use crate::wire::Wire;
+use crate::{Error, Node, Voter, listeners};
+
+pub(crate) const METADATA_TOPIC: &str = "__cluster_metadata";
+pub(crate) const BROKER_SETTINGS: i8 = 4;
 
 /// Short, because the next node can be asked instead and the caller has processes to watch.
 const QUESTION_LIMIT: Duration = Duration::from_millis(500);
-const ORDER_LIMIT: Duration = Duration::from_secs(3);
+pub(crate) const ORDER_LIMIT: Duration = Duration::from_secs(3);
 const UNCLEAN_ELECTION: i8 = 1;
+const DESCRIBE_QUORUM_VERSION: i16 = 2;
+/// How the refusal begins that comes from a controller's stand-in, in the first format of what follows.
+const STAND_IN: &str = "tidewater1 waits with ";
 
 /// One broker's view of the brokers and partitions. It may be out of date.
 pub(crate) struct Topology {
@@ -50,7 +55,7 @@ impl Partition {
 
 impl Topology {
     pub fn ask(broker: &str) -> Result<Self, Error> {
-        let answer = call(broker, 12, &MetadataRequest::default().with_topics(None), QUESTION_LIMIT)?;
+        let answer = Wire::default().call(broker, 12, &MetadataRequest::default().with_topics(None), QUESTION_LIMIT)?;
         let partitions = answer.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|partition| Partition {
                 topic: topic.name.clone().unwrap_or_default(),
@@ -75,45 +80,117 @@ pub fn describe_topics(broker: &str) -> Result<String, Error> {
     Ok(format!("alive {alive:?}{}", String::from_iter(partitions.iter().map(describe))))
 }
 
+/// The controllers, and the way to them.
+pub(crate) struct Controllers {
+    pub wire: Wire,
+    /// The last leader comes first.
+    voters: Vec<Voter>,
+}
+
+/// What a controller says of itself.
+pub(crate) enum Answer {
+    Leads(Quorum),
+    Follows,
+    /// Kafka is not running there, and its stand-in says this.
+    Waits(String),
+}
+
+impl Controllers {
+    pub fn new(wire: Wire, voters: Vec<Voter>) -> Self {
+        Self { wire, voters }
+    }
+
+    pub fn quorum(&mut self) -> Result<Quorum, Error> {
+        let mut complaints = String::new();
+        for index in 0..self.voters.len() {
+            match self.ask(&self.voters[index]) {
+                Ok(Answer::Leads(quorum)) => {
+                    self.voters.swap(0, index);
+                    return Ok(quorum);
+                }
+                Ok(_) => {}
+                Err(Error::NotReady(why)) => complaints = format!("{complaints}; {why}"),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::NotReady(format!("the controllers have no leader{complaints}")))
+    }
+
+    pub fn ask(&self, controller: &Voter) -> Result<Answer, Error> {
+        let log = describe_quorum_request::TopicData::default()
+            .with_topic_name(TopicName(METADATA_TOPIC.into()))
+            .with_partitions(vec![Default::default()]);
+        let question = DescribeQuorumRequest::default().with_topics(vec![log]);
+        let answer = self.wire.call(&controller.address, DESCRIBE_QUORUM_VERSION, &question, QUESTION_LIMIT)?;
+        if let Some(words) = answer.error_message.as_ref().and_then(|message| message.strip_prefix(STAND_IN)) {
+            return Ok(Answer::Waits(words.into()));
+        }
+        accepted([answer.error_code])?;
+        let log = answer.topics.iter().flat_map(|topic| &topic.partitions).find(|log| log.error_code == 0);
+        let Some(log) = log else { return Ok(Answer::Follows) };
+        let seat =
+            |it: &ReplicaState| Seat { id: *it.replica_id, disk: it.replica_directory_id, end: it.log_end_offset };
+        let caught_up = log.observers.iter().filter(|observer| observer.last_caught_up_timestamp > 0);
+        Ok(Answer::Leads(Quorum {
+            wire: self.wire.clone(),
+            leader: controller.address.clone(),
+            epoch: log.leader_epoch,
+            voters: log.current_voters.iter().map(seat).collect(),
+            candidates: caught_up.map(seat).collect(),
+        }))
+    }
+}
+
+/// What a stand-in sends, after the request's number, for [`Controllers::ask`] to hear these words.
+pub(crate) fn stand_in_answer(words: String) -> Vec<u8> {
+    let refusal = DescribeQuorumResponse::default()
+        .with_error_code(ResponseError::NotController.code())
+        .with_error_message(Some(format!("{STAND_IN}{words}").into()));
+    // The header ends by saying that it has no optional fields.
+    let mut answer = vec![0];
+    refusal.encode(&mut answer, DESCRIBE_QUORUM_VERSION).expect("this version has a message");
+    answer
+}
+
 /// The controllers, as their leader sees them.
 pub(crate) struct Quorum {
+    wire: Wire,
     leader: String,
-    /// Each voter's id and disk.
-    pub voters: Vec<(i32, Uuid)>,
+    pub epoch: i32,
+    pub voters: Vec<Seat>,
     /// Those that follow the voters' log without a vote, and have caught up with it.
-    pub candidates: Vec<(i32, Uuid)>,
+    pub candidates: Vec<Seat>,
+}
+
+/// Kafka knows a controller by its id and its disk together.
+pub(crate) struct Seat {
+    pub id: i32,
+    pub disk: Uuid,
+    /// Where its log ends.
+    pub end: i64,
 }
 
 impl Quorum {
-    pub fn find(controllers: &[Voter]) -> Result<Self, Error> {
-        let found = controllers.iter().find_map(|voter| Self::ask(&voter.address).ok());
-        found.ok_or_else(|| Error::NotReady("the controllers have no leader".into()))
+    /// Keeps a note about a broker among the settings of all brokers, since one that is not registered can have none
+    /// of its own. Kafka passes over a key that it does not know.
+    pub fn post(&self, broker: i32, key: &str, note: &str) -> Result<(), Error> {
+        let setting = alter::AlterableConfig::default()
+            .with_name(note_key(broker, key).into())
+            .with_value(Some(note.to_owned().into()));
+        let owner = alter::AlterConfigsResource::default().with_resource_type(BROKER_SETTINGS);
+        let order = IncrementalAlterConfigsRequest::default().with_resources(vec![owner.with_configs(vec![setting])]);
+        accepted(self.order(1, &order)?.responses.iter().map(|response| response.error_code))
     }
 
-    fn ask(controller: &str) -> Result<Self, Error> {
-        let log = describe_quorum_request::TopicData::default()
-            .with_topic_name(TopicName("__cluster_metadata".into()))
-            .with_partitions(vec![Default::default()]);
-        let answer = call(controller, 2, &DescribeQuorumRequest::default().with_topics(vec![log]), QUESTION_LIMIT)?;
-        let log = answer.topics.iter().flat_map(|topic| &topic.partitions).find(|log| log.error_code == 0);
-        let log = log.ok_or_else(|| Error::NotReady(format!("{controller} does not lead")))?;
-        let identity = |replica: &ReplicaState| (*replica.replica_id, replica.replica_directory_id);
-        let caught_up = log.observers.iter().filter(|observer| observer.last_caught_up_timestamp > 0);
-        Ok(Self {
-            leader: controller.into(),
-            voters: log.current_voters.iter().map(identity).collect(),
-            candidates: caught_up.map(identity).collect(),
-        })
-    }
-
-    pub fn remove_voter(&self, (id, disk): (i32, Uuid)) -> Result<(), Error> {
+    pub fn remove_voter(&self, &Seat { id, disk, .. }: &Seat) -> Result<(), Error> {
         let order = RemoveRaftVoterRequest::default().with_cluster_id(None).with_voter_id(id);
         accepted([self.order(0, &order.with_voter_directory_id(disk))?.error_code])
     }
 
     pub fn add_voter(&self, node: &Node, disk: Uuid) -> Result<(), Error> {
+        let name = listeners::for_controllers(&node.properties()).unwrap_or_default().0;
         let listener = add_raft_voter_request::Listener::default()
-            .with_name("CONTROLLER".into())
+            .with_name(name.into())
             .with_host(node.host.clone().into())
             .with_port(node.port);
         let order = AddRaftVoterRequest::default()
@@ -144,7 +221,7 @@ impl Quorum {
         accepted(partitions.map(|partition| partition.error_code).chain([answer.error_code]))
     }
 
-    /// Gives a leaderless partition to *any* live replica, whose log then replaces the others'.
+    /// Gives a leaderless partition to the first live replica in its list, whose log then replaces the others'.
     pub fn force_election(&self, partition: &Partition) -> Result<(), Error> {
         let topic = elect_leaders_request::TopicPartitions::default()
             .with_topic(partition.topic.clone())
@@ -156,34 +233,16 @@ impl Quorum {
         accepted(codes.filter(|&code| code != ResponseError::ElectionNotNeeded.code()))
     }
 
-    fn order<R: Request>(&self, version: i16, request: &R) -> Result<R::Response, Error> {
-        call(&self.leader, version, request, ORDER_LIMIT)
+    pub fn order<R: Request>(&self, version: i16, request: &R) -> Result<R::Response, Error> {
+        self.wire.call(&self.leader, version, request, ORDER_LIMIT)
     }
 }
 
-fn accepted(codes: impl IntoIterator<Item = i16>) -> Result<(), Error> {
-    let refusal = codes.into_iter().find_map(ResponseError::try_from_code);
-    refusal.map_or(Ok(()), |refusal| Err(Error::NotReady(format!("the controller answered {refusal}"))))
+pub(crate) fn note_key(broker: i32, key: &str) -> String {
+    format!("tidewater.{broker}.{key}")
 }
 
-fn call<R: Request>(address: &str, version: i16, request: &R, limit: Duration) -> Result<R::Response, Error> {
-    let exchange = || -> Result<R::Response, Box<dyn std::error::Error>> {
-        let mut body = Vec::new();
-        let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
-        header.encode(&mut body, R::header_version(version))?;
-        request.encode(&mut body, version)?;
-
-        let socket = address.to_socket_addrs()?.next().ok_or(io::Error::from(io::ErrorKind::NotFound))?;
-        let mut stream = TcpStream::connect_timeout(&socket, limit)?;
-        stream.set_read_timeout(Some(limit))?;
-        stream.write_all(&[&(body.len() as u32).to_be_bytes()[..], &body].concat())?;
-
-        let (mut length, mut answer) = ([0; 4], Vec::new());
-        stream.read_exact(&mut length)?;
-        stream.take(u32::from_be_bytes(length).into()).read_to_end(&mut answer)?;
-        let mut answer = Bytes::from(answer);
-        ResponseHeader::decode(&mut answer, R::Response::header_version(version))?;
-        Ok(R::Response::decode(&mut answer, version)?)
-    };
-    exchange().map_err(|error| Error::NotReady(format!("{address}: {error}")))
+pub(crate) fn accepted(codes: impl IntoIterator<Item = i16>) -> Result<(), Error> {
+    let refusal = codes.into_iter().find_map(ResponseError::try_from_code);
+    refusal.map_or(Ok(()), |refusal| Err(Error::NotReady(format!("the controller answered {refusal}"))))
 }

@@ -17,6 +17,8 @@ const BAD_SETTINGS: [&str; 6] = [
     "Failed to load SSL keystore",
     "JAAS config",
 ];
+/// What a broker says when it gives up on its controllers.
+const IMPATIENCE: &str = "unable to register with the controller quorum";
 /// What Java says if the jars are not Kafka's.
 const NO_KAFKA: &str = "Could not find or load main class";
 
@@ -33,6 +35,8 @@ pub struct Ending {
     pub reason: Option<String>,
     /// Whether every start would end so, until a person mends something.
     pub is_final: bool,
+    /// Whether it only tired of waiting for the controllers.
+    pub is_impatience: bool,
 }
 
 impl LogMark {
@@ -54,12 +58,13 @@ impl LogMark {
 
 impl Ending {
     fn of(log: &str, errors: &str) -> Self {
+        let is_impatience = log.contains(IMPATIENCE);
         if let Some(line) = errors.lines().find(|line| line.contains(NO_KAFKA)) {
-            return Self { reason: Some(line.into()), is_final: true };
+            return Self { reason: Some(line.into()), is_final: true, is_impatience };
         }
         let Some((_, exit)) = log.rsplit_once(EXIT) else {
             let error = log.lines().rev().find_map(|line| Some(line.split_once(" ERROR ")?.1));
-            return Self { reason: error.map(without_secrets), is_final: false };
+            return Self { reason: error.map(without_secrets), is_final: false, is_impatience };
         };
         let thrown = exit.lines().nth(1).into_iter();
         let mut chain = thrown.chain(exit.lines().filter_map(|line| line.strip_prefix("Caused by: ")));
@@ -67,6 +72,7 @@ impl Ending {
         Self {
             reason: bad_setting.or_else(|| chain.next()).map(without_secrets),
             is_final: bad_setting.is_some() || !exit.starts_with(WHILE_STARTING),
+            is_impatience,
         }
     }
 }
@@ -87,14 +93,23 @@ mod tests {
     #[test]
     fn slow_controllers_and_a_kill_are_worth_another_start() {
         let gave_up = at_startup("RuntimeException: no answer\n\tat Broker\nCaused by: CancellationException");
-        assert_eq!(gave_up, Ending { reason: Some("RuntimeException: no answer".into()), is_final: false });
-        assert_eq!(Ending::of("12:00 INFO started\n", ""), Ending { reason: None, is_final: false });
+        assert_eq!(
+            gave_up,
+            Ending { reason: Some("RuntimeException: no answer".into()), is_final: false, is_impatience: false }
+        );
+        assert_eq!(
+            Ending::of("12:00 INFO started\n", ""),
+            Ending { reason: None, is_final: false, is_impatience: false }
+        );
     }
 
     #[test]
     fn a_bad_setting_a_foreign_disk_and_wrong_jars_are_not() {
         let wrapped = at_startup("KafkaException: no\nCaused by: ConfigException: bad cipher");
-        assert_eq!(wrapped, Ending { reason: Some("ConfigException: bad cipher".into()), is_final: true });
+        assert_eq!(
+            wrapped,
+            Ending { reason: Some("ConfigException: bad cipher".into()), is_final: true, is_impatience: false }
+        );
         assert!(Ending::of(&format!("12:00 {EXIT}\nRuntimeException: Stored node id 4 doesn't match\n"), "").is_final);
         assert!(Ending::of("", &format!("Error: {NO_KAFKA} kafka.Kafka")).is_final);
     }
@@ -109,6 +124,9 @@ mod tests {
     fn an_earlier_process_s_error_is_not_this_one_s() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("kafka.log"), format!("12:00 {EXIT}\nConfigException: since mended\n")).unwrap();
-        assert_eq!(LogMark::new(folder.path()).ending(), Ending { reason: None, is_final: false });
+        assert_eq!(
+            LogMark::new(folder.path()).ending(),
+            Ending { reason: None, is_final: false, is_impatience: false }
+        );
     }
 }

@@ -1,29 +1,35 @@
 //! Runs Apache Kafka: a whole cluster on one machine ([`LocalKafka`]), or one [`Node`] of a cluster on many.
 //!
-//! Kafka trusts a node to have what it had. A broker that returns empty under its old id can be elected, and then the
-//! others erase their logs to match. So a disk is stamped while it is in use, and one that comes back empty or old is
-//! never started: a new member takes its place, and counts only once it has caught up.
+//! Kafka trusts a node to have what it had. A broker that returns with an old, empty or damaged disk can be elected,
+//! and then the others erase their logs to match. So every node is run by a [`Keeper`], which lets it neither lead nor
+//! vote until it has caught up or has been compared with the others.
 //!
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
+mod election;
 mod ending;
 mod history;
 mod jars;
+mod keeper;
 mod listeners;
 mod local;
 mod membership;
+mod metadata;
 mod node;
+mod relay;
 mod repair;
+mod segments;
 mod status;
 mod supervisor;
+mod wire;
 
 use std::io;
 use std::path::Path;
 
 pub use admin::describe_topics;
-pub use ending::{Ending, LogMark};
 pub use jars::{Jars, cache_folder};
+pub use keeper::{Keeper, Mandate};
 pub use local::LocalKafka;
 pub use node::{Node, Process, Role, Voter};
 pub use status::Member;
@@ -53,6 +59,9 @@ pub enum Error {
     /// Kafka did not do what it was asked. It may next time.
     #[error("Kafka is not ready: {0}")]
     NotReady(String),
+    /// Every start would end as this one did, until a person mends something.
+    #[error("{0}")]
+    Hopeless(String),
     /// Going on could lose acknowledged records.
     #[error("{0}; see docs/kafka.md")]
     Unsafe(String),

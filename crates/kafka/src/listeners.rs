@@ -3,21 +3,59 @@
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
+/// Lines of `KEY=VALUE`, of which the last counts.
+struct Settings<'a>(HashMap<&'a str, &'a str>);
+
+impl<'a> Settings<'a> {
+    fn parse(properties: &'a str) -> Self {
+        let pairs = properties.lines().filter_map(|line| line.split_once('='));
+        Self(pairs.map(|(key, value)| (key.trim(), value.trim())).collect())
+    }
+
+    fn list(&self, key: &str) -> impl DoubleEndedIterator<Item = &'a str> {
+        self.0.get(key).copied().unwrap_or_default().split(',').map(str::trim)
+    }
+
+    fn protocol(&self, name: &str) -> Option<&'a str> {
+        let mut protocols = self.list("listener.security.protocol.map").filter_map(|entry| entry.split_once(':'));
+        protocols.rfind(|(listener, _)| listener.eq_ignore_ascii_case(name)).map(|(_, it)| it)
+    }
+
+    /// Each one's name and address.
+    fn listeners(&self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.list("listeners").map(|listener| listener.split_once("://").unwrap_or_default())
+    }
+
+    fn controller_listener(&self) -> &'a str {
+        self.list("controller.listener.names").next().unwrap_or_default()
+    }
+}
+
+/// Whether a node with these settings reaches the controllers without TLS or a login.
+pub fn are_controllers_plain(properties: &str) -> bool {
+    let settings = Settings::parse(properties);
+    settings.protocol(settings.controller_listener()).is_some_and(|it| it.eq_ignore_ascii_case("PLAINTEXT"))
+}
+
+/// The name and the address of the listener on which a controller with these settings hears the others.
+pub fn for_controllers(properties: &str) -> Option<(String, String)> {
+    let settings = Settings::parse(properties);
+    let (name, address) = settings.listeners().find(|it| it.0.eq_ignore_ascii_case(settings.controller_listener()))?;
+    let every_interface = if address.starts_with(':') { "0.0.0.0" } else { "" };
+    Some((name.to_uppercase(), format!("{every_interface}{address}")))
+}
+
 /// The addresses on which a node with these `KEY=VALUE` lines would listen without both TLS and a login.
 /// A listener that cannot be understood counts as open on every interface.
 pub fn unguarded(properties: &str) -> Vec<SocketAddr> {
-    let pairs = properties.lines().filter_map(|line| line.split_once('='));
-    let settings: HashMap<_, _> = pairs.map(|(key, value)| (key.trim(), value.trim())).collect();
-    let list = |key| settings.get(key).copied().unwrap_or_default().split(',').map(str::trim);
+    let settings = Settings::parse(properties);
     let is_guarded = |name: &str| {
-        let mut protocols = list("listener.security.protocol.map").filter_map(|entry| entry.split_once(':'));
-        let protocol = protocols.rfind(|(listener, _)| listener.eq_ignore_ascii_case(name)).map(|(_, it)| it);
+        let protocol = settings.protocol(name);
         let own_key = format!("listener.name.{}.ssl.client.auth", name.to_lowercase());
-        let client_auth = settings.get(&*own_key).or(settings.get("ssl.client.auth"));
+        let client_auth = settings.0.get(&*own_key).or(settings.0.get("ssl.client.auth"));
         protocol == Some("SASL_SSL") || (protocol == Some("SSL") && client_auth == Some(&"required"))
     };
-    let listeners = list("listeners").map(|listener| listener.split_once("://").unwrap_or_default());
-    listeners.filter(|(name, _)| !is_guarded(name)).flat_map(|(_, address)| resolve(address)).collect()
+    settings.listeners().filter(|(name, _)| !is_guarded(name)).flat_map(|(_, address)| resolve(address)).collect()
 }
 
 fn resolve(address: &str) -> Vec<SocketAddr> {

@@ -14,13 +14,15 @@ use rustix::process::{Pid, Signal, kill_process};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Error, Jars, admin, at, listeners, repair, run, sync_tree};
+use crate::{Error, Jars, at, listeners, run, sync_tree};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
 ///
 /// A parent that reaps the command writes a line instead, since the id may be a stranger's from then on.
 const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3 || kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
+/// Goes before it, so that a node has its process while it waits to be allowed to start.
+const AWAIT_RELEASE: &str = "read -r _ || exit";
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,7 @@ pub struct Node {
     pub cluster: String,
     /// All the controllers. A node whose id is not among them is a broker.
     pub controllers: Vec<Voter>,
-    /// A broker's id is used for one disk only, ever.
+    /// Kafka's id for it.
     pub id: i32,
     /// Where it listens and is reached.
     pub host: String,
@@ -101,7 +103,7 @@ impl Node {
     pub fn format(&self, jars: &Jars, founding: bool) -> Result<(), Error> {
         let mut tool = jars.java();
         tool.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "kafka.tools.StorageTool", "format"]);
-        tool.arg(format!("--cluster-id={}", derived_id(&self.cluster))).arg("--config").arg(self.write_settings()?);
+        tool.arg(format!("--cluster-id={}", self.cluster_id())).arg("--config").arg(self.write_settings()?);
         if founding && self.role() == Role::Controller {
             let voter = |Voter { id, address }: &Voter| {
                 format!("{id}@{address}:{}", derived_id(&format!("{}/{id}", self.cluster)))
@@ -111,16 +113,28 @@ impl Node {
         } else {
             tool.arg("--no-initial-controllers");
         }
+        fs::write(self.novice_mark(), "").map_err(at(&self.folder))?;
         run("formatting a Kafka node", &mut tool)?;
         sync_tree(&self.folder).map_err(at(&self.folder))
     }
 
-    /// Starts a node that has been formatted, in this process's group.
+    /// Starts a node that has been formatted, in this process's group, and trusts its disk. A [`crate::Keeper`] does not.
     pub fn start(&self, jars: &Jars) -> Result<Process, Error> {
-        if self.disk_id().is_none() {
-            let (folder, id) = (self.folder.display(), self.id);
-            return Err(Error::Unsafe(format!("{folder} has no data of node {id}, which must not return without it")));
-        }
+        self.require_disk()?;
+        let mut process = self.hold(jars)?;
+        process.release();
+        Ok(process)
+    }
+
+    pub(crate) fn require_disk(&self) -> Result<(), Error> {
+        let (folder, id) = (self.folder.display(), self.id);
+        let missing = || Error::Unsafe(format!("{folder} has no data of node {id}; mount its disk, or give --new"));
+        self.is_formatted().then_some(()).ok_or_else(missing)
+    }
+
+    /// Makes the node's process, which does nothing until it is released.
+    pub(crate) fn hold(&self, jars: &Jars) -> Result<Process, Error> {
+        let settings = self.write_settings()?;
         let logging = self.folder.join("log4j2.properties");
         fs::write(&logging, include_str!("log4j2.properties")).map_err(at(&logging))?;
         let mut java = jars.java();
@@ -132,26 +146,28 @@ impl Node {
         java.arg("-XX:+ExitOnOutOfMemoryError");
         java.arg(format!("-Dtidewater.folder={}", self.folder.display()));
         java.arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
-        java.arg("kafka.Kafka").arg(self.write_settings()?);
+        java.arg("kafka.Kafka").arg(settings);
 
         let errors = File::create(self.folder.join("stderr.log")).map_err(at(&self.folder))?;
         let mut shell = Command::new("sh");
-        shell.args(["-c", DIE_WITH_PARENT, "kafka"]).arg(java.get_program()).args(java.get_args());
+        shell
+            .args(["-c", &format!("{AWAIT_RELEASE}; {DIE_WITH_PARENT}"), "kafka"])
+            .arg(java.get_program())
+            .args(java.get_args());
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(errors).spawn().map(Process).map_err(at("sh".as_ref()))
     }
 
-    /// Takes one step toward this running node's standing in for the member `lost`, and says whether it now does.
-    pub fn take_over_from(&self, lost: i32) -> Result<bool, Error> {
-        let quorum = admin::Quorum::find(&self.controllers)?;
-        match self.role() {
-            Role::Controller => repair::promote_controller(&quorum, self, lost),
-            Role::Broker => {
-                quorum.unregister(lost)?;
-                let topology = admin::Topology::ask(&self.address())?;
-                let joined = topology.alive.contains(&self.id);
-                Ok(joined && repair::move_replicas(&quorum, &topology, |id| id == lost)?)
-            }
-        }
+    pub(crate) fn cluster_id(&self) -> String {
+        derived_id(&self.cluster)
+    }
+
+    /// A file that is there from when a broker is formatted until it has first caught up.
+    pub(crate) fn novice_mark(&self) -> PathBuf {
+        self.folder.join("new")
+    }
+
+    pub(crate) fn is_formatted(&self) -> bool {
+        self.data().join("meta.properties").exists()
     }
 
     pub(crate) fn data(&self) -> PathBuf {
@@ -165,7 +181,7 @@ impl Node {
         Uuid::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
     }
 
-    fn properties(&self) -> String {
+    pub(crate) fn properties(&self) -> String {
         let scheme = if self.role() == Role::Controller { "CONTROLLER" } else { "PLAINTEXT" };
         let controllers: Vec<&str> = self.controllers.iter().map(|voter| &*voter.address).collect();
         let own = [
@@ -179,7 +195,7 @@ impl Node {
         include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n")
     }
 
-    fn write_settings(&self) -> Result<PathBuf, Error> {
+    pub(crate) fn write_settings(&self) -> Result<PathBuf, Error> {
         let path = self.folder.join("server.properties");
         fs::create_dir_all(&self.folder)
             .and_then(|()| fs::write(&path, escaped(&self.properties())))
@@ -211,6 +227,11 @@ impl Process {
     /// The Java process's id.
     pub fn pid(&self) -> u32 {
         self.0.id()
+    }
+
+    pub(crate) fn release(&mut self) {
+        // One that has been killed meanwhile is seen to have ended.
+        drop(self.0.stdin.as_mut().map(|pipe| io::Write::write_all(pipe, b"\n")));
     }
 
     /// Asks it to hand over whatever it leads and then end, so that nobody has to wait until it is missed.

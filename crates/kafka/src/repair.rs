@@ -3,18 +3,27 @@
 //! Each function looks at the cluster as it is and takes the next step. None remembers anything, so a repair that is
 //! cut short at any point is finished by calling it again. None of these steps can lose a record.
 
-use crate::admin::{Quorum, Topology};
+use crate::admin::{Quorum, Seat, Topology};
 use crate::{Error, Node, REPLICAS};
+
+pub(crate) const LOST_KEY: &str = "lost";
+
+/// Tells the brokers not to wait for this one's word. It stays registered until its replicas have moved, since an
+/// election may have to reorder a list that names it.
+pub(crate) fn declare_lost(quorum: &Quorum, broker: i32) -> Result<(), Error> {
+    quorum.post(broker, LOST_KEY, "true")
+}
 
 /// Gives `node` the vote that the controller `lost` had, once it has caught up. Says whether it has the vote.
 pub(crate) fn promote_controller(quorum: &Quorum, node: &Node, lost: i32) -> Result<bool, Error> {
     let Some(disk) = node.disk_id() else { return Ok(false) };
-    if quorum.voters.contains(&(node.id, disk)) {
+    let is_own = |seat: &Seat| (seat.id, seat.disk) == (node.id, disk);
+    if quorum.voters.iter().any(is_own) {
         return Ok(true);
     }
-    if quorum.candidates.contains(&(node.id, disk)) {
-        match quorum.voters.iter().find(|(id, _)| *id == lost) {
-            Some(&old) => quorum.remove_voter(old)?,
+    if quorum.candidates.iter().any(is_own) {
+        match quorum.voters.iter().find(|seat| [lost, node.id].contains(&seat.id)) {
+            Some(old) => quorum.remove_voter(old)?,
             None => quorum.add_voter(node, disk)?,
         }
     }

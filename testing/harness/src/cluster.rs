@@ -159,7 +159,7 @@ impl Drop for Cluster {
             eprintln!("--- {}\n{}", file.display(), tail.join("\n"));
         }
         let said = self.supervisor.show_output();
-        let mut endings: Vec<_> = said.lines().filter(|line| line.contains("restarting it")).map(Into::into).collect();
+        let mut endings: Vec<_> = said.lines().filter(|line| line.contains("starting it")).map(Into::into).collect();
         endings.extend(self.supervisor.last_words().map(|words| format!("tidewater up {words}")));
         post_mortem(self.folder.path(), &endings);
     }

@@ -1,4 +1,4 @@
-//! The processes and disks of a local cluster. A process is started only on a disk that is as it was left.
+//! The processes and disks of a local cluster. A disk that is not as it was left is given to a new member at once.
 
 use std::fs;
 use std::net::TcpListener;
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::membership::{MemberRecord, Membership, first_stamp, next_stamp};
-use crate::{Error, Jars, Member, Node, Process, REPLICAS_SYNCED_MIN, Role, Voter, at};
+use crate::{Error, Jars, Keeper, Mandate, Member, Node, REPLICAS_SYNCED_MIN, Role, Voter, at};
 
 const HOST: &str = "127.0.0.1";
 /// A copy of a disk that is older than this is recognised as one.
@@ -14,33 +14,12 @@ const STAMP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the members of a run that was just killed may take to let go of their ports.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Who should be running.
-#[derive(Clone, Copy)]
-pub(super) enum Wanted {
-    /// Stops everything, and then starts again with the controllers.
-    Nobody,
-    Controllers,
-    ControllersAnd(i32),
-    Everyone,
-}
-
-impl Wanted {
-    fn includes(self, record: &MemberRecord) -> bool {
-        match (self, record.role()) {
-            (Self::Nobody, _) | (Self::Controllers, Role::Broker) => false,
-            (Self::ControllersAnd(id), Role::Broker) => id == record.id,
-            (Self::Everyone, _) | (_, Role::Controller) => true,
-        }
-    }
-}
-
 pub(super) struct NodeSet {
     folder: PathBuf,
     jars: Jars,
     membership: Membership,
     /// One for each of the membership's records.
-    processes: Vec<Option<Process>>,
-    wanted: Wanted,
+    keepers: Vec<Option<Keeper>>,
     stamped: Instant,
 }
 
@@ -48,9 +27,8 @@ impl NodeSet {
     pub fn open(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
         let folder = fs::create_dir_all(folder).and_then(|()| folder.canonicalize()).map_err(at(folder))?;
         let membership = Membership::load(&folder.join("ledger.json"), first_port)?;
-        let processes = membership.records().iter().map(|_| None).collect();
-        let mut nodes =
-            Self { folder, jars, membership, processes, wanted: Wanted::Controllers, stamped: Instant::now() };
+        let keepers = membership.records().iter().map(|_| None).collect();
+        let mut nodes = Self { folder, jars, membership, keepers, stamped: Instant::now() };
         for (index, record) in nodes.membership.records().iter().enumerate() {
             if !nodes.membership_path().exists() && nodes.disk(record).exists() {
                 return Err(Error::Unsafe(format!("{} is missing", nodes.membership_path().display())));
@@ -72,63 +50,62 @@ impl NodeSet {
     }
 
     pub fn members(&self) -> Vec<Member> {
-        let member = |(record, process): (&MemberRecord, &Option<Process>)| {
-            let pid = process.as_ref()?.pid();
+        let member = |(record, keeper): (&MemberRecord, &Option<Keeper>)| {
+            let pid = keeper.as_ref()?.pid()?;
             Some(Member { name: record.name.clone(), role: record.role(), id: record.id, pid, dir: self.disk(record) })
         };
-        self.membership.records().iter().zip(&self.processes).filter_map(member).collect()
+        self.membership.records().iter().zip(&self.keepers).filter_map(member).collect()
     }
 
     pub fn lost_brokers(&self) -> Vec<i32> {
         self.membership.lost_brokers()
     }
 
-    /// Those who are not wanted are dead when this returns. The others start with the next [`NodeSet::start_missing`].
-    pub fn assign(&mut self, wanted: Wanted) {
-        for (record, process) in self.membership.records().iter().zip(&mut self.processes) {
-            process.take_if(|_| !wanted.includes(record));
-        }
-        self.wanted = if matches!(wanted, Wanted::Nobody) { Wanted::Controllers } else { wanted };
+    pub fn have_all_started(&self) -> bool {
+        self.keepers.iter().all(|keeper| keeper.as_ref().is_some_and(Keeper::has_started))
     }
 
-    /// Starts whoever should be running and is not.
+    /// Gives a keeper to every member that has none. One whose disk has failed does not hold up the others.
     pub fn start_missing(&mut self) -> Result<(), Error> {
-        for (record, process) in self.membership.records().iter().zip(&mut self.processes) {
-            if let Some(exit) = process.as_mut().and_then(|process| process.ended().ok()?) {
-                let disk = self.folder.join(&record.name);
-                tracing::warn!("{} ended ({exit}); restarting it (its logs are in {})", record.name, disk.display());
-                *process = None;
+        for (record, keeper) in self.membership.records().iter().zip(&mut self.keepers) {
+            if let Some(Err(error)) = keeper.as_ref().map(Keeper::check) {
+                tracing::warn!("{} has stopped: {error}", record.name);
+                *keeper = None;
             }
         }
-        let is_any_missing = (0..self.processes.len()).any(|index| self.is_missing(index));
-        if is_any_missing || self.stamped.elapsed() >= STAMP_INTERVAL {
+        if self.stamped.elapsed() >= STAMP_INTERVAL || self.keepers.iter().all(Option::is_none) {
             self.inspect_disks()?;
             self.format_newcomers()?;
-            for index in 0..self.processes.len() {
-                if self.is_missing(index) {
-                    self.processes[index] = match self.node(index).start(&self.jars) {
-                        // A disk that was lost since the inspection is left for the next.
-                        Err(Error::Unsafe(_)) => None,
-                        outcome => Some(outcome?),
-                    };
+            for index in 0..self.keepers.len() {
+                if self.keepers[index].is_none() && self.membership.records()[index].stamp > 0 {
+                    let mandate = Mandate { trusts_settings: true, ..Mandate::default() };
+                    let started = Keeper::start(self.node(index), self.jars.clone(), mandate);
+                    self.keepers[index] = started.inspect_err(|error| tracing::warn!("starting Kafka: {error}")).ok();
                 }
             }
         }
         Ok(())
     }
 
-    /// Stamps every disk, and puts new members in the place of those whose disks are empty or old.
-    pub fn inspect_disks(&mut self) -> Result<(), Error> {
-        let mut lost = Vec::new();
+    /// Stamps every disk, and puts new members in the place of those whose disks are empty, old or unreadable.
+    fn inspect_disks(&mut self) -> Result<(), Error> {
+        let (mut lost, mut failures) = (Vec::new(), Vec::new());
         for index in 0..self.membership.records().len() {
             let node = self.node(index);
             let record = &self.membership.records()[index];
             if record.stamp > 0 {
-                match next_stamp(&node.folder, record.stamp).map_err(at(&node.folder))? {
-                    Some(stamp) if node.disk_id().is_some() => self.membership.set_stamp(index, stamp),
-                    _ => lost.push(index),
+                match next_stamp(&node.folder, record.stamp).map_err(at(&node.folder)) {
+                    Ok(Some(stamp)) if node.disk_id().is_some() => self.membership.set_stamp(index, stamp),
+                    outcome => {
+                        failures.extend(outcome.err());
+                        lost.push(index);
+                    }
                 }
             }
+        }
+        // When several disks give errors at once, it is the machine that has something wrong with it.
+        if failures.len() > 1 {
+            return Err(failures.remove(0));
         }
         let count = |role| lost.iter().filter(|&&index| self.membership.records()[index].role() == role).count();
         if count(Role::Broker) >= REPLICAS_SYNCED_MIN || 2 * count(Role::Controller) > self.voters().len() {
@@ -138,10 +115,10 @@ impl NodeSet {
         }
         for index in lost {
             tracing::warn!(
-                "the disk of {} is empty or old; a new member takes over",
+                "the disk of {} is empty, old or unreadable; a new member takes over",
                 self.membership.records()[index].name
             );
-            self.processes[index] = None;
+            self.keepers[index] = None;
             self.membership.replace(index);
         }
         self.stamped = Instant::now();
@@ -149,14 +126,14 @@ impl NodeSet {
     }
 
     /// Deletes what replaced members left behind. Until the cluster is whole, an operator might want it.
-    pub fn delete_replaced(&self) -> Result<(), Error> {
+    pub fn delete_replaced(&self) {
         for record in self.membership.records() {
             let folders = (0..record.generation).map(|generation| self.member_folder(record, generation));
             for folder in folders.filter(|folder| folder.exists()) {
-                fs::remove_dir_all(&folder).map_err(at(&folder))?;
+                // Its disk may have failed, which is no reason to call the cluster anything but whole.
+                _ = fs::remove_dir_all(&folder).inspect_err(|error| tracing::debug!("{}: {error}", folder.display()));
             }
         }
-        Ok(())
     }
 
     fn format_newcomers(&mut self) -> Result<(), Error> {
@@ -166,23 +143,25 @@ impl NodeSet {
                 fs::remove_dir_all(&node.folder).map_err(at(&node.folder))?;
             }
             node.format(&self.jars, self.membership.records()[index].generation == 0)?;
-            Ok((index, first_stamp(&node.folder).map_err(at(&node.folder))?))
+            first_stamp(&node.folder).map_err(at(&node.folder))
         };
-        let stamps: Vec<(usize, u64)> = std::thread::scope(|scope| {
-            let newcomers = (0..self.processes.len()).filter(|&index| self.membership.records()[index].stamp == 0);
-            let jobs: Vec<_> = newcomers.map(|index| scope.spawn(move || format(index))).collect();
-            let joined =
-                jobs.into_iter().map(|job| job.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-            joined.collect::<Result<_, Error>>()
-        })?;
+        let outcomes: Vec<(usize, Result<u64, Error>)> = std::thread::scope(|scope| {
+            let newcomers = (0..self.keepers.len()).filter(|&index| self.membership.records()[index].stamp == 0);
+            let jobs: Vec<_> = newcomers.map(|index| scope.spawn(move || (index, format(index)))).collect();
+            jobs.into_iter().map(|job| job.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        });
+        let mut stamps = Vec::new();
+        for (index, outcome) in outcomes {
+            match (outcome, &self.membership.records()[index]) {
+                (Ok(stamp), _) => stamps.push((index, stamp)),
+                (Err(error), MemberRecord { generation: 0, .. }) => return Err(error),
+                (Err(error), MemberRecord { name, .. }) => tracing::warn!("{name} needs a disk that works: {error}"),
+            }
+        }
         for &(index, stamp) in &stamps {
             self.membership.set_stamp(index, stamp);
         }
         if stamps.is_empty() { Ok(()) } else { self.membership.save(&self.membership_path()) }
-    }
-
-    fn is_missing(&self, index: usize) -> bool {
-        self.processes[index].is_none() && self.wanted.includes(&self.membership.records()[index])
     }
 
     fn node(&self, index: usize) -> Node {
@@ -208,6 +187,13 @@ impl NodeSet {
 
     fn membership_path(&self) -> PathBuf {
         self.folder.join("ledger.json")
+    }
+}
+
+impl Drop for NodeSet {
+    /// All are killed before any is waited for.
+    fn drop(&mut self) {
+        self.keepers.iter().flatten().for_each(Keeper::kill);
     }
 }
 

@@ -152,9 +152,13 @@ async fn replaces_controllers_and_old_disks() {
         traffic.flows("with a new controller").await;
     }
 
+    let unreadable = controllers(&kafka).remove(2);
     drop(kafka);
     fs::remove_dir_all(&restored.dir).unwrap();
     fs::rename(backup, &restored.dir).unwrap();
+    // A link to itself gives an error, as a failed disk does.
+    let stamp = unreadable.dir.join("member-0/stamp");
+    fs::remove_file(&stamp).and_then(|()| std::os::unix::fs::symlink("stamp", &stamp)).unwrap();
     let (kafka, spec) = site.kafka().await;
     assert!(kafka.members().iter().all(|member| member.id != restored.id), "an old disk came back as itself");
     traffic.flows("after a crash").await;

@@ -6,6 +6,7 @@
 #![cfg(target_os = "linux")]
 
 mod checkpoints;
+mod disks;
 mod falsified;
 mod fixture;
 mod full_disks;

@@ -1,6 +1,6 @@
 //! Nodes outlast a Kafka that is slow to start, and so does `tidewater kafka node` itself.
 
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
@@ -12,6 +12,7 @@ use crate::{extend_and_check, tidewater};
 
 const CONTROLLER: u16 = 1;
 const BROKER: u16 = 2;
+const DETOUR: u16 = 3;
 
 fn kafka_node(id: u16, folder: &Path, ports: &Ports) -> Command {
     let mut command = tidewater(&["kafka", "node", "--host=127.0.0.1"]);
@@ -30,16 +31,35 @@ fn await_while_running(process: &mut Process, expected: &str) {
     });
 }
 
+/// From now on, whoever connects to the one port reaches the other.
+fn forward(from: u16, to: u16) {
+    let listener = TcpListener::bind(("127.0.0.1", from)).unwrap();
+    let pipe = |mut source: TcpStream, mut sink: TcpStream| {
+        std::thread::spawn(move || drop((std::io::copy(&mut source, &mut sink), sink.shutdown(Shutdown::Both))));
+    };
+    std::thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(callee) = TcpStream::connect(("127.0.0.1", to)) else { continue };
+            pipe(caller.try_clone().unwrap(), callee.try_clone().unwrap());
+            pipe(callee, caller);
+        }
+    });
+}
+
 #[test]
 fn a_broker_that_gives_up_on_its_controllers_is_started_again_until_they_come() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
-    let impatient = ["--new", "--set=initial.broker.registration.timeout.ms=5000"];
+    // The command starts Kafka only once it has heard from the controllers, so Kafka alone is sent the wrong way.
+    let detour = format!("--set=controller.quorum.bootstrap.servers=127.0.0.1:{}", ports.at(DETOUR));
+    let impatient = ["--new", "--set=initial.broker.registration.timeout.ms=5000", &detour];
     let mut broker = Process::spawn(kafka_node(BROKER, folder.path(), &ports).args(impatient));
+    await_while_running(&mut broker, "waits to start: the controllers have no leader");
+    let _controller = Process::spawn(kafka_node(CONTROLLER, folder.path(), &ports).arg("--new"));
     await_while_running(&mut broker, "starting it again in 500ms");
     await_while_running(&mut broker, "starting it again in 1s");
     assert!(broker.output().contains("waiting for the controller"));
 
-    let _controller = Process::spawn(kafka_node(CONTROLLER, folder.path(), &ports).arg("--new"));
+    forward(ports.at(DETOUR), ports.at(CONTROLLER));
     wait_for("the broker to listen", || TcpStream::connect(("127.0.0.1", ports.at(BROKER))).ok());
     assert!(broker.stop().success());
 }
@@ -47,6 +67,7 @@ fn a_broker_that_gives_up_on_its_controllers_is_started_again_until_they_come() 
 #[test]
 fn a_setting_that_can_never_work_or_a_missing_disk_ends_the_command_with_the_reason() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
+    let _controller = Process::spawn(kafka_node(CONTROLLER, folder.path(), &ports).arg("--new"));
     let ends_with = |arguments: &[&str], reason: &str| {
         let mut broker = Process::spawn(kafka_node(BROKER, folder.path(), &ports).args(arguments));
         assert!(!broker.wait().success());

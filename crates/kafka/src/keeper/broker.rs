@@ -1,0 +1,302 @@
+//! A broker that has been restarted leads nothing until it has caught up, or has been shown to have everything.
+//!
+//! Kafka forgets that a broker was in sync when it returns from a crash, so every return is made to look like one. That
+//! leaves one way in which Kafka would still trust its disk: a partition with no leader is given to its last one. So a
+//! broker of such a partition posts the outline of its log among Kafka's settings, where the controllers keep it for the
+//! others to read. Each judges itself by all the outlines, and one that is safe has itself elected.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::scrubber::Scrubber;
+use super::testimony::Testimony;
+use super::{Damage, Duty, Post};
+use crate::admin::Quorum;
+use crate::election::{Evidence, Fitness, Replica, fitness};
+use crate::history::History;
+use crate::metadata::{Follower, Image, PartitionState};
+use crate::{Error, at, repair};
+
+/// How long a safe replica leaves the election to a better one.
+const DEFERENCE: Duration = Duration::from_secs(10);
+/// How long a replica may stay away, when the others cannot do without its word, before it counts as lost.
+const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
+const START_KEY: &str = "start";
+
+/// What a broker had of a partition while that had no leader.
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    epoch: i32,
+    /// Nothing, if the disk is new.
+    log: Option<History>,
+}
+
+/// One spell in which a partition has no leader. Nobody's log changes during it.
+struct Vacancy {
+    outline: String,
+    /// It never falls, though Kafka forgets who was eligible as they return.
+    fitness: Fitness,
+    /// How many replicas have posted, and since when.
+    heard: (usize, Instant),
+}
+
+pub(super) struct Broker {
+    id: i32,
+    metadata: Follower,
+    /// Whoever reads it back has read all that the controllers had decided when this start began.
+    token: String,
+    /// By the key of the partition's outlines, and its epoch.
+    vacancies: BTreeMap<(String, i32), Vacancy>,
+    scrubber: Option<Scrubber>,
+    /// The revision of the metadata that was last noted on the disk.
+    witnessed: u64,
+}
+
+impl Duty for Broker {
+    fn admit(&mut self, post: &mut Post) -> Result<(), Error> {
+        if post.mandate.may_format && !post.node.is_formatted() {
+            post.node.format(&post.jars, false)?;
+        }
+        let quorum = self.catch_up(post)?;
+        if self.metadata.image.note(self.id, START_KEY) != Some(&self.token) {
+            quorum.post(self.id, START_KEY, &self.token)?;
+            self.metadata.catch_up(&quorum)?;
+        }
+        let image = &self.metadata.image;
+        if image.note(self.id, START_KEY) != Some(&self.token) || image.is_alive(self.id) {
+            return Err(Error::NotReady("the controllers have not yet missed the last process with this id".into()));
+        }
+        self.discard_damage(post)?;
+        self.judge(post, &quorum)?;
+
+        let (mut unfit, mut is_needed) = (None, false);
+        for partition in self.metadata.image.held_by(self.id) {
+            let Some(vacancy) = self.vacancy(partition) else { continue };
+            let would_be_elected = partition.last_leader.contains(&self.id) || partition.in_sync.contains(&self.id);
+            if would_be_elected && !vacancy.may_lead() {
+                return Err(vacancy.complaint(partition));
+            }
+            is_needed |= vacancy.may_lead() || vacancy.heard.1.elapsed() > DEFERENCE && self.follows_any();
+            unfit = unfit.or((vacancy.fitness == Fitness::Unproven).then(|| vacancy.complaint(partition)));
+        }
+        // A forced election takes any live replica if the chosen one dies just then, so the unfit stay away if they can.
+        if let Some(complaint) = unfit.filter(|_| !is_needed) {
+            return Err(complaint);
+        }
+        let marker = post.node.data().join(".kafka_cleanshutdown");
+        unless_missing(fs::remove_file(&marker)).map_err(at(&marker))
+    }
+
+    fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error> {
+        let quorum = self.catch_up(post)?;
+        // Until the controllers count it as alive, it may not know that its leaders are gone, and go on copying.
+        if !self.metadata.image.is_alive(self.id) {
+            return Ok(None);
+        }
+        self.judge(post, &quorum)?;
+        let image = &self.metadata.image;
+        for partition in image.held_by(self.id) {
+            if self.vacancy(partition).is_some_and(Vacancy::may_lead) {
+                self.elect(post, &quorum, partition)?;
+            }
+        }
+
+        post.mandate.leads_anyway &= !self.vacancies.is_empty();
+        if image.held_by(self.id).all(|partition| partition.in_sync.contains(&self.id)) {
+            let mark = post.node.novice_mark();
+            unless_missing(fs::remove_file(&mark)).map_err(at(&mark))?;
+        }
+
+        let scrubber = self.scrubber.get_or_insert_with(|| Scrubber::start(post.node.data()));
+        let damaged = scrubber.watch(image.held_by(self.id).map(|it| (it.name(), image.is_dense(it))).collect());
+        // A follower's damage hinders nobody yet, so its repair waits until that will not stop writes.
+        let is_due = |it: &&PartitionState| self.can_be_spared(it, usize::from(it.leader == self.id));
+        if let Some(partition) = image.held_by(self.id).filter(is_due).find(|it| damaged.contains(&it.name())) {
+            return Ok(Some(partition.name()));
+        }
+
+        if let Some(lost) = post.mandate.replaces
+            && repair::move_replicas(&quorum, &image.topology(), |id| id == lost)?
+        {
+            quorum.unregister(lost)?;
+            post.note_taken_over();
+        }
+        let mut complaints = image.held_by(self.id).filter_map(|it| Some(self.vacancy(it)?.complaint(it)));
+        complaints.next().map_or(Ok(None), Err)
+    }
+}
+
+impl Broker {
+    pub fn new(post: &mut Post) -> Self {
+        let node = &post.node;
+        post.controllers.wire.name = Testimony::recall(node).words();
+        let (metadata, token) = (Follower::new(node.cluster_id()), Uuid::new_v4().to_string());
+        Self { id: node.id, metadata, token, vacancies: BTreeMap::new(), scrubber: None, witnessed: 0 }
+    }
+
+    fn catch_up(&mut self, post: &mut Post) -> Result<Quorum, Error> {
+        let quorum = post.controllers.quorum()?;
+        self.metadata.catch_up(&quorum)?;
+        if self.witnessed != self.metadata.image.revision {
+            let testimony = Testimony::new(&post.node, self.metadata.reach, self.metadata.image.broker_count());
+            post.controllers.wire.name = testimony.words();
+            // A full disk must not keep this broker from its part in an election.
+            _ = testimony.note(&post.node).inspect_err(|error| tracing::warn!("{}: {error}", post.name()));
+            self.witnessed = self.metadata.image.revision;
+        }
+        if let Some(lost) = post.mandate.replaces.filter(|&id| self.metadata.image.note(id, repair::LOST_KEY).is_none())
+        {
+            repair::declare_lost(&quorum, lost)?;
+        }
+        Ok(quorum)
+    }
+
+    fn vacancy(&self, partition: &PartitionState) -> Option<&Vacancy> {
+        self.vacancies.get(&(outline_key(partition), partition.epoch))
+    }
+
+    fn follows_any(&self) -> bool {
+        self.metadata.image.held_by(self.id).any(|partition| partition.leader >= 0)
+    }
+
+    /// Whether the others in sync are enough to take writes, or no more than `shortfall` too few.
+    fn can_be_spared(&self, partition: &PartitionState, shortfall: usize) -> bool {
+        let others = partition.in_sync.iter().filter(|&&id| id != self.id).count();
+        let needed = self.metadata.image.copies(partition).min(partition.replicas.len() - 1);
+        partition.leader >= 0 && others > 0 && others + shortfall >= needed
+    }
+
+    fn discard_damage(&mut self, post: &mut Post) -> Result<(), Error> {
+        let mut held = self.metadata.image.held_by(self.id);
+        match post.damage.clone() {
+            Damage::Log(name) if held.any(|it| it.name() == name && self.can_be_spared(it, 1)) => {
+                // The log goes at a stroke, since Kafka would take its remains for a log that was trimmed.
+                let (log, aside) = (post.node.data().join(name), post.node.folder.join("discarded"));
+                let discard = || unless_missing(fs::remove_dir_all(&aside));
+                discard()
+                    .and_then(|()| unless_missing(fs::rename(&log, &aside)))
+                    .and_then(|()| discard())
+                    .map_err(at(&log))?;
+                post.damage = Damage::None;
+                Ok(())
+            }
+            Damage::Disk if held.all(|partition| self.can_be_spared(partition, 0)) => post.start_afresh(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Posts this broker's outline of each partition that has no leader, and compares it with the others'.
+    fn judge(&mut self, post: &Post, quorum: &Quorum) -> Result<(), Error> {
+        let (image, mut vacancies) = (&self.metadata.image, BTreeMap::new());
+        let mut unposted = Vec::new();
+        for partition in image.held_by(self.id).filter(|partition| partition.leader < 0) {
+            let key = outline_key(partition);
+            let mut vacancy = match self.vacancies.remove(&(key.clone(), partition.epoch)) {
+                Some(vacancy) => vacancy,
+                None => Vacancy::new(&outline(post, image, partition)?),
+            };
+            if image.note(self.id, &key) == Some(&vacancy.outline) {
+                vacancy.judge(self.id, image, partition);
+            } else {
+                unposted.push((key.clone(), vacancy.outline.clone()));
+            }
+            if post.mandate.leads_anyway {
+                vacancy.fitness = Fitness::Best;
+            }
+            vacancies.insert((key, partition.epoch), vacancy);
+        }
+        self.vacancies = vacancies;
+        unposted.iter().try_for_each(|(key, outline)| quorum.post(self.id, key, outline))
+    }
+
+    /// Forced to choose, Kafka takes the first live replica in the partition's list.
+    fn elect(&self, post: &Post, quorum: &Quorum, partition: &PartitionState) -> Result<(), Error> {
+        let image = &self.metadata.image;
+        if partition.replicas.first() != Some(&self.id) {
+            let mut order = partition.replicas.clone();
+            order.retain(|&id| image.is_registered(id));
+            let replicas = replicas(image, partition);
+            let fitness = |id| fitness(id, &replicas, image.copies(partition), false);
+            order.sort_by_key(|&id| std::cmp::Reverse((id == self.id, fitness(id))));
+            quorum.reassign(&partition.summary(), &order)?;
+        }
+        quorum.force_election(&partition.summary())?;
+        tracing::info!(
+            "{} had no leader; {} is fit to lead, and has called an election",
+            partition.name(),
+            post.name()
+        );
+        Ok(())
+    }
+}
+
+impl Vacancy {
+    fn new(outline: &Outline) -> Self {
+        let outline = serde_json::to_string(outline).expect("an outline is plain data");
+        Self { outline, fitness: Fitness::Unproven, heard: (0, Instant::now()) }
+    }
+
+    fn judge(&mut self, id: i32, image: &Image, partition: &PartitionState) {
+        let replicas = replicas(image, partition);
+        let heard = replicas.iter().filter(|replica| !matches!(replica.evidence, Evidence::Awaited)).count();
+        if heard != self.heard.0 {
+            self.heard = (heard, Instant::now());
+        }
+        let has_waited = self.heard.1.elapsed() > ABSENCE_LIMIT;
+        self.fitness = self.fitness.max(fitness(id, &replicas, image.copies(partition), has_waited));
+    }
+
+    fn may_lead(&self) -> bool {
+        self.fitness == Fitness::Best || self.fitness == Fitness::Safe && self.heard.1.elapsed() > DEFERENCE
+    }
+
+    fn complaint(&self, partition: &PartitionState) -> Error {
+        Error::NotReady(format!(
+            "{} has no leader, {} of its brokers {:?} are accounted for, and this one may not have every record; \
+             start the others, or see docs/kafka.md",
+            partition.name(),
+            self.heard.0,
+            partition.replicas
+        ))
+    }
+}
+
+/// The first format of outlines. A topic that is made anew has another id.
+fn outline_key(partition: &PartitionState) -> String {
+    format!("outline1.{}.{}", partition.topic_id.simple(), partition.index)
+}
+
+fn outline(post: &Post, image: &Image, partition: &PartitionState) -> Result<Outline, Error> {
+    let (folder, id) = (post.node.data().join(partition.name()), BASE64_URL_SAFE_NO_PAD.encode(partition.topic_id));
+    let is_foreign =
+        fs::read_to_string(folder.join("partition.metadata")).is_ok_and(|text| !text.is_empty() && !text.contains(&id));
+    let log = History::read(&folder, image.is_dense(partition), || !post.shared.is_stopping());
+    let log = log.ok_or_else(|| Error::NotReady("it is stopping".into()))?;
+    // No checksum covers an epoch, and one that has not come yet would outrank every true one.
+    let is_true = !post.node.novice_mark().exists() && !is_foreign && log.reach().0 <= partition.epoch;
+    Ok(Outline { epoch: partition.epoch, log: is_true.then_some(log) })
+}
+
+fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {
+    let key = outline_key(partition);
+    let replica = |&id: &i32| {
+        let posted = image.note(id, &key).and_then(|text| serde_json::from_str::<Outline>(text).ok());
+        let evidence = match posted.filter(|outline| outline.epoch == partition.epoch) {
+            Some(outline) => outline.log.map_or(Evidence::Lost, Evidence::Log),
+            None if image.note(id, repair::LOST_KEY).is_some() || !image.is_registered(id) => Evidence::Lost,
+            None => Evidence::Awaited,
+        };
+        Replica { id, evidence, is_eligible: partition.eligible.contains(&id) }
+    };
+    partition.replicas.iter().map(replica).collect()
+}
+
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,81 @@
+//! Rereads a running node's logs, slowly and for ever, since Kafka serves what is on its disk without checking it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::segments;
+
+/// It rests after each stretch, and so reads at most 32 MiB a second.
+const STRETCH_BYTES: u64 = 4 << 20;
+const REST: Duration = Duration::from_millis(125);
+const ROUND_PAUSE: Duration = Duration::from_secs(5);
+/// Time for a write or a truncation that was under way to finish.
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(2);
+
+/// Its thread ends when it is dropped.
+pub(super) struct Scrubber {
+    state: Arc<Mutex<State>>,
+    _alive: Sender<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The name of each log's folder, and whether its offsets have no gaps.
+    logs: Vec<(String, bool)>,
+    damaged: BTreeSet<String>,
+}
+
+impl Scrubber {
+    pub fn start(data: PathBuf) -> Self {
+        let (state, (alive, dropped)) = (Arc::<Mutex<State>>::default(), mpsc::channel());
+        let shared = Arc::downgrade(&state);
+        std::thread::spawn(move || scrub(&data, &shared, &dropped));
+        Self { state, _alive: alive }
+    }
+
+    /// Sets the logs to read, and gives those that have been found damaged.
+    pub fn watch(&self, logs: Vec<(String, bool)>) -> BTreeSet<String> {
+        let mut state = self.state.lock();
+        state.damaged.retain(|damaged| logs.iter().any(|(name, _)| name == damaged));
+        state.logs = logs;
+        state.damaged.clone()
+    }
+}
+
+/// Each round takes every log's last segment, which is what readers mostly want, and one of its others.
+fn scrub(data: &Path, state: &Weak<Mutex<State>>, dropped: &Receiver<()>) -> Option<()> {
+    let rest = |time| dropped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+    // For each log, the start of the older segment that was read last.
+    let mut places = BTreeMap::<String, i64>::new();
+    while rest(ROUND_PAUSE) {
+        let logs = state.upgrade()?.lock().logs.clone();
+        for (name, is_dense) in logs {
+            let list = || segments::list(&data.join(&name)).unwrap_or_default();
+            let mut older = list();
+            let Some(last) = older.pop() else { continue };
+            let place = places.entry(name.clone()).or_insert(i64::MAX);
+            let next = older.iter().rfind(|segment| segment.start < *place).or(older.last());
+            *place = next.map_or(i64::MAX, |segment| segment.start);
+
+            for segment in next.into_iter().chain([&last]) {
+                let mut bytes = 0;
+                let mut flaw = || {
+                    segment.scan(is_dense, |batch| {
+                        bytes += batch.bytes;
+                        bytes < STRETCH_BYTES || rest(REST * (std::mem::take(&mut bytes) / STRETCH_BYTES) as u32)
+                    })
+                };
+                let first = flaw();
+                if first.is_some() && rest(SECOND_LOOK_AFTER) && flaw() == first && list().contains(segment) {
+                    state.upgrade()?.lock().damaged.insert(name.clone());
+                }
+            }
+        }
+    }
+    None
+}

@@ -1,0 +1,159 @@
+//! Carries requests to Kafka's nodes, and answers on a controller's port while Kafka itself is not yet there.
+//!
+//! A listener without TLS or a login takes a bare socket. Any other is left to Kafka's own classes, in a [`Relay`].
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::{DescribeQuorumRequest, RequestHeader, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use parking_lot::Mutex;
+
+use crate::relay::Relay;
+use crate::{Error, Jars, Node, listeners};
+
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
+const CALLER_LIMIT: Duration = Duration::from_millis(200);
+const QUESTION_BYTES_MAX: u32 = 1024;
+const QUESTIONS_KEPT_MAX: usize = 1024;
+
+/// A way to Kafka's nodes. The default is for those that listen without TLS or a login.
+#[derive(Clone, Default)]
+pub(crate) struct Wire {
+    relay: Option<Arc<Mutex<Relay>>>,
+    /// How the client names itself in each request.
+    pub name: String,
+}
+
+impl Wire {
+    /// The way in which this node reaches the controllers.
+    pub fn of(node: &Node, jars: &Jars) -> Self {
+        let is_plain = listeners::are_controllers_plain(&node.properties());
+        let relay = (!is_plain).then(|| Arc::new(Mutex::new(Relay::new(node.clone(), jars.clone()))));
+        Self { relay, name: String::new() }
+    }
+
+    pub fn call<R: Request>(
+        &self,
+        address: &str,
+        version: i16,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response, Error> {
+        let failed = |error: &dyn std::fmt::Display| Error::NotReady(format!("{address}: {error}"));
+        let mut body = Vec::new();
+        let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
+        let header = header.with_client_id(Some(self.name.clone().into()));
+        header.encode(&mut body, R::header_version(version)).map_err(|error| failed(&error))?;
+        request.encode(&mut body, version).map_err(|error| failed(&error))?;
+
+        let answer = match &self.relay {
+            Some(relay) => relay.lock().call(address, &body, limit)?,
+            None => exchange(address, &body, limit).map_err(|error| error.to_string()),
+        };
+        let mut answer = Bytes::from(answer.map_err(|error| failed(&error))?);
+        ResponseHeader::decode(&mut answer, R::Response::header_version(version)).map_err(|error| failed(&error))?;
+        R::Response::decode(&mut answer, version).map_err(|error| failed(&error))
+    }
+
+    /// Gives this `answer` to every `DescribeQuorum` on a controller's port, and hangs up on any other request.
+    pub fn stand_in(&self, node: &Node, answer: Vec<u8>) -> Result<StandIn, Error> {
+        let address = listeners::for_controllers(&node.properties()).map_or_else(|| node.address(), |it| it.1);
+        let failed = |cause: &dyn std::fmt::Display| Error::NotReady(format!("cannot listen on {address}: {cause}"));
+        if let Some(relay) = &self.relay {
+            relay.lock().listen(&address, &answer)?.map_err(|cause| failed(&cause))?;
+            return Ok(StandIn::Relayed(relay.clone()));
+        }
+        let listener = TcpListener::bind(&address).map_err(|cause| failed(&cause))?;
+        listener.set_nonblocking(true).map_err(|cause| failed(&cause))?;
+        let desk = Arc::<Desk>::default();
+        let shared = desk.clone();
+        let thread = std::thread::spawn(move || {
+            while !shared.is_closed.load(Ordering::Relaxed) {
+                match listener.accept() {
+                    Ok((caller, _)) => drop(shared.reply(caller, &answer)),
+                    Err(_) => std::thread::sleep(ACCEPT_INTERVAL),
+                }
+            }
+        });
+        Ok(StandIn::Plain(desk, Some(thread)))
+    }
+}
+
+/// Holds a controller's port until it is dropped.
+pub(crate) enum StandIn {
+    Plain(Arc<Desk>, Option<JoinHandle<()>>),
+    Relayed(Arc<Mutex<Relay>>),
+}
+
+impl StandIn {
+    /// The names of the clients that have asked since the last call.
+    pub fn callers(&self) -> Result<Vec<String>, Error> {
+        let requests = match self {
+            Self::Plain(desk, _) => std::mem::take(&mut *desk.requests.lock()),
+            Self::Relayed(relay) => relay.lock().requests()?,
+        };
+        let name = |request: Vec<u8>| RequestHeader::decode(&mut Bytes::from(request), 1).ok()?.client_id;
+        Ok(requests.into_iter().filter_map(name).map(|name| name.to_string()).collect())
+    }
+}
+
+impl Drop for StandIn {
+    fn drop(&mut self) {
+        match self {
+            Self::Plain(desk, thread) => {
+                desk.is_closed.store(true, Ordering::Relaxed);
+                drop(thread.take().map(JoinHandle::join));
+            }
+            Self::Relayed(relay) => relay.lock().stop_listening(),
+        }
+    }
+}
+
+fn exchange(address: &str, request: &[u8], limit: Duration) -> io::Result<Vec<u8>> {
+    let socket = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+    let mut stream = TcpStream::connect_timeout(&socket, limit)?;
+    stream.set_read_timeout(Some(limit))?;
+    stream.set_write_timeout(Some(limit))?;
+    write_frame(&mut stream, request)?;
+    read_frame(&mut stream, u32::MAX)
+}
+
+/// What a plain stand-in's thread shares with its owner.
+#[derive(Default)]
+pub(crate) struct Desk {
+    is_closed: AtomicBool,
+    requests: Mutex<Vec<Vec<u8>>>,
+}
+
+impl Desk {
+    fn reply(&self, mut caller: TcpStream, answer: &[u8]) -> io::Result<()> {
+        caller.set_nonblocking(false)?;
+        caller.set_read_timeout(Some(CALLER_LIMIT))?;
+        let request = read_frame(&mut caller, QUESTION_BYTES_MAX)?;
+        if request.len() >= 8 && request[..2] == DescribeQuorumRequest::KEY.to_be_bytes() {
+            write_frame(&mut caller, &[&request[4..8], answer].concat())?;
+            let mut requests = self.requests.lock();
+            requests.truncate(QUESTIONS_KEPT_MAX);
+            requests.push(request);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn write_frame(to: &mut impl Write, body: &[u8]) -> io::Result<()> {
+    to.write_all(&[&(body.len() as u32).to_be_bytes()[..], body].concat())
+}
+
+pub(crate) fn read_frame(from: &mut impl Read, bytes_max: u32) -> io::Result<Vec<u8>> {
+    let (mut length, mut body) = ([0; 4], Vec::new());
+    from.read_exact(&mut length)?;
+    let length = u32::from_be_bytes(length);
+    from.take(length.min(bytes_max).into()).read_to_end(&mut body)?;
+    if body.len() == length as usize { Ok(body) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}

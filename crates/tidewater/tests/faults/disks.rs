@@ -1,0 +1,148 @@
+//! Under `tidewater kafka node`, each broker and each controller returns from a full stop with a bad disk.
+//!
+//! Each scene is the worst for it. The broker is the one that Kafka missed last, and so the one that Kafka would elect.
+//! The controller shares a majority with one that was down, and the only one that has everything is the last to return.
+
+mod machines;
+mod traffic;
+
+use std::fs;
+use std::path::Path;
+
+use machines::{BROKERS, CONTROLLERS, Machines};
+use traffic::Traffic;
+
+use crate::site::copy_folder;
+
+const UPDATES: &str = "data/tidewater-updates-0";
+const METADATA: &str = "data/__cluster_metadata-0";
+
+/// `harm` is given a node's disk, an older copy of it, and the folder of its most precious log.
+fn each_in_turn(harm: impl Fn(&Path, &Path, &str)) -> (Machines, Traffic) {
+    let mut kafka = Machines::found(|_| Vec::new());
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    for (round, broker) in BROKERS.into_iter().enumerate() {
+        let [controller, laggard, sound] = [0, 1, 2].map(|step| CONTROLLERS[(round + step) % 3]);
+        traffic.flows("with every node up");
+        kafka.await_whole();
+        kafka.kill(&[laggard]);
+        let copies = [broker, controller].map(|id| (id, kafka.snapshot(id)));
+        // These topics are news to the laggard and to the copy.
+        let late = Traffic::start(&kafka.url(&format!("round-{round}"))).end();
+        traffic.flows("after the copies");
+
+        kafka.stop_all(broker);
+        for ((id, copy), log) in copies.iter().zip([UPDATES, METADATA]) {
+            harm(&kafka.disk(*id), copy.path(), log);
+        }
+        kafka.start(&[controller, laggard]);
+        kafka.await_listening(&[controller, laggard]);
+        kafka.start(&[sound]);
+        kafka.start(&BROKERS);
+        kafka.await_votes(&CONTROLLERS);
+        traffic.flows(&format!("after harming broker {broker} and controller {controller}"));
+        kafka.await_whole();
+        traffic.assert_nothing_lost();
+        late.assert_nothing_lost();
+    }
+    (kafka, traffic)
+}
+
+/// Flips a bit in the records of the batch that is in the middle of a log.
+fn flip_bit(log: &Path) {
+    let segment = log.join(format!("{:020}.log", 0));
+    let (bytes, mut end) = (fs::read(&segment).unwrap(), 0);
+    while end < bytes.len() / 2 {
+        end += 12 + u32::from_be_bytes(bytes[end + 8..end + 12].try_into().unwrap()) as usize;
+    }
+    let file = fs::File::options().write(true).open(segment).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[bytes[end - 2] ^ 1], end as u64 - 2).unwrap();
+}
+
+#[test]
+fn an_old_disk_erases_nothing() {
+    let (mut kafka, mut traffic) = each_in_turn(|disk, copy, _| copy_folder(copy, disk));
+
+    // However long the sound controller takes, the two that agree on an old story must not make a majority.
+    let [old, laggard, sound] = CONTROLLERS;
+    kafka.kill(&[laggard]);
+    let copy = kafka.snapshot(old);
+    let late = Traffic::start(&kafka.url("late")).end();
+    kafka.stop_all(BROKERS[0]);
+    copy_folder(copy.path(), &kafka.disk(old));
+    kafka.start(&[old, laggard]);
+    kafka.start(&BROKERS);
+    // It says so every ten seconds, and two that lack nothing would go on after thirty.
+    kafka.await_words(old, "a controller is absent", 4);
+    kafka.start(&[sound]);
+    kafka.await_votes(&CONTROLLERS);
+    traffic.flows("once the sound controller has come");
+    traffic.assert_nothing_lost();
+    late.assert_nothing_lost();
+}
+
+/// Every start has `--new`, so these disks are formatted again under their old ids.
+#[test]
+fn an_empty_disk_erases_nothing() {
+    let (mut kafka, traffic) = each_in_turn(|disk, _, _| fs::remove_dir_all(disk).unwrap());
+
+    // With three disks lost, nothing can vouch for a broker that stopped first, until an operator does.
+    let (written, [left, lost @ ..]) = (traffic.end(), BROKERS);
+    kafka.await_whole();
+    kafka.kill(&[left]);
+    kafka.await_in_sync(lost[0], 3);
+    kafka.stop_all(lost[0]);
+    lost.iter().for_each(|&id| fs::remove_dir_all(kafka.disk(id)).unwrap());
+    kafka.start(&CONTROLLERS);
+    kafka.start(&BROKERS);
+    kafka.await_votes(&CONTROLLERS);
+    kafka.await_words(left, "4 of its brokers", 1);
+    kafka.kill(&[left]);
+    kafka.start_with(left, left, &["--lead-anyway"]);
+    kafka.await_whole();
+    written.assert_nothing_lost();
+}
+
+#[test]
+fn a_damaged_disk_erases_nothing() {
+    let (mut kafka, mut traffic) = each_in_turn(|disk, _, log| flip_bit(&disk.join(log)));
+
+    // Kafka serves a bad record as it is, to every reader, for as long as this broker leads.
+    flip_bit(&kafka.disk(kafka.leader()).join(UPDATES));
+    traffic.assert_nothing_lost();
+    kafka.await_whole();
+
+    // With this file garbled, Kafka ends at every start.
+    kafka.stop_all(BROKERS[0]);
+    fs::write(kafka.disk(BROKERS[0]).join(UPDATES).join("leader-epoch-checkpoint"), "garbled").unwrap();
+    kafka.start(&CONTROLLERS);
+    kafka.start(&BROKERS);
+    kafka.await_votes(&CONTROLLERS);
+    traffic.flows("with a broker that cannot start");
+    (1..=3).for_each(|times| kafka.await_words(BROKERS[0], "Kafka ended", times));
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
+
+/// The controllers demand TLS and a password here, which everything that mends the cluster must get past.
+#[test]
+fn a_secured_kafka_goes_on_without_the_machine_of_its_last_leader() {
+    let mut kafka = Machines::found(machines::secure_controllers);
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    kafka.stop_all(BROKERS[0]);
+
+    kafka.start(&CONTROLLERS[1..]);
+    kafka.await_listening(&CONTROLLERS[1..]);
+    kafka.assert_strangers_learn_nothing(CONTROLLERS[1]);
+    kafka.start(&BROKERS[1..]);
+    kafka.await_votes(&CONTROLLERS[1..]);
+    traffic.flows("without the last leader and a controller");
+    traffic.assert_nothing_lost();
+
+    kafka.replace(CONTROLLERS[0], CONTROLLERS[0]);
+    kafka.replace(BROKERS[0], BROKERS[3] + 1);
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
