@@ -98,6 +98,23 @@ async fn a_held_folder_is_said_in_one_line_and_left_alone() {
     extend_and_check(&cluster.client(), 0).await;
 }
 
+#[tokio::test]
+async fn a_node_that_is_slow_to_die_is_waited_for() {
+    let mut cluster = Cluster::start(BINARY, &["--workers", "1"]);
+    extend_and_check(&cluster.client(), 0).await;
+    cluster.crash();
+    let dying = std::fs::File::open(cluster.dir().join("lock")).unwrap();
+    dying.lock().unwrap();
+
+    let mut up = cluster.attempt(&["--workers", "1"]);
+    wait_for("it to say what it waits for", || {
+        assert_eq!(up.ended(), None);
+        up.output().contains("waiting for the nodes that last ran").then_some(())
+    });
+    drop(dying);
+    extend_and_check(&cluster.client(), 1).await;
+}
+
 #[test]
 fn an_unknown_program_is_refused_before_anything_starts() {
     let folder = tempfile::tempdir().unwrap();

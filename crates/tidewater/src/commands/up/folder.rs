@@ -10,7 +10,7 @@
 //! | `cluster.json` | The gateways and the processes: only a report |
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,38 +19,38 @@ use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
 
-/// The processes of a cluster that was killed a moment ago may need this long to go.
+/// A supervisor that was killed a moment ago may need this long to go.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// Only this process has it, so it tells a cluster that runs from the nodes of one that was killed.
+    _own_lock: File,
+}
 
 impl Folder {
     /// Creates the folder if need be, and locks it for as long as the returned file, or any copy of it, is open.
     pub async fn claim(path: &Path) -> Result<(Self, File)> {
         let cannot = || format!("cannot use the folder {}", path.display());
         fs::create_dir_all(path.join("data")).with_context(cannot)?;
-        let folder = Self(path.canonicalize().with_context(cannot)?);
-        let lock =
-            File::options().read(true).append(true).create(true).open(folder.join("lock")).with_context(cannot)?;
-        let deadline = Instant::now() + LOCK_PATIENCE;
-        loop {
-            match lock.try_lock() {
-                Ok(()) => return Ok((folder, lock)),
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                Err(TryLockError::WouldBlock) => {
-                    bail!("another cluster is running in {}; stop it, or choose another --dir", path.display())
-                }
-                Err(TryLockError::Error(error)) => return Err(error).with_context(cannot),
-            }
+        let open = |name| File::options().append(true).create(true).read(true).open(path.join(name));
+        let (own_lock, lock) = (open("up.lock").with_context(cannot)?, open("lock").with_context(cannot)?);
+        if !lock_soon(&own_lock).await.with_context(cannot)? {
+            bail!("another cluster is running in {}; stop it, or choose another --dir", path.display());
         }
+        // They end with their supervisor, but one that is busy with the disk may take any time over it.
+        while !lock_soon(&lock).await.with_context(cannot)? {
+            tracing::warn!("waiting for the nodes that last ran in {} to end", path.display());
+        }
+        Ok((Self { path: path.canonicalize().with_context(cannot)?, _own_lock: own_lock }, lock))
     }
 
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.0.join(name)
+        self.path.join(name)
     }
 
     /// Replaces a file, so that a reader sees all of the old one or all of the new.
@@ -67,7 +67,7 @@ impl Folder {
             fs::write(&draft, content)?;
             File::open(&draft)?.sync_all()?;
             fs::rename(&draft, &path)?;
-            File::open(path.parent().unwrap_or(&self.0))?.sync_all()
+            File::open(path.parent().unwrap_or(&self.path))?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
@@ -83,11 +83,24 @@ impl Folder {
     pub fn insist_on_log(&self, kind: &str) -> Result<()> {
         const NOTE: &str = "data/log-kind";
         let known = fs::read_to_string(self.join(NOTE)).unwrap_or_default();
-        let (known, path) = (known.trim(), self.0.display());
+        let (known, path) = (known.trim(), self.path.display());
         ensure!(
             known.is_empty() || known == kind,
             "the cluster in {path} keeps its updates with --log {known}; give that again, or choose another --dir"
         );
         self.replace(NOTE, kind)
+    }
+}
+
+/// Returns false if somebody else keeps the lock.
+async fn lock_soon(file: &File) -> io::Result<bool> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(true),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            Err(TryLockError::WouldBlock) => return Ok(false),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
     }
 }

@@ -82,7 +82,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
-    let stop = stop_requested()?;
+    let mut stop = std::pin::pin!(stop_requested()?);
     let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
@@ -97,7 +97,10 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         let checked = backup.insert(Archive::open(place.clone())?.read().await?);
         ensure_window(checked, settings.engine.window.as_ref().map(|window| window.0))?;
     }
-    let (folder, lock) = Folder::claim(&arguments.dir).await?;
+    let (folder, lock) = tokio::select! {
+        claimed = Folder::claim(&arguments.dir) => claimed?,
+        () = &mut stop => return Ok(()),
+    };
     folder.remove(REPORT_FILE)?;
     security::secure(&mut settings, &folder)?;
     if let (Some(path), Some(model)) = (&mut settings.engine.model, programs.iter().find_map(|it| it.model.as_ref())) {
