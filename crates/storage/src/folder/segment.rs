@@ -13,6 +13,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -68,12 +69,17 @@ pub(super) struct Segment {
     number: u64,
     before: Position,
     full_at: u64,
+    /// Whether its last sync succeeded. From then on the kernel tells this descriptor of any write that is lost.
+    has_synced: AtomicBool,
+    /// Only tests have another.
+    sync_data: fn(&File) -> io::Result<()>,
 }
 
 impl Segment {
     pub fn open(path: PathBuf, number: u64) -> Result<Self, LogError> {
         let file = File::options().read(true).write(true).open(&path).map_err(|error| unavailable(&path, &error))?;
-        let segment = Self { file, path, number, before: 0, full_at: 0 };
+        let (has_synced, sync_data) = (AtomicBool::new(false), File::sync_data);
+        let segment = Self { file, path, number, before: 0, full_at: 0, has_synced, sync_data };
         let Header { before, full_at, .. } = segment.header()?;
         Ok(Self { before, full_at, ..segment })
     }
@@ -186,18 +192,16 @@ impl Segment {
         if self.is_full_at(before) {
             return Ok((before, before));
         }
-        let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
-        for (payload, position) in payloads.iter().zip(before.position + 1..) {
-            frames.put_u32_le(payload.len() as u32);
-            frames.put_u64_le(checksum(position, payload));
-            frames.put_slice(payload);
-        }
+        let frames = encode_records(before.position, payloads);
         self.write_at(&frames, before.offset)?;
         let (bytes, records) = (frames.len() as u64, payloads.len() as u64);
         Ok((before, Place { offset: before.offset + bytes, position: before.position + records }))
     }
 
-    /// The end of the whole records, and the length of the file.
+    /// The end of the whole records, which the next sync will make durable, and the length of the file.
+    ///
+    /// After a failed sync the kernel may keep the pages, never write them, and call the next sync a success. So a
+    /// descriptor that has had a failure, or was opened too late to hear of one, writes these records again.
     fn whole_records(&self, mark: Place) -> Result<(Place, u64), LogError> {
         let mut end = mark;
         let length = self.length()?;
@@ -205,9 +209,13 @@ impl Segment {
             return Err(self.untrustworthy(&format!("it has been cut short of record {}", end.position)));
         }
         while end.offset < length {
-            let next = self.read(end, length)?.1;
+            let (entries, next) = self.read(end, length)?;
             if next == end {
                 break;
+            }
+            if !self.has_synced.load(Ordering::Relaxed) {
+                let payloads = Vec::from_iter(entries.into_iter().map(|entry| entry.payload));
+                self.write_at(&encode_records(end.position, &payloads), end.offset)?;
             }
             end = next;
         }
@@ -262,9 +270,11 @@ impl Segment {
         self.file.write_all_at(bytes, offset).map_err(|error| self.unavailable(&error))
     }
 
-    /// After a failed sync the kernel may drop the pages and call the next sync a success.
+    /// A failure loses only what lies above the mark, and none of that has been acknowledged.
     fn sync(&self) -> Result<(), LogError> {
-        self.file.sync_data().map_err(|error| self.untrustworthy(&format!("a sync failed: {error}")))
+        let outcome = (self.sync_data)(&self.file);
+        self.has_synced.store(outcome.is_ok(), Ordering::Relaxed);
+        outcome.map_err(|error| self.unavailable(&error))
     }
 
     fn length(&self) -> Result<u64, LogError> {
@@ -310,8 +320,60 @@ fn encode_header(before: Position, full_at: u64, mark: Place) -> Vec<u8> {
     [&MAGIC[..], &words, &checksum(0, &words).to_le_bytes()].concat()
 }
 
+fn encode_records(before: Position, payloads: &[Bytes]) -> Vec<u8> {
+    let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
+    for (payload, position) in payloads.iter().zip(before + 1..) {
+        frames.put_u32_le(payload.len() as u32);
+        frames.put_u64_le(checksum(position, payload));
+        frames.put_slice(payload);
+    }
+    frames
+}
+
 fn take_record(bytes: &mut Bytes, position: Position) -> Option<Bytes> {
     let (length, sum) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u64_le().ok()?);
     let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
     (checksum(position, &payload) == sum).then_some(payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    /// Fails, and dates the file so that [`sync_what_was_written_again`] can tell.
+    fn fail_to_sync(file: &File) -> io::Result<()> {
+        file.set_modified(SystemTime::UNIX_EPOCH)?;
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
+    fn sync_what_was_written_again(file: &File) -> io::Result<()> {
+        assert_ne!(file.metadata()?.modified()?, SystemTime::UNIX_EPOCH, "the disk may never get the lost record");
+        file.sync_data()
+    }
+
+    #[test]
+    fn a_failed_sync_is_an_outage_and_its_records_are_written_again_before_they_count() {
+        for is_reopened in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("segment");
+            std::fs::write(&path, new_header(0, 1 << 20)).unwrap();
+            let mut segment = Segment::open(path.clone(), 1).unwrap();
+            segment.commit(&["first".into()]).unwrap();
+
+            segment.sync_data = fail_to_sync;
+            assert!(matches!(segment.commit(&["second".into()]), Err(LogError::Unavailable(_))));
+            assert_eq!(segment.header().unwrap().mark.position, 1);
+
+            if is_reopened {
+                segment = Segment::open(path, 1).unwrap();
+            }
+            segment.sync_data = sync_what_was_written_again;
+            segment.settle().unwrap();
+            assert!(matches!(segment.commit(&["third".into()]), Ok(Commit::After(Place { position: 2, .. }))));
+            let (entries, _) = segment.read_durable(segment.start(), segment.header().unwrap().mark.offset).unwrap();
+            assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.payload)), ["first", "second", "third"]);
+        }
+    }
 }
