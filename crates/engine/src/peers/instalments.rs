@@ -1,6 +1,6 @@
 //! An outbox on its way out, an instalment at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::Rank;
@@ -8,7 +8,10 @@ use tidewater_model::hash::mix;
 
 use super::aggregate::{Aggregate, Aggregates};
 use super::frame::Frame;
-use super::messages::{Outbox, Posted};
+use super::messages::{Channel, Outbox, Posted};
+
+/// A longer message goes in pieces, since a network's frames have a limit and a relay puts several senders' into one.
+const PIECE_BYTES_MAX: usize = 64 << 20;
 
 /// What is left for later instalments.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -25,6 +28,8 @@ pub(super) struct Instalments {
     from: Rank,
     messages: VecDeque<Posted>,
     bytes: usize,
+    /// Whether the first message is the rest of one whose leading pieces have gone.
+    is_in_pieces: bool,
     sums: Aggregates,
 }
 
@@ -33,10 +38,11 @@ impl Instalments {
         // Adding nothing has the outbox check that no other aggregate has taken this tag.
         outbox.add(Remaining::default());
         let messages = VecDeque::from(outbox.messages);
-        Self { from, bytes: messages.iter().map(|message| message.body.len()).sum(), messages, sums: outbox.sums }
+        let bytes = messages.iter().map(|message| message.body.len()).sum();
+        Self { from, bytes, messages, is_in_pieces: false, sums: outbox.sums }
     }
 
-    /// Takes whole messages until there are `bytes_max`. The sums say whether any are left.
+    /// Takes whole messages until there are `bytes_max`, or else one piece, which travels alone. The sums say whether any are left.
     pub(super) fn take(&mut self, bytes_max: usize) -> Frame {
         if self.bytes > bytes_max {
             // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Messages to
@@ -45,10 +51,30 @@ impl Instalments {
             self.messages.make_contiguous().sort_by_key(order);
         }
         let (mut frame, left) = (Frame::default(), self.bytes.saturating_sub(bytes_max));
-        while let Some(message) = self.messages.pop_front_if(|_| self.bytes > left) {
+        if let Some(piece) = (self.bytes > left).then(|| self.next_piece()).flatten() {
+            self.bytes -= piece.body.len();
+            frame.messages.push(piece.into_message(self.from));
+            return self.with_sums(frame);
+        }
+        let is_next = |bytes, message: &Posted| bytes > left && message.body.len() <= PIECE_BYTES_MAX;
+        while let Some(message) = self.messages.pop_front_if(|message| is_next(self.bytes, message)) {
             self.bytes -= message.body.len();
             frame.messages.push(message.into_message(self.from));
         }
+        self.with_sums(frame)
+    }
+
+    /// The last piece has the message's own channel.
+    fn next_piece(&mut self) -> Option<Posted> {
+        let first = self.messages.front_mut()?;
+        let was_in_pieces = std::mem::replace(&mut self.is_in_pieces, first.body.len() > PIECE_BYTES_MAX);
+        match self.is_in_pieces {
+            true => Some(first.split_off_piece(PIECE_BYTES_MAX)),
+            false => self.messages.pop_front_if(|_| was_in_pieces),
+        }
+    }
+
+    fn with_sums(&mut self, mut frame: Frame) -> Frame {
         frame.sums = std::mem::take(&mut self.sums);
         frame.sums.add(0, Remaining { bytes: self.bytes as u64 });
         frame
@@ -65,10 +91,57 @@ impl Instalments {
     }
 }
 
+/// By sender, the leading pieces of a message whose last has yet to arrive.
+#[derive(Default)]
+pub(super) struct Pieces(BTreeMap<Rank, Vec<u8>>);
+
+impl Pieces {
+    /// Leaves only whole messages in an instalment that has arrived and been unpacked.
+    pub(super) fn join(&mut self, arrived: &mut Frame) {
+        arrived.messages.retain_mut(|message| {
+            if message.channel == Channel::Pieces {
+                self.0.entry(message.from).or_default().extend_from_slice(&message.body);
+            } else if let Some(mut body) = self.0.remove(&message.from) {
+                body.extend_from_slice(&message.body);
+                message.body = body.into();
+            }
+            message.channel != Channel::Pieces
+        });
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use super::super::{Channel, Message, SendBuffers};
+    use super::super::{Message, SendBuffers, in_memory};
     use super::*;
+    use crate::Settings;
+
+    /// A long message between two short ones, all for worker 1.
+    fn long_outbox() -> Outbox {
+        let mut outbox = Outbox::default();
+        for length in [1, PIECE_BYTES_MAX + 1000, 2] {
+            let mut buffers = SendBuffers::default();
+            *buffers.to(1) = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+            outbox.post(Channel::Updates, buffers);
+        }
+        outbox
+    }
+
+    #[test]
+    fn a_long_message_goes_in_pieces_and_arrives_whole_and_in_its_place() {
+        let mut instalments = Instalments::new(long_outbox(), 0);
+        let mut lengths = || Vec::from_iter(instalments.take(1 << 20).messages.iter().map(|it| it.body.len()));
+        assert_eq!([(); 4].map(|()| lengths()), [[1], [PIECE_BYTES_MAX], [1000], [2]]);
+
+        let outcome = in_memory(3, Settings::default(), async |mut peers| {
+            let outbox = if peers.rank() == 1 { Outbox::default() } else { long_outbox() };
+            let inbox = peers.exchange(outbox).await?;
+            let sent = if peers.rank() == 1 { long_outbox().messages } else { Vec::new() };
+            let due = [0, 2].into_iter().flat_map(|from| sent.iter().map(move |message| (from, &*message.body)));
+            Ok(inbox.messages(Channel::Updates).eq(due))
+        });
+        assert_eq!(outcome.unwrap(), [true; 3]);
+    }
 
     #[test]
     fn instalments_are_bounded_and_keep_each_addressees_messages_in_order() {

@@ -80,6 +80,8 @@ pub enum Channel {
     MigratedEligibility,
     /// The rows of bulk chunks, and questions and answers about the places of their ends.
     Imported,
+    /// A leading piece of a message that is too long for one frame. No inbox has these.
+    Pieces,
 }
 
 /// What bytes between workers were spent on.
@@ -124,7 +126,7 @@ impl Channel {
             | Self::MigratedState(_)
             | Self::MigratedEligibility
             | Self::Partitioning => Traffic::Migration,
-            Self::Plan | Self::Reports => Traffic::Control,
+            Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,
         }
     }
 }
@@ -159,6 +161,12 @@ pub(super) struct Posted {
 }
 
 impl Posted {
+    /// Takes whole items from the front, up to `bytes_max`.
+    pub(super) fn split_off_piece(&mut self, bytes_max: usize) -> Self {
+        let body = self.body.split_to(bytes_max - bytes_max % usize::from(self.item_bytes.max(1)));
+        Self { channel: Channel::Pieces, body, ..*self }
+    }
+
     /// Packs it, unless it stays on this worker.
     pub(super) fn into_message(self, from: Rank) -> Message {
         let Self { channel, to, item_bytes, body } = self;

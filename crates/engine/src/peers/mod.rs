@@ -25,7 +25,7 @@ pub use self::aggregate::Aggregate;
 use self::aggregate::Aggregates;
 use self::frame::Frame;
 pub use self::in_memory::in_memory;
-use self::instalments::Instalments;
+use self::instalments::{Instalments, Pieces};
 pub(crate) use self::mailbox::Mailbox;
 use self::messages::Message;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers, Traffic};
@@ -190,7 +190,7 @@ impl Peers {
         outbox: Outbox,
     ) -> Result<Inbox, EpochError> {
         let mut unsent = Instalments::new(outbox, self.rank);
-        let mut received = Frame::default();
+        let (mut received, mut pieces) = (Frame::default(), Pieces::default());
         let instalment_bytes_max =
             self.epoch.settings.limits.instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
         loop {
@@ -203,6 +203,7 @@ impl Peers {
                 frame = self.travel(leg, frame).await?;
             }
             frame.messages.iter_mut().try_for_each(Message::unpack)?;
+            pieces.join(&mut frame);
             let is_last = Instalments::is_last(&frame);
             received.merge(frame);
             if is_last {
