@@ -138,7 +138,10 @@ impl KafkaCursor {
 
 impl Cursor for KafkaCursor {
     fn fetch(&mut self) -> Result<Vec<Entry>, LogError> {
-        use RDKafkaErrorCode::{AllBrokersDown, AutoOffsetReset, BrokerTransportFailure, OperationTimedOut, Resolve};
+        use RDKafkaErrorCode::{
+            AllBrokersDown, AutoOffsetReset, BrokerTransportFailure, GroupAuthorizationFailed, OperationTimedOut,
+            Resolve,
+        };
 
         // Every way out of here but the last drops the consumer, so that the next call makes a new one.
         let consumer = self.consumer.take().map_or_else(|| self.connect(), Ok)?;
@@ -146,6 +149,8 @@ impl Cursor for KafkaCursor {
             match error.rdkafka_error_code() {
                 // The library finds another broker by itself.
                 Some(AllBrokersDown | BrokerTransportFailure | OperationTimedOut | Resolve) => {}
+                // It also looks for the coordinator of a group, which this reader neither joins nor needs.
+                Some(GroupAuthorizationFailed) => {}
                 // This consumer has found the true leader, and a new one might not.
                 Some(AutoOffsetReset) => self.diagnose(&consumer).and_then(|()| self.seek(&consumer))?,
                 _ => return Err(unavailable(error)),
@@ -161,5 +166,31 @@ impl Cursor for KafkaCursor {
         }
         self.consumer = Some(consumer);
         Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rdkafka::mocking::MockCluster;
+    use rdkafka::types::{RDKafkaApiKey, RDKafkaRespErr};
+
+    use super::*;
+    use crate::KafkaSpec;
+
+    #[test]
+    fn a_login_with_no_permission_on_any_group_keeps_its_consumer() {
+        let kafka = MockCluster::new(1).unwrap();
+        kafka.create_topic("log", 1, 1).unwrap();
+        let refusals = vec![RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 10_000];
+        kafka.request_errors(RDKafkaApiKey::FindCoordinator, &refusals);
+        let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
+        let mut cursor = KafkaCursor::new(spec.consumer_config(), "log".into(), 0);
+        let is_refusal = |it: &KafkaError| it.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed);
+        let began = Instant::now();
+        while !cursor.deferred.as_ref().is_some_and(is_refusal) {
+            assert!(began.elapsed() < Duration::from_secs(300), "the library never asked about its group");
+            drop(cursor.fetch());
+        }
+        assert_eq!(cursor.fetch(), Ok(Vec::new()));
     }
 }
