@@ -16,6 +16,10 @@ use super::{Context, KafkaSpec, QUESTION_LIMIT, admin_options, misconfigured, un
 const LOGS: [&str; 2] = ["updates", "control"];
 /// Three must have a record before it is acknowledged. The fourth lets writes go on while one is down.
 const REPLICAS: usize = 4;
+pub(super) const IN_SYNC_MIN: usize = 3;
+/// Nothing reads a record's timestamp, and Kafka refuses a writer's own if its clock is an hour fast. No promise rests
+/// on this setting, so a topic without it is not refused.
+const BROKERS_TIMESTAMPS: (&str, &str) = ("message.timestamp.type", "LogAppendTime");
 
 enum Need {
     Exactly(&'static str),
@@ -24,7 +28,7 @@ enum Need {
 
 /// Each setting, the value that it needs, and what would happen without.
 const SETTINGS: [(&str, Need, &str); 7] = [
-    ("min.insync.replicas", Need::AtLeast(3), "a record could be acknowledged with fewer than three copies"),
+    ("min.insync.replicas", Need::AtLeast(IN_SYNC_MIN), "a record could be acknowledged with fewer than three copies"),
     ("flush.messages", Need::Exactly("1"), "a power cut could lose acknowledged records"),
     ("unclean.leader.election.enable", Need::Exactly("false"), "a replica that is behind could erase the others"),
     ("retention.ms", Need::Exactly("-1"), "Kafka would delete old records"),
@@ -105,6 +109,7 @@ impl Topics {
         }
         let values = SETTINGS.map(|(key, need, _)| (key, need.value()));
         let topic = NewTopic::new(name, 1, TopicReplication::Fixed(REPLICAS as i32));
+        let topic = topic.set(BROKERS_TIMESTAMPS.0, BROKERS_TIMESTAMPS.1);
         let topic = values.iter().fold(topic, |topic, (key, value)| topic.set(key, value));
         let results = block_on(self.admin.create_topics([&topic], &admin_options())).map_err(unavailable)?;
         Err(LogError::Unavailable(match results.into_iter().find_map(Result::err) {

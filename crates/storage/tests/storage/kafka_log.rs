@@ -1,7 +1,7 @@
 //! The log on a healthy Kafka: what it does, what it refuses, and how it connects.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
@@ -20,7 +20,15 @@ async fn conforms_and_refuses_what_it_cannot_trust() {
     let named = |prefix: &str| KafkaSpec { prefix: prefix.into(), ..spec.clone() };
     tokio::join!(any_log::conforms(|| updates(&spec)), notices_a_replaced_topic(named("replaced")));
     tokio::join!(reads_past_transactions(named("strays")), notices_a_missing_record(named("holed")));
+    takes_records_from_a_fast_clock(&spec).await;
     refuses_weak_topics(named).await;
+}
+
+async fn takes_records_from_a_fast_clock(spec: &KafkaSpec) {
+    let tomorrow = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 86_400_000) as i64;
+    let producer: FutureProducer = spec.producer_config().create().unwrap();
+    let record = FutureRecord::<(), str>::to("tidewater-control").partition(0).payload("early").timestamp(tomorrow);
+    producer.send(record, PATIENCE).await.unwrap();
 }
 
 fn admin(spec: &KafkaSpec) -> AdminClient<rdkafka::client::DefaultClientContext> {
