@@ -1,5 +1,6 @@
 //! The rules among replicas, played record by record.
 
+mod sizes;
 mod switches;
 
 use std::mem::discriminant;
