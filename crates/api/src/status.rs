@@ -80,8 +80,8 @@ pub struct Status {
     /// The positions of the log that operators have skipped.
     pub skipped: Vec<Skipped>,
     /// By name, the workers that are not at work, and why: `standby`, `retired`, `silent`, `quarantined`,
-    /// `foreign_store`, `other_build`, or one of the sicknesses `slow_processor`, `slow_network`, `unreachable`, `no_store` and
-    /// `no_logs`.
+    /// `foreign_store`, `other_build`, `duplicate_name`, or one of the sicknesses `slow_processor`, `slow_network`,
+    /// `unreachable`, `no_store` and `no_logs`.
     pub left_out: BTreeMap<String, String>,
     /// By name, the workers that are sick but at work, because the others could not do without them.
     pub sick_at_work: BTreeMap<String, String>,

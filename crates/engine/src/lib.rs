@@ -14,6 +14,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod appends;
 mod calls;
 pub mod checkpoint;
 pub mod compute;
@@ -52,7 +53,7 @@ pub use control::{
     ReplicaState, Restoration, Retention, Served, SkipError, Skips, SwitchError, SwitchOff, Trial, TrialError,
     TrustError, WorkerStatus, WorkerStatuses,
 };
-pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals};
+pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
 pub use graph_sketch::GraphSketch;

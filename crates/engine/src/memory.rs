@@ -8,7 +8,7 @@ mod first_import;
 
 use std::sync::Arc;
 
-use tidewater_graph::Partition;
+use tidewater_graph::{IdIndex, Partition};
 use tidewater_host::Runtime;
 use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, Record, SourceChange};
 use tidewater_placement::LoadReport;
@@ -98,6 +98,13 @@ const IDS_PERCENT: u64 = 20;
 /// A program whose long histories take more is switched off. They can grow with the square of the calls that were
 /// admitted, so they would stop a worker in every epoch. Twice this fits between a full worker and one that stops.
 pub(crate) const LONG_HISTORIES_PERCENT: u64 = 15;
+/// Slots run out however much memory there is. From this share of them, a worker is full,
+const FULL_SLOTS_PERCENT: u64 = 75;
+/// and inserts that wait for a superstep may take it up to this one.
+const INSERTS_SLOTS_PERCENT: u64 = 85;
+/// The least that inserts are charged for each slot that they may take: two vertices and their mirrors, or a hub's contact.
+const CHARGE_PER_SLOT: u64 = (EDGE_BYTES + 2 * VERTEX_BYTES) / 4;
+const _: () = assert!(CHARGE_PER_SLOT <= HUB_END_BYTES);
 /// Workers without a limit may hold as many marks as this one would allow, which is about a million each.
 pub const ASSUMED_LIMIT_BYTES: u64 = 4 << 30;
 
@@ -246,6 +253,17 @@ pub(crate) fn committed_bytes(resident_bytes: u64, load: &LoadReport, limit_byte
     let hub_mirrors = load.mirrors.saturating_sub(load.vertices * MIRRORS_PER_VERTEX_MAX);
     let recovery_bytes = load.vertices * FULL_RUN_VERTEX_BYTES + hub_mirrors * HUB_MIRROR_BYTES;
     resident_bytes + recovery_bytes.saturating_sub(limit_bytes / 100 * FULL_RUN_PERCENT)
+}
+
+/// Whether a worker has so few slots left that inserts must be refused, with a limit on its memory or without.
+pub(crate) fn are_slots_full(load: &LoadReport) -> bool {
+    load.vertices + load.mirrors >= IdIndex::SLOTS_MAX / 100 * FULL_SLOTS_PERCENT
+}
+
+/// The slots that the fullest worker has left, as the bytes that inserts would be charged for them.
+pub fn room_in_slots(summary: &Summary) -> u64 {
+    let used = summary.workers.iter().map(|worker| worker.share.vertices + worker.share.mirrors).max().unwrap_or(0);
+    (IdIndex::SLOTS_MAX / 100 * INSERTS_SLOTS_PERCENT).saturating_sub(used) * CHARGE_PER_SLOT
 }
 
 /// How many flags and clears so many workers with this limit may hold.

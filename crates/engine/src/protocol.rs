@@ -10,6 +10,7 @@ use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
+use crate::appends::LogFault;
 use crate::calls::{Request, requests};
 use crate::control::EpochAssignment;
 use crate::leader::PinMoment;
@@ -34,8 +35,10 @@ requests! {
     enum ToCoordinator in to_coordinator {
         /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
         Heartbeat { heartbeat: Box<crate::protocol::Heartbeat> } -> HeartbeatReply;
-        /// How many workers it hears from. A standby asks this of the active one, and says how many it hears itself.
-        WorkersHeard { heard_by_asker: Option<usize> } -> usize;
+        /// A standby asks this of the active one, and says how many workers it hears itself.
+        Standing { heard_by_asker: Option<usize> } -> crate::protocol::Standing;
+        /// Whether the logs work for it just now, in the way in which they have failed the asker.
+        IsFreeOf { fault: LogFault } -> bool;
         /// What its clock says, since 1970.
         UnixTime -> Duration;
         /// Whom to ask about the store, as of its view of the control log. `None` if it has no view yet.
@@ -47,6 +50,15 @@ requests! {
         /// How many workers the cluster should have, in all its replicas.
         WorkersWanted -> usize;
     }
+}
+
+/// How much a coordinator could do for the cluster. A standby takes over from one whose standing is lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// None count while it could claim no epoch for them.
+    pub workers_heard: usize,
+    /// Only meetings and the collection of chunks need the update log, so this comes second.
+    pub appends_updates: bool,
 }
 
 /// A worker's word that it is alive.
@@ -134,8 +146,8 @@ requests! {
         ReleasePin { pin: PinId } -> ();
         /// `None` if the pin is gone. Otherwise the query has a response of its own, so callers ask with [`AboutPin`].
         QueryPin { pin: PinId, query: PinnedQuery } -> Option<()>;
-        /// Whether both logs answer it just now.
-        ReachesLogs -> bool;
+        /// Whether the logs work for it just now, in the way in which they have failed the asker.
+        IsFreeOf { fault: LogFault } -> bool;
         /// The leader's verdict, as of this position or a later one. `None` after a while.
         Judge { position: Position, intent: Intent, budgets: SourceBudgets } -> Option<(Position, Verdict)>;
         /// Likewise a page of the leader's list of sources.

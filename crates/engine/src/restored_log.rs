@@ -89,6 +89,14 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
         Ok(self.host.updates.end().await? + (self.prefix)().cutoff)
     }
 
+    async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
+        Ok(self.host.updates.proven_end(filler).await? + (self.prefix)().cutoff)
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        self.host.updates.check_appends().await
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let prefix = (self.prefix)();
         let own = self.host.updates.read_after(position.saturating_sub(prefix.cutoff));

@@ -42,7 +42,7 @@ pub enum Sickness {
     Unreachable,
     /// It cannot reach the store, or cannot write to it.
     NoStore,
-    /// It could not reach the logs when it was the leader, and still cannot.
+    /// It could not reach the logs, or append to them, when it was the leader, and still cannot.
     NoLogs,
 }
 

@@ -53,6 +53,9 @@ impl Default for IdIndex {
 }
 
 impl IdIndex {
+    /// The most ids that one can hold, and so the most vertices and mirrors of one worker.
+    pub const SLOTS_MAX: u64 = SLOT_MASK as u64;
+
     /// Gives distinct ids the slots 0, 1, 2 and so on.
     pub fn from_ids(source: impl ExactSizeIterator<Item = VertexId>) -> Self {
         let length = source.len();

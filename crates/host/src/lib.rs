@@ -13,7 +13,7 @@ mod store;
 
 use std::sync::Arc;
 
-pub use log::{Entry, Log, LogError, LogReader};
+pub use log::{Entry, Log, LogError, LogReader, RECORD_BYTES_MAX};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;

@@ -4,6 +4,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidewater_model::Position;
 
+/// The largest record that a log takes.
+pub const RECORD_BYTES_MAX: usize = 2 << 20;
+
 /// A record and its place.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -43,6 +46,9 @@ pub trait Log: Send + Sync {
     async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
         self.append(filler).await
     }
+
+    /// Fails if there is a sign that appends are being refused. A log that answers [`Log::end`] may well take none.
+    async fn check_appends(&self) -> Result<(), LogError>;
 
     /// Reads the records after `position`, and goes on as more are appended.
     fn read_after(&self, position: Position) -> Box<dyn LogReader>;

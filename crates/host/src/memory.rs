@@ -174,6 +174,10 @@ impl Log for MemoryLog {
         Ok(lock(&self.0).0.len() as Position)
     }
 
+    async fn check_appends(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         Box::new(MemoryLogReader { log: self.clone(), position })
     }

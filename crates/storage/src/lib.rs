@@ -20,9 +20,7 @@ use tokio::runtime::Handle;
 pub use folder::FolderLog;
 pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
-
-/// The largest record that a log takes.
-pub const RECORD_BYTES_MAX: usize = 2 << 20;
+pub use tidewater_host::RECORD_BYTES_MAX;
 
 /// How much one process may have waiting to be appended to one log. Beyond it, appends are refused for the moment.
 const QUEUED_BYTES_MAX: usize = 64 << 20;

@@ -43,6 +43,8 @@ pub(crate) struct Node {
     pub disk: Arc<Bucket>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
+    /// The node whose name a worker has instead of its own.
+    pub namesake: Option<usize>,
     /// Whether a worker gets the results of `echo` wrong.
     pub flaw: Arc<Mutex<Option<Flaw>>>,
     /// Where `brittle` fails on a worker.
@@ -91,6 +93,7 @@ impl Cluster {
             replica,
             disk: Arc::default(),
             is_misaddressed: false,
+            namesake: None,
             flaw: Arc::default(),
             crack: Arc::default(),
             process: None,
@@ -131,6 +134,11 @@ impl Cluster {
     /// It takes effect when the node next starts.
     pub(crate) fn set_misaddressed(&self, number: usize, is_misaddressed: bool) {
         self.nodes.lock()[number].is_misaddressed = is_misaddressed;
+    }
+
+    /// It takes effect when the node next starts.
+    pub(crate) fn set_namesake(&self, number: usize, namesake: usize) {
+        self.nodes.lock()[number].namesake = Some(namesake);
     }
 
     /// Starts a node, unless it is running.
@@ -227,8 +235,8 @@ impl Cluster {
         let (node, mut rng) = (self.node(number), self.world.rng());
         // With two ports to choose from, a worker sometimes gets the frames that were meant for its former self.
         let address = address(number, rng.u16(..2));
-        let member =
-            Member { name: name(number), machine: node.machine.to_string(), address, incarnation: rng.u64(..) };
+        let name = name(node.namesake.unwrap_or(number));
+        let member = Member { name, machine: node.machine.to_string(), address, incarnation: rng.u64(..) };
         let flaw = Arc::clone(&node.flaw);
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {

@@ -35,6 +35,8 @@ pub(crate) enum Fault {
     /// Their computing threads get a small share of a crowded processor. Threads that mostly sleep do not notice.
     Starve(Vec<usize>),
     Network(Vec<Condition>),
+    /// These nodes can read these logs, but not append to them.
+    Mute(Parties, Parties),
     /// Faults that begin together, and heal some seconds apart.
     OneByOne(Vec<Fault>),
     DeadStore,
@@ -158,6 +160,12 @@ impl Fault {
                 numbers.into_iter().for_each(|number| link_faults.lift(number));
                 output
             }
+            Self::Mute(nodes, logs) => {
+                *cluster.world.mute.lock() = Some((nodes, logs));
+                let output = meanwhile.await;
+                *cluster.world.mute.lock() = None;
+                output
+            }
             Self::OneByOne(faults) => {
                 let (end, ended) = oneshot::channel::<()>();
                 let (ended, mut delay) = (ended.shared(), Duration::ZERO);
@@ -247,6 +255,7 @@ impl Fault {
                 Effect::Lose(_) => "fault: broken connections",
                 Effect::Delay(_) => "fault: delays",
             },
+            Self::Mute(..) => "fault: appends refused",
             Self::OneByOne(_) => "fault: workers that return one by one",
             Self::DeadStore => "fault: dead store",
             Self::BlinkingStore => "fault: blinking store",

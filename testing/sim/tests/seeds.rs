@@ -157,6 +157,41 @@ fn a_leader_that_alone_cannot_reach_the_logs_makes_way() {
 }
 
 #[test]
+fn a_leader_that_alone_cannot_append_makes_way() {
+    passes(Scenario::MuteLeader, 30, &["leaders that made way"]);
+}
+
+#[test]
+fn a_coordinator_that_cannot_append_makes_way() {
+    passes(Scenario::MuteCoordinator, 30, &[]);
+}
+
+#[test]
+fn gateways_say_that_the_log_takes_no_writes_for_as_long_as_it_does_not() {
+    passes(Scenario::MuteGateway, 20, &[]);
+}
+
+#[test]
+fn a_follower_that_reaches_no_log_holds_up_no_recovery() {
+    passes(Scenario::StrandedFollower, 20, &["checkpoints lost"]);
+}
+
+#[test]
+fn a_coordinator_that_the_control_log_has_left_behind_starts_again() {
+    passes(Scenario::SleepingCoordinator, 20, &["coordinators that started again"]);
+}
+
+#[test]
+fn coordinators_that_cannot_reach_each_other_still_replace_an_epoch() {
+    passes(Scenario::CoordinatorsApart, 20, &[]);
+}
+
+#[test]
+fn one_of_several_workers_with_one_name_is_kept() {
+    passes(Scenario::Namesakes, 30, &[]);
+}
+
+#[test]
 fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
     let reached = [
         "sick leaders",
@@ -373,6 +408,11 @@ fn a_long_recovery_outlasts_brief_outages_of_the_store() {
 #[test]
 fn no_one_wrong_clock_costs_a_punctual_call() {
     passes(Scenario::WrongClock, 60, &["fault: wrong clock"]);
+}
+
+#[test]
+fn a_cluster_whose_graph_is_empty_is_not_full() {
+    passes(Scenario::EmptyGraph, 20, &[]);
 }
 
 #[test]

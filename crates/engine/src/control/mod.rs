@@ -5,6 +5,7 @@ mod backups;
 mod chunks;
 mod claims;
 mod completions;
+mod compression;
 mod disputes;
 mod meetings;
 mod numbering;
@@ -19,6 +20,7 @@ mod skips;
 mod state;
 mod switches;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -193,13 +195,28 @@ impl Control {
 
     /// Changes the operators' orders, and returns them as they then are. Making `change` twice must do no harm.
     pub async fn change_orders(&self, change: impl Fn(&mut Orders)) -> Result<Orders, ControlError> {
+        let change = |_: &ControlState, orders: &mut Orders| {
+            change(orders);
+            Ok::<_, Infallible>(())
+        };
+        let Ok(orders) = self.try_change_orders(change).await?;
+        Ok(orders)
+    }
+
+    /// The same, unless `change` refuses. It judges by the very orders that it replaces, so no other comes between.
+    pub async fn try_change_orders<E>(
+        &self,
+        change: impl Fn(&ControlState, &mut Orders) -> Result<(), E>,
+    ) -> Result<Result<Orders, E>, ControlError> {
         loop {
-            let mut orders = self.read(|state| state.orders.clone());
-            change(&mut orders);
-            orders.revision += 1;
+            let changed = self.read(|state| {
+                let mut orders = Orders { revision: state.orders.revision + 1, ..state.orders.clone() };
+                change(state, &mut orders).map(|()| orders)
+            });
+            let Ok(orders) = changed else { return Ok(changed) };
             self.propose(&ControlRecord::Orders(orders.clone())).await?;
             if self.read(|state| state.orders == orders) {
-                return Ok(orders);
+                return Ok(Ok(orders));
             }
         }
     }

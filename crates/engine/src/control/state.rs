@@ -16,7 +16,7 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, Trial,
+    SwitchOff, Trial, compression,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
 
@@ -47,7 +47,7 @@ pub enum ControlRecord {
     Marker,
     /// How long the update log has waited to be trimmed. The first record of a revision wins.
     Retention(Retention),
-    /// What the active coordinator knows of the workers. It is for operators: no decision rests on it.
+    /// What the active coordinator knows of the workers. It is for operators: only waits rest on it.
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
     /// The active coordinator's configuration.
     Configure { term: u64, configuration: Box<Configuration> },
@@ -146,6 +146,8 @@ pub enum WorkerStatus {
     ForeignStore,
     /// Its binary is not that of the workers which it would join.
     OtherBuild,
+    /// Another worker has its name, so it is listed by its address too.
+    DuplicateName,
 }
 
 impl WorkerStatus {
@@ -159,6 +161,7 @@ impl WorkerStatus {
             Self::Standby => "standby",
             Self::ForeignStore => "foreign_store",
             Self::OtherBuild => "other_build",
+            Self::DuplicateName => "duplicate_name",
         }
     }
 }
@@ -232,12 +235,13 @@ pub struct ControlState {
 impl ControlRecord {
     /// The record as it is logged.
     pub fn encode(&self) -> Bytes {
-        RECORD.encode(self)
+        let record = RECORD.encode(self);
+        if matches!(self, Self::Snapshot(_)) { compression::compress_if_large(record) } else { record }
     }
 
     /// Reads a logged record.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        RECORD.decode(bytes)
+        RECORD.decode(&compression::decompress(bytes)?)
     }
 }
 

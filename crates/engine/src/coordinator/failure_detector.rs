@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_host::Address;
+
 use crate::Member;
 use crate::protocol::Heartbeat;
 
 /// Workers that have been silent for this long are forgotten.
 const MEMORY: Duration = Duration::from_secs(600);
+/// A displaced run that has been silent for so many failure timeouts is forgotten when its name next changes hands.
+const DISPLACED_TIMEOUTS: u32 = 2;
 /// The longest grace, in failure timeouts.
 const GRACE_TIMEOUTS_MAX: u32 = 3;
 /// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
@@ -34,8 +38,16 @@ struct Heard {
     at: Duration,
     /// When this run was first heard.
     since: Duration,
-    /// The run that this one replaced, whose last heartbeats may still be on their way.
-    predecessor: Option<u64>,
+    /// The runs that had this name before it, by incarnation. They are not listened to while it is heard. One that has
+    /// ended may have last heartbeats on their way, and one that has not is another worker with the same name.
+    displaced: BTreeMap<u64, Displaced>,
+}
+
+#[derive(Debug)]
+struct Displaced {
+    address: Address,
+    since: Duration,
+    heard_at: Duration,
 }
 
 impl FailureDetector {
@@ -66,18 +78,35 @@ impl FailureDetector {
 
     pub(super) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         let Member { name, incarnation, .. } = heartbeat.member.clone();
-        let predecessor = match self.heard.get(&name).filter(|known| now - known.at < self.failure_timeout) {
-            Some(known) if known.predecessor == Some(incarnation) => return,
-            Some(known) if known.heartbeat.member.incarnation == incarnation => known.predecessor,
-            Some(known) => Some(known.heartbeat.member.incarnation),
-            None => {
-                self.last_arrival = now;
-                None
+        let mut displaced = BTreeMap::new();
+        match self.heard.get_mut(&name).filter(|known| now - known.at < self.failure_timeout) {
+            Some(known) => {
+                if let Some(run) = known.displaced.get_mut(&incarnation) {
+                    run.heard_at = now;
+                    return;
+                }
+                displaced = std::mem::take(&mut known.displaced);
+                let last = &known.heartbeat.member;
+                if last.incarnation != incarnation {
+                    displaced.retain(|_, run| now - run.heard_at < self.failure_timeout * DISPLACED_TIMEOUTS);
+                    let run = Displaced { address: last.address.clone(), since: now, heard_at: now };
+                    displaced.insert(last.incarnation, run);
+                }
             }
-        };
+            None => self.last_arrival = now,
+        }
         let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
         let since = same_run.map_or(now, |known| known.since);
-        self.heard.insert(name, Heard { heartbeat, at: now, since, predecessor });
+        self.heard.insert(name, Heard { heartbeat, at: now, since, displaced });
+    }
+
+    /// The heartbeat of each worker whose name a living one has too, with the address of that one.
+    pub(super) fn namesakes(&self, now: Duration) -> impl Iterator<Item = (&Heartbeat, &Address)> {
+        let timeout = self.failure_timeout;
+        let lives = move |run: &&Displaced| run.heard_at >= run.since + timeout && now - run.heard_at < timeout;
+        self.heard
+            .values()
+            .flat_map(move |heard| heard.displaced.values().filter(lives).map(|run| (&heard.heartbeat, &run.address)))
     }
 
     pub(super) fn note_pace(&mut self, pace: Duration, now: Duration) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tidewater_host::{Host, Log, StoreError};
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
 use tidewater_model::Position;
 
 use super::CoordinatorError;
@@ -61,7 +61,12 @@ impl<'a> GarbageCollector<'a> {
         let Some(settings) = state.cluster_settings() else { return Ok(()) };
         if state.position >= state.snapshot_position + settings.snapshot_records {
             let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
-            self.control.propose(&ControlRecord::Snapshot(Box::new(snapshot))).await?;
+            let snapshot = ControlRecord::Snapshot(Box::new(snapshot));
+            match snapshot.encode().len() {
+                ..=RECORD_BYTES_MAX => self.control.propose(&snapshot).await?,
+                // The cluster can do without one, though its nodes then take ever longer to start.
+                bytes => tracing::error!(bytes, "the control log cannot be trimmed: a snapshot is too large for it"),
+            }
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
         let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);

@@ -15,7 +15,7 @@ use super::roster::{Merit, Roster, Target};
 use super::worker_pool::{GATHERING, WorkerPool};
 use crate::error::OUT_OF_MEMORY;
 use crate::protocol::{Ending, Trouble};
-use crate::{ControlState, Halt, Member, ReplicaState, SwitchOff};
+use crate::{ControlState, Halt, Member, ReplicaState, SwitchOff, WorkerStatus};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
@@ -39,7 +39,7 @@ pub(super) enum Decision {
 pub(super) struct Membership {
     replica: usize,
     target: Target,
-    /// Since when this coordinator has had a reason for a new epoch, and been the active one without a break.
+    /// Since when this coordinator has had a reason for a new epoch, with no break that cast doubt on it.
     waiting_since: Duration,
     last_decision: Duration,
     progress: Progress,
@@ -105,7 +105,7 @@ impl Membership {
         let replica = state.replica(self.replica);
         let elapsed = now - std::mem::replace(&mut self.last_decision, now);
         let was_paused = elapsed > pool.detector().failure_timeout() / 4;
-        if was_paused {
+        if was_paused && !self.has_wait_gone_on(pool, state, elapsed, now) {
             self.waiting_since = now;
         }
         self.progress.note(replica, now);
@@ -149,6 +149,17 @@ impl Membership {
         let Some(reason) = reason else { return Decision::Wait };
         self.best_offer = None;
         Decision::Claim { members, reason }
+    }
+
+    /// Whether the time for which another coordinator was active counts as waiting. Two that cannot reach each other
+    /// take turns every few seconds. It counts if the other has missed the same workers, and so not across a partition.
+    fn has_wait_gone_on(&self, pool: &WorkerPool, state: &ControlState, standing_by: Duration, now: Duration) -> bool {
+        let (detector, replica) = (pool.detector(), state.replica(self.replica));
+        let silent = Vec::from_iter(replica.members().iter().filter(|member| detector.is_silent(&member.name, now)));
+        replica.epoch_number() == self.progress.epoch
+            && standing_by <= detector.listened_for(now)
+            && !silent.is_empty()
+            && silent.iter().all(|member| state.worker_statuses.get(&member.name) == Some(&WorkerStatus::Silent))
     }
 
     /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or be better.

@@ -24,7 +24,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidewater_host::{Address, Host, Service};
+use tidewater_host::{Address, Host, LogError, Service};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Record, Time};
 
@@ -35,6 +35,7 @@ use self::membership::{Decision, Membership};
 use self::roster::Target;
 use self::service::CoordinatorState;
 use self::worker_pool::WorkerPool;
+use crate::appends::Appends;
 use crate::calls::ask;
 use crate::control::Role;
 use crate::protocol::to_coordinator;
@@ -45,6 +46,10 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(50);
+/// A coordinator takes a quarter of its failure timeout without a tick for a pause of its own, after which it starts
+/// its waits again. So that must be a few ticks, or no wait would ever end.
+pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
+const TRIAL_PAUSE: Duration = Duration::from_secs(1);
 const CONVENER_TICK: Duration = Duration::from_millis(100);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,7 +65,8 @@ pub struct CoordinatorConfig {
     pub replicas: usize,
     /// How many workers each should have. More are welcome; spares make up for fewer.
     pub expected_workers: usize,
-    /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks.
+    /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks,
+    /// and it must be at least [`FAILURE_TIMEOUT_MIN`].
     pub failure_timeout: Duration,
     /// The settings for the epochs that it claims.
     pub settings: Settings,
@@ -161,7 +167,9 @@ impl Coordinator {
     /// A coordinator that has not started yet.
     pub fn new(host: Host, config: CoordinatorConfig) -> Self {
         assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
-        let state = CoordinatorState::new(&host, &config.machine, config.replicas, config.failure_timeout);
+        assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
+        let (host, appends) = Appends::observe(host);
+        let state = CoordinatorState::new(&host, appends, &config.machine, config.replicas, config.failure_timeout);
         let state = Arc::new(state.wanting(config.replicas * config.expected_workers));
         let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
         let configuration = Configuration { settings, replicas, programs_as_written };
@@ -181,14 +189,31 @@ impl Coordinator {
 
     /// Coordinates until it meets something that only an operator can mend.
     pub async fn run(self) -> Result<Infallible, CoordinatorError> {
+        let mut trimmed = 0;
+        loop {
+            match self.coordinate().await {
+                // It was paused or cut off for so long that the log moved on without it, and left a snapshot.
+                Err(CoordinatorError::Control(ControlError::Log(LogError::Trimmed(position))))
+                    if position > trimmed =>
+                {
+                    tracing::warn!(position, "the control log was trimmed past this coordinator, which starts again");
+                    trimmed = position;
+                    self.state.disconnect();
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn coordinate(&self) -> Result<Infallible, CoordinatorError> {
         let control = &Control::connect(&self.host).await?;
         self.check_window(control)?;
         provenance::check(&self.host, control, self.config.failure_timeout).await?;
         self.note_promoted_programs(control);
-        let store = self.state.connect(control);
+        let store = &self.state.connect(control);
         let deciding =
             select_all((0..self.config.replicas).map(|replica| Box::pin(self.decide_epochs(control, replica))));
-        let deciding = race(async { deciding.await.0 }, self.notice_own_pauses());
+        let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
         let convener = &Mutex::default();
         let deciding =
             race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
@@ -353,7 +378,15 @@ impl Coordinator {
         }
     }
 
-    /// Takes over from an active coordinator that is gone, or that hears fewer workers than this one does.
+    /// One that has made way appends nothing more of its own accord, and would never learn that it can again.
+    async fn try_failed_logs(&self) -> Result<Infallible, CoordinatorError> {
+        loop {
+            self.host.runtime.sleep(TRIAL_PAUSE).await;
+            self.state.appends().try_again().await;
+        }
+    }
+
+    /// Takes over from an active coordinator that is gone, cannot append, or hears fewer workers than this one does.
     async fn stand_by(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
         let (mut last_satisfied, mut backoff) = (runtime.now(), Backoff::default());
@@ -363,9 +396,9 @@ impl Coordinator {
                 None => false,
                 Some(active) if *active == self.config.address => true,
                 Some(active) => {
-                    let question = to_coordinator::WorkersHeard { heard_by_asker: self.state.second_opinion() };
-                    let theirs = ask(&self.host, active, &question, patience).await.unwrap_or(0);
-                    self.state.workers_heard() <= theirs
+                    let question = to_coordinator::Standing { heard_by_asker: self.state.second_opinion() };
+                    let theirs = ask(&self.host, active, &question, patience).await.unwrap_or_default();
+                    self.state.standing() <= theirs
                 }
             };
             if is_satisfied {

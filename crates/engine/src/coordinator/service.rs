@@ -1,7 +1,7 @@
 //! What a coordinator answers, whether or not it is the active one.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,9 +11,10 @@ use tidewater_host::{Address, Host, Service};
 
 use super::CoordinatorVitals;
 use super::worker_pool::WorkerPool;
+use crate::appends::{Appends, LogName, is_free_of};
 use crate::calls::serve;
 use crate::control::EpochAssignment;
-use crate::protocol::{Heartbeat, HeartbeatReply, ToCoordinator};
+use crate::protocol::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
 use crate::shared_store::{Vote, Voters};
 use crate::{Control, ControlState, SharedStore, WorkerStatus, WorkerStatuses};
 
@@ -25,6 +26,7 @@ const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
 /// What a coordinator's own loops share with the network's threads.
 pub(super) struct CoordinatorState {
     host: Host,
+    appends: Appends,
     machine: String,
     heartbeat_hold: Duration,
     workers_wanted: usize,
@@ -32,23 +34,30 @@ pub(super) struct CoordinatorState {
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
-    /// Set once it has caught up with the control log.
-    connected: OnceLock<(Control, SharedStore)>,
+    /// Set while it follows the control log.
+    connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
     assignment: Mutex<Option<(u64, EpochAssignment)>>,
 }
 
 impl CoordinatorState {
-    pub(super) fn new(host: &Host, machine: &str, replicas: usize, failure_timeout: Duration) -> Self {
+    pub(super) fn new(
+        host: &Host,
+        appends: Appends,
+        machine: &str,
+        replicas: usize,
+        failure_timeout: Duration,
+    ) -> Self {
         let pool = |replica| Mutex::new(WorkerPool::new(replica, failure_timeout, host.runtime.now()));
         Self {
             host: host.clone(),
+            appends,
             machine: machine.into(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
             workers_wanted: replicas,
             pools: (0..replicas).map(pool).collect(),
             foreign_stores: Mutex::default(),
-            connected: OnceLock::new(),
+            connected: Mutex::default(),
             assignment: Mutex::default(),
         }
     }
@@ -59,8 +68,19 @@ impl CoordinatorState {
     }
 
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
-    pub(super) fn connect(&self, control: &Control) -> &SharedStore {
-        &self.connected.get_or_init(|| (control.clone(), SharedStore::following(&self.host, control))).1
+    pub(super) fn connect(&self, control: &Control) -> Arc<SharedStore> {
+        let store = Arc::new(SharedStore::following(&self.host, control));
+        *self.connected.lock() = Some((control.clone(), Arc::clone(&store)));
+        store
+    }
+
+    /// From now on it answers as one that has just started.
+    pub(super) fn disconnect(&self) {
+        *self.connected.lock() = None;
+    }
+
+    pub(super) fn appends(&self) -> &Appends {
+        &self.appends
     }
 
     /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
@@ -94,14 +114,20 @@ impl CoordinatorState {
         Some(all)
     }
 
-    /// It can do nothing for the workers before it has caught up with the control log, and can collect no garbage with
-    /// a foreign store. So then it counts none, and a standby takes over.
-    pub(super) fn workers_heard(&self) -> usize {
-        match self.connected.get() {
-            Some((_, store)) if !store.is_foreign() => {
-                self.with_pool(0, |pool, now| pool.detector().responsive(now).count())
-            }
-            _ => 0,
+    /// One that is not ready has the lowest standing, so that a standby takes over.
+    pub(super) fn standing(&self) -> Standing {
+        let count = |()| self.with_pool(0, |pool, now| pool.detector().responsive(now).count());
+        let workers_heard = self.readiness().map_or(0, count);
+        Standing { workers_heard, appends_updates: workers_heard > 0 && !self.appends.has_failed(LogName::Updates) }
+    }
+
+    /// It can do nothing for the workers without the control log, and can collect no garbage with a foreign store.
+    fn readiness(&self) -> Result<(), &'static str> {
+        match &*self.connected.lock() {
+            None => Err("it has not yet read the control log"),
+            Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's"),
+            Some(_) if self.appends.has_failed(LogName::Control) => Err("it cannot append to the control log"),
+            Some(_) => Ok(()),
         }
     }
 
@@ -116,16 +142,12 @@ impl CoordinatorState {
     pub(super) fn vitals(&self, address: &Address) -> CoordinatorVitals {
         let standing = |state: &ControlState| (state.coordinator.as_ref() == Some(address), state.position);
         let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
-        let readiness = match self.connected.get() {
-            None => Err("it has not yet read the control log".into()),
-            Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's".into()),
-            Some(_) => Ok(()),
-        };
-        CoordinatorVitals { is_active, workers_heard: self.workers_heard(), control_position, readiness }
+        let readiness = self.readiness().map_err(Into::into);
+        CoordinatorVitals { is_active, workers_heard: self.standing().workers_heard, control_position, readiness }
     }
 
-    fn control(&self) -> Option<&Control> {
-        self.connected.get().map(|(control, _)| control)
+    fn control(&self) -> Option<Control> {
+        self.connected.lock().as_ref().map(|(control, _)| control.clone())
     }
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
@@ -175,14 +197,15 @@ impl Service for CoordinatorState {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
                     reply.with(())
                 }
-                ToCoordinator::WorkersHeard { heard_by_asker, reply } => {
+                ToCoordinator::Standing { heard_by_asker, reply } => {
                     if let Some(heard) = heard_by_asker {
                         for replica in 0..self.pools.len() {
                             self.with_pool(replica, |pool, now| pool.note_second_opinion(heard, now));
                         }
                     }
-                    reply.with(self.workers_heard())
+                    reply.with(self.standing())
                 }
+                ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
                 ToCoordinator::WorkersWanted { reply } => reply.with(self.workers_wanted),
                 ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),

@@ -205,7 +205,11 @@ impl WorkerPool {
             let name = &*heartbeat.member.name;
             if at_work.contains(name) { members.contains(name) } else { heartbeat.is_meant_for(self.replica) }
         });
-        (self.detector.listened_for(now) >= GATHERING).then(|| known_best.filter_map(describe).collect())
+        let namesakes = self.detector.namesakes(now).filter(|(kept, _)| kept.is_meant_for(self.replica));
+        let namesakes = namesakes
+            .map(|(kept, address)| (format!("{} at {address}", kept.member.name), WorkerStatus::DuplicateName));
+        let statuses = known_best.filter_map(describe).chain(namesakes);
+        (self.detector.listened_for(now) >= GATHERING).then(|| statuses.collect())
     }
 }
 

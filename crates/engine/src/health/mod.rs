@@ -1,7 +1,8 @@
 //! Whether results are keeping up, as one gateway sees it. Every report of the cluster's state comes from here.
 //!
 //! Silence looks the same from an idle cluster as from a dead one, and coordinators may be as dead as the rest. So a
-//! [`Monitor`] takes nobody's word: it asks both logs where they end, and every worker whether it is at work.
+//! [`Monitor`] takes nobody's word: it asks both logs where they end and whether they take appends, and every worker
+//! whether it is at work.
 //! `probe_results.rs` turns the answers into a [`Health`]. No promise rests on any of it, and no decision
 //! of the engine's. Each replica has a health of its own, and the cluster's is the best of those that are not shadows.
 
@@ -13,9 +14,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
-use tidewater_host::{Host, Log};
+use tidewater_host::Host;
 
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
+use crate::appends::{LogFault, LogName};
 use crate::calls::ask_all;
 use crate::protocol::to_worker;
 use crate::tasks::Task;
@@ -30,7 +32,7 @@ const PROBE_LIMIT: Duration = Duration::from_secs(3);
 pub enum Health {
     /// It has stopped until an operator acts.
     Halted(String),
-    /// This gateway reaches no worker, or cannot reach a log that workers can.
+    /// This gateway reaches no worker, or cannot reach or append to a log that workers can.
     CutOff(Dependency),
     /// Its results have differed from another replica's, so nobody is answered from them.
     Disputed,
@@ -38,7 +40,7 @@ pub enum Health {
     Starting,
     /// An epoch has been claimed, and has completed no superstep yet.
     Recovering { epoch: u64, reason: String },
-    /// A log does not answer this gateway, and is not known to answer anyone else.
+    /// A log does not answer this gateway or refuses its appends, and is not known to serve anyone else.
     LogDown(Dependency),
     /// A worker is not at work or does not answer, and has not been replaced.
     WorkerDown { name: String, why: String },
@@ -100,11 +102,11 @@ impl fmt::Display for Health {
         match self {
             Self::Halted(reason) => write!(out, "the cluster has halted: {reason}"),
             Self::CutOff(Dependency::Workers) => write!(out, "this gateway can reach no worker"),
-            Self::CutOff(log) => write!(out, "this gateway cannot reach {log}, though workers can"),
+            Self::CutOff(log) => write!(out, "this gateway cannot reach {log} or write to it, though workers can"),
             Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
             Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
-            Self::LogDown(log) => write!(out, "{log} does not answer"),
+            Self::LogDown(log) => write!(out, "{log} does not answer, or takes no writes"),
             Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
             Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
             Self::Unstable { epochs, reason } => write!(out, "{epochs} epochs began lately, the last because {reason}"),
@@ -156,8 +158,8 @@ impl Monitor {
         let prober = Arc::new(Prober { host: host.clone(), reader: reader.clone(), results: Mutex::default() });
         let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
-            let updates = probing.probe_log(Dependency::UpdateLog, &*probing.reader.control().host().updates);
-            let control = probing.probe_log(Dependency::ControlLog, &*probing.host.control);
+            let updates = probing.probe_log(Dependency::UpdateLog, LogName::Updates);
+            let control = probing.probe_log(Dependency::ControlLog, LogName::Control);
             let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
             join3(updates, control, join_all((0..REPLICAS_MAX).map(of_replica))).await;
         });
@@ -208,11 +210,12 @@ impl Prober {
         })
     }
 
-    async fn probe_log(&self, which: Dependency, log: &dyn Log) {
+    async fn probe_log(&self, which: Dependency, log: LogName) {
         let (runtime, mut do_workers_reach_it) = (&self.host.runtime, false);
         loop {
-            let reach = match runtime.within(PROBE_LIMIT, log.end()).await {
-                Some(Ok(end)) => Reach::EndsAt(end),
+            let outcome = log.probe(self.reader.control().host()).await;
+            let reach = match outcome {
+                Ok(end) => Reach::EndsAt(end),
                 // Failing both before and after a worker's success is what tells this from an outage that just ended.
                 _ if do_workers_reach_it => Reach::CutOff,
                 _ => Reach::Down,
@@ -222,16 +225,17 @@ impl Prober {
                 results.note_log(which, reach, known, runtime.now());
             }
             let second_opinion = async {
+                let Err(fault) = outcome else { return false };
                 let epochs = Vec::from_iter(known.iter().filter_map(|known| known.claimed.as_deref()));
-                !matches!(reach, Reach::EndsAt(_)) && self.does_any_worker_reach_logs(epochs).await
+                self.is_any_worker_free_of(fault, epochs).await
             };
             (do_workers_reach_it, ()) = join(second_opinion, runtime.sleep(PROBE_PAUSE)).await;
         }
     }
 
-    async fn does_any_worker_reach_logs(&self, epochs: Vec<&Epoch>) -> bool {
+    async fn is_any_worker_free_of(&self, fault: LogFault, epochs: Vec<&Epoch>) -> bool {
         let sample = Vec::from_iter(epochs.into_iter().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))));
-        ask_all(&self.host, &sample, &to_worker::ReachesLogs {}, PROBE_LIMIT).await.contains(&Some(true))
+        ask_all(&self.host, &sample, &to_worker::IsFreeOf { fault }, PROBE_LIMIT).await.contains(&Some(true))
     }
 
     async fn probe_workers(&self, replica: usize) {

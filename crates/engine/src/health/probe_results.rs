@@ -30,12 +30,12 @@ pub(super) struct Known {
     pub control_position: Position,
 }
 
-/// What came of asking a log where it ends.
+/// What came of probing a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reach {
     EndsAt(Position),
     Down,
-    /// It answers workers, but not this gateway.
+    /// It serves workers, but not this gateway.
     CutOff,
 }
 

@@ -38,6 +38,7 @@ pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
 use self::trail::LeftTrails;
 use self::view::ReplicaView;
+use crate::appends::Appends;
 use crate::calls::Request;
 use crate::leader::PinMoment;
 use crate::protocol::to_worker;
@@ -155,7 +156,7 @@ struct ReaderState {
 impl Reader {
     /// Waits, through any outage, until it has caught up with the control log.
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
-        let control = Control::connect(&host).await?;
+        let control = Control::connect(&Appends::observe(host).0).await?;
         let host = control.host().clone();
         let selector = Arc::new(ReplicaSelector::new(&host.runtime, &control));
         let clock = Arc::new(ClusterClock::new(&host, &control));

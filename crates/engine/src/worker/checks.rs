@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join4};
+use futures::future::join4;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host};
@@ -13,10 +13,11 @@ use tidewater_model::hash::{below, checksum};
 
 use super::WorkerState;
 use super::status::EpochStatus;
+use crate::appends::{LogFault, find_fault};
 use crate::calls::{ask, ask_all};
 use crate::checkpoint::probe_key;
 use crate::memory::EMPTY_BYTES_MAX;
-use crate::protocol::to_worker;
+use crate::protocol::{to_coordinator, to_worker};
 use crate::publish::ResultVersions;
 use crate::sickness::{CheckResults, FAILED, SLOW_CHECK, WRITE_REFUSED};
 use crate::{Epoch, Member, SharedStore};
@@ -43,6 +44,7 @@ pub(super) struct SelfChecks {
     host: Host,
     store: Arc<SharedStore>,
     member: Member,
+    coordinators: Vec<Address>,
     status: Arc<EpochStatus>,
     versions: Arc<ResultVersions>,
     /// What this process took before it had any of the graph.
@@ -56,6 +58,7 @@ impl SelfChecks {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
             member: worker.config.member.clone(),
+            coordinators: worker.config.coordinators.clone(),
             status: Arc::clone(&worker.status),
             versions: Arc::clone(&worker.versions),
             started_bytes: worker.host.runtime.resident_bytes().min(EMPTY_BYTES_MAX),
@@ -165,18 +168,26 @@ impl SelfChecks {
             has_failed = match self.status.epoch().filter(is_led_here) {
                 // A cutoff that moves shows that both logs work, so a busy leader asks nothing.
                 Some(_) if self.versions.cutoff() != cutoff => false,
-                Some(epoch) => !reaches_logs(&self.host).await && self.has_peer_with_logs(&epoch).await,
-                None => had_failed && !reaches_logs(&self.host).await,
+                Some(epoch) => match find_fault(&self.host).await {
+                    Some(fault) => self.is_any_peer_free_of(fault, &epoch).await,
+                    None => false,
+                },
+                None => had_failed && find_fault(&self.host).await.is_some(),
             };
             if has_failed && !had_failed {
-                tracing::warn!("this leader cannot reach the logs, though its peers can");
+                tracing::warn!("this leader cannot reach the logs or append to them, though its peers can");
             }
         }
     }
 
-    async fn has_peer_with_logs(&self, epoch: &Epoch) -> bool {
+    /// A leader that works alone asks the coordinators, since a spare could take its place.
+    async fn is_any_peer_free_of(&self, fault: LogFault, epoch: &Epoch) -> bool {
         let sample = epoch.addresses(epoch.sample(&[Epoch::LEADER]));
-        ask_all(&self.host, &sample, &to_worker::ReachesLogs {}, LIMIT).await.contains(&Some(true))
+        let answers = match sample.is_empty() {
+            true => ask_all(&self.host, &self.coordinators, &to_coordinator::IsFreeOf { fault }, LIMIT).await,
+            false => ask_all(&self.host, &sample, &to_worker::IsFreeOf { fault }, LIMIT).await,
+        };
+        answers.contains(&Some(true))
     }
 }
 
@@ -187,10 +198,6 @@ fn trial_pause(workers_here: usize) -> Option<Duration> {
 
 fn result(has_failed: bool) -> Duration {
     if has_failed { FAILED } else { Duration::ZERO }
-}
-
-pub(super) async fn reaches_logs(host: &Host) -> bool {
-    matches!(host.runtime.within(LIMIT, join(host.updates.end(), host.control.end())).await, Some((Ok(_), Ok(_))))
 }
 
 /// Whether that run of a worker answers at the address. A wrong address may well be some other worker's.

@@ -25,6 +25,7 @@ use self::heartbeats::Heartbeats;
 use self::service::WorkerService;
 use self::status::EpochStatus;
 use self::superstep::Driver;
+use crate::appends::Appends;
 use crate::containment::contain_async;
 use crate::error::{EpochError, OUT_OF_MEMORY};
 use crate::leader::LeaderRequests;
@@ -140,6 +141,7 @@ struct WorkerState {
 impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
+        let (host, _) = Appends::observe(host);
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let state = Arc::new(WorkerState {
             status: Arc::new(EpochStatus::new(&host.runtime, &config.member, config.replica)),

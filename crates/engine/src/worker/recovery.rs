@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Graph;
+use tidewater_host::Host;
 
+use super::CONTROL_LOG_LIMIT;
 use super::timing::PhaseTimer;
 use crate::checkpoint::{Fallback, Loader, Restored};
 use crate::leader::{Leader, LeaderRequests, Sequencer};
 use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
-use crate::{Control, ControlState, EpochError};
+use crate::{Control, ControlState, Epoch, EpochError};
 
 const LOG_LIMIT: Duration = Duration::from_secs(3);
 
@@ -95,9 +97,7 @@ pub(super) async fn recover(
             // An older checkpoint and a longer replay would take no less.
             Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.
-            Err(_) if Control::resume(&host, control.clone()).has_superseded(&epoch).await? => {
-                return Err(EpochError::Superseded);
-            }
+            Err(_) if is_known_superseded(&host, &control, &epoch).await? => return Err(EpochError::Superseded),
             Err(error) => {
                 tracing::warn!(checkpoint.cutoff, "falling back to an older checkpoint and a longer replay: {error}");
                 None
@@ -129,4 +129,10 @@ pub(super) async fn recover(
     timer.end("directory");
     timer.log_loading(shard.partition().counts().vertices);
     Ok(Recovered { shard, leader, fallback })
+}
+
+/// False if the control log does not say in time. Only a leader needs the logs, and peers are waiting for this worker.
+async fn is_known_superseded(host: &Host, state: &ControlState, epoch: &Epoch) -> Result<bool, EpochError> {
+    let control = Control::resume(host, state.clone());
+    Ok(host.runtime.within(CONTROL_LOG_LIMIT, control.has_superseded(epoch)).await.unwrap_or(Ok(false))?)
 }

@@ -7,7 +7,7 @@ use tidewater_placement::LoadReport;
 
 use crate::checkpoint::SaveProgress;
 use crate::leader::SuperstepPlan;
-use crate::memory::{FULL_PERCENT, committed_bytes};
+use crate::memory::{FULL_PERCENT, are_slots_full, committed_bytes};
 use crate::migrate::Moves;
 use crate::peers::{Aggregate, Channel, Inbox, Outbox, Peers};
 use crate::shard::{Checksums, CompactionVotes};
@@ -55,8 +55,9 @@ impl Reporter {
             busy_milliseconds: busy.as_millis() as u64,
         };
         outbox.broadcast(Channel::Reports, &report);
-        let is_full = memory_limit
-            .is_some_and(|limit| committed_bytes(resident_bytes, &load, limit) >= limit / 100 * FULL_PERCENT);
+        let is_full = are_slots_full(&load)
+            || memory_limit
+                .is_some_and(|limit| committed_bytes(resident_bytes, &load, limit) >= limit / 100 * FULL_PERCENT);
         outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
     }
 }
@@ -84,7 +85,8 @@ pub(super) fn summarise(
         edge_checksum: inbox.sum::<Checksums>().edges(),
         moves: inbox.sum::<Moves>().into(),
         bytes_sent: usage.bytes_sent,
-        is_memory_full: usage.full_workers > 0,
+        // With no edge left to expire, a refusal would last for ever. Gateways still take only a batch at a time.
+        is_memory_full: usage.full_workers > 0 && workers.iter().any(|worker| worker.share.edges > 0),
         are_checkpoints_failing: inbox.sum::<SaveProgress>().failing > 0,
         // Readers are told that placement is at work until the stall of adopting a compacted copy is over.
         is_placing: !is_placement_settled || inbox.sum::<CompactionVotes>().is_pending(),

@@ -9,7 +9,8 @@ use tidewater_host::Service;
 use tidewater_model::Superstep;
 
 use super::WorkerState;
-use super::checks::{call_back, reaches_logs};
+use super::checks::call_back;
+use crate::appends::is_free_of;
 use crate::calls::serve;
 use crate::protocol::{Pulse, ToWorker};
 use crate::publish::{News, Proof};
@@ -62,7 +63,7 @@ impl WorkerService {
                 at_work: status.is_at_work(),
             }),
             ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),
-            ToWorker::ReachesLogs { reply } => reply.with(reaches_logs(host).await),
+            ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
             ToWorker::Completed { proof, reply } => reply.with(versions.at_least(proof).map(|published| News {

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use tidewater_api::{MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
-use tidewater_engine::{self as engine, ControlError, ControlState, ReadError};
+use tidewater_engine::{self as engine, Control, ControlError, ControlState, ReadError};
 use tidewater_model::Omission;
 
 use crate::cluster::Cluster;
@@ -40,17 +40,23 @@ pub async fn retire(
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let Retirement { worker, retired } = body.json(&headers).await?;
-    let is_at_work =
-        retired && cluster.reader(ORDER_LIMIT).await?.control().read(|state| may_retire(&worker, state))?;
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    if retired {
+        control.read(|state| may_retire(&worker, state))?;
+    }
     security.audit().record(&caller, vec![Action::Retire { worker: &worker, retired }]).await?;
-    change_orders(&cluster, |orders| {
-        if retired {
-            orders.retire(&worker, is_at_work);
-        } else {
-            orders.reinstate(&worker);
-        }
-    })
-    .await
+    match retired {
+        true => Ok(Json(describe(&order_retirement(control, &worker).await?))),
+        false => change_orders(&cluster, |orders| orders.reinstate(&worker)).await,
+    }
+}
+
+/// It is judged again as it is logged, since another request may have retired the last worker but one meanwhile.
+async fn order_retirement(control: &Control, worker: &str) -> Result<engine::Orders, Refusal> {
+    in_time(control.try_change_orders(|state, orders| {
+        may_retire(worker, state).map(|is_at_work| orders.retire(worker, is_at_work))
+    }))
+    .await?
 }
 
 /// Returns whether the worker is at work.
@@ -185,4 +191,22 @@ pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> 
     outcome
         .map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?
         .map_err(Refusal::unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Neither gateway has heard of the other's order when it judges its own.
+    #[tokio::test]
+    async fn two_requests_at_once_do_not_retire_the_last_two_workers() {
+        let cluster = tidewater_engine::example_cluster(2);
+        let controls = [(); 2].map(|()| cluster.block_on(Control::connect(&cluster.host())).unwrap());
+        let names = |state: &ControlState| <[_; 2]>::try_from(Vec::from_iter(state.members().cloned())).ok();
+        let [workers, _] = controls.each_ref().map(|control| cluster.block_on(control.until(names)).unwrap());
+        let requests = controls.iter().zip(&workers).map(|(control, worker)| order_retirement(control, &worker.name));
+        let outcomes = cluster.block_on(futures::future::join_all(requests));
+        assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [true, false]);
+        assert_eq!(controls[1].read(|state| state.orders.retired.len()), 1);
+    }
 }

@@ -277,7 +277,7 @@ impl Writes {
         is_placed: bool,
     ) -> Result<Option<Reservation<'_>>, Refusal> {
         let key_if_limited = self.sketch_key();
-        if key_if_limited.is_none() && demand.marks == 0 {
+        if key_if_limited.is_none() && demand.inserts + demand.marks == 0 {
             return Ok(None);
         }
         let sketch_key = key_if_limited.unwrap_or_default();
@@ -288,7 +288,7 @@ impl Writes {
             self.room.reserve(demand, sketch, is_placed, &summary, self.cluster.update_log().await?, sketch_key).await
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
-        if is_refused && key_if_limited.is_some() && (summary.is_memory_full || (demand.inserts > 0 && !is_at_work)) {
+        if is_refused && (summary.is_memory_full || (key_if_limited.is_some() && demand.inserts > 0 && !is_at_work)) {
             self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
         }
         outcome

@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::memory::{ASSUMED_LIMIT_BYTES, Demand, first_import_bytes_each, marks_max, room_for_marks};
+use tidewater_engine::memory::{
+    ASSUMED_LIMIT_BYTES, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
+};
 use tidewater_engine::{GraphSketch, Summary};
 use tidewater_host::{Log, LogReader};
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Record};
@@ -98,8 +100,10 @@ impl Room {
             Some(limited) => limited,
             // Marks never leave the window, so they are bounded even if nothing else is.
             None if demand.marks > 0 => (room_for_marks(summary), ASSUMED_LIMIT_BYTES),
+            None if demand.inserts > 0 => (u64::MAX, ASSUMED_LIMIT_BYTES),
             None => return Ok(None),
         };
+        let slot_room = if demand.inserts > 0 { room_in_slots(summary) } else { u64::MAX };
         if summary.is_memory_full && demand.inserts > 0 {
             return Err(Refusal::busy(
                 "the workers' memory is full (memory_limit), so inserts are refused until edges expire or workers \
@@ -120,7 +124,7 @@ impl Room {
         let is_trusted = {
             let mut ledger = self.ledger.lock();
             ledger.forget_until(summary.stamp.cutoff);
-            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room)
+            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room.min(slot_room))
         };
         if !is_trusted {
             self.count(log, summary, sketch_key).await?;
@@ -148,6 +152,12 @@ impl Room {
                 bytes >> 10,
                 room >> 10
             )));
+        }
+        if bytes > slot_room {
+            return Err(Refusal::busy(
+                "this write and those that wait for a superstep may give one worker more vertices and mirrors than it \
+                 can number, whatever its memory_limit",
+            ));
         }
         ledger.waiting.add(charge);
         ledger.on_trust += charge.bytes;
@@ -287,6 +297,7 @@ impl Drop for Reservation<'_> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_engine::memory::EndCounts;
     use tidewater_engine::{Stamp, WorkerReport};
     use tidewater_host::MemoryCluster;
     use tidewater_model::hash::mix;
@@ -443,6 +454,29 @@ mod tests {
         // A worker of this size holds a hub of about 750,000.
         let leaves = chunks_taken(|_| 7).await * LEAVES;
         assert!((400_000..750_000).contains(&leaves), "{leaves}");
+    }
+
+    #[tokio::test]
+    async fn a_hub_is_refused_before_its_owner_runs_out_of_slots_however_much_memory_it_has() {
+        const ROWS: u64 = 1 << 20;
+        let mut ends = EndCounts::default();
+        (0..ROWS).for_each(|leaf| ends.add(Edge { src: 7, dst: 8 + leaf, weight: 1, time: 0 }));
+        let record = chunk(0, ROWS, None);
+        let demand = Demand::of(&record, 0).with_ends(&ends);
+        for (workers, limit_mebibytes, mirrors) in [(2, None, 0), (100, None, 90_000_000), (100, Some(1 << 20), 0)] {
+            let (log, room) = (MemoryCluster::default().host().updates, Room::default());
+            let mut summary = summary(workers, 25, 0);
+            summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = limit_mebibytes);
+            summary.workers[1].share.mirrors = mirrors;
+            let mut contacts = mirrors;
+            while let Ok(reservation) = room.reserve(demand, None, false, &summary, &*log, KEY).await {
+                let position = log.append(record.encode()).await.unwrap();
+                reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
+                contacts += ROWS;
+                assert!(contacts < 1 << 27, "the hub's owner would crash");
+            }
+            assert!(contacts > mirrors + 15_000_000, "only {contacts} were taken");
+        }
     }
 
     #[tokio::test]

@@ -89,6 +89,11 @@ impl Log for FolderLog {
         self.end().await
     }
 
+    /// Only an append shows whether a disk takes one.
+    async fn check_appends(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let watch = self.watch.get_or_init(|| Arc::new(FolderWatch::watch(self.segments.folder())));
         tail::follow(FolderCursor::new(self.segments.clone(), watch.clone(), position))

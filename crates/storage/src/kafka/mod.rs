@@ -92,6 +92,20 @@ impl Log for KafkaLog {
         Ok(self.note_end(high.max(0) as Position))
     }
 
+    /// A leader with too few replicas in sync still answers every question.
+    async fn check_appends(&self) -> Result<(), LogError> {
+        let (producer, topic) = (self.connect()?, self.topic.clone());
+        on_thread(&self.runtime, move || {
+            let metadata = producer.client().fetch_metadata(Some(&topic), QUESTION_LIMIT).map_err(unavailable)?;
+            let partition = metadata.topics().first().and_then(|topic| topic.partitions().first());
+            match partition.map_or(0, |partition| partition.isr().len()) {
+                topics::IN_SYNC_MIN.. => Ok(()),
+                count => Err(LogError::Unavailable(format!("only {count} replicas of {topic} are in sync"))),
+            }
+        })
+        .await
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         tail::follow(KafkaCursor::new(self.spec.consumer_config(), self.topic.clone(), position))
     }
@@ -142,4 +156,25 @@ fn unavailable(error: KafkaError) -> LogError {
 
 fn misconfigured(error: KafkaError) -> LogError {
     LogError::Untrustworthy(explain(error))
+}
+
+#[cfg(test)]
+mod tests {
+    use rdkafka::mocking::MockCluster;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_topic_that_is_short_of_replicas_shows_before_any_append_fails() {
+        let kafka = MockCluster::new(3).unwrap();
+        let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
+        let short = Err(LogError::Unavailable("only 2 replicas of tidewater-short are in sync".into()));
+        for (name, replicas, due) in [("whole", 3, Ok(())), ("short", 2, short)] {
+            kafka.create_topic(&spec.topic(name), 1, replicas).unwrap();
+            let log = KafkaLog::open(&spec, name, &Handle::current()).unwrap();
+            // On a busy machine a question may time out.
+            let answering = async { while log.check_appends().await != due {} };
+            tokio::time::timeout(Duration::from_secs(300), answering).await.expect(name);
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_engine::{Catalog, Coordinator, CoordinatorConfig, CoordinatorVitals, REPLICAS_MAX};
+use tidewater_engine::{Catalog, Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN, REPLICAS_MAX};
 
 use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
@@ -33,6 +33,13 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     if !own.replicas.is_none_or(is_possible) {
         return Err(fatal(anyhow::anyhow!("`replicas` is from 1 to {REPLICAS_MAX}")));
     }
+    let failure_timeout = own.failure_timeout.as_ref().map_or(FAILURE_TIMEOUT, |timeout| timeout.0);
+    if failure_timeout < FAILURE_TIMEOUT_MIN {
+        return Err(fatal(anyhow::anyhow!(
+            "`failure_timeout` must be at least {FAILURE_TIMEOUT_MIN:?}: with less, a coordinator could not tell a \
+             worker's silence from a pause of its own, and would never replace one"
+        )));
+    }
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
     let config = CoordinatorConfig {
@@ -40,7 +47,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         machine: own.machine.clone().unwrap_or_else(node::host_name),
         replicas: own.replicas.map_or(1, usize::from),
         expected_workers: own.workers.map_or(1, NonZero::get),
-        failure_timeout: own.failure_timeout.as_ref().map_or(FAILURE_TIMEOUT, |timeout| timeout.0),
+        failure_timeout,
         settings: tidewater_engine::Settings {
             trim_after: settings.trim_after(),
             ..settings.engine.resolve(catalog).map_err(fatal)?

@@ -214,7 +214,7 @@ pub struct Coordinator {
     /// How many workers each replica should have. More are welcome, and spares make up for fewer [default: 1]
     #[arg(long, env = "TIDEWATER_WORKERS", value_name = "N")]
     pub workers: Option<NonZero<usize>>,
-    /// How long a worker may be silent before the cluster goes on without it [default: 2s]
+    /// How long a worker may be silent before the cluster goes on without it; at least 500ms [default: 2s]
     #[arg(long, env = "TIDEWATER_FAILURE_TIMEOUT", value_name = "DURATION")]
     pub failure_timeout: Option<Written<Period>>,
 }

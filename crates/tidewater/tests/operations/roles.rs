@@ -159,6 +159,13 @@ fn bad_settings_are_said_in_one_line() {
 }
 
 #[test]
+fn a_failure_timeout_with_which_no_worker_would_be_replaced_is_refused() {
+    let site = Site::new("");
+    let mut coordinator = site.command(&["coordinator", "--failure-timeout", "100ms"]);
+    assert_refused(&mut coordinator, "`failure_timeout` must be at least 500ms");
+}
+
+#[test]
 fn logs_can_be_json() {
     let site = Site::new("");
     let mut coordinator = site.start(&["coordinator", "--json-logs"]);

@@ -28,6 +28,7 @@ const EXCUSES: &[(&str, &str)] = &[
     ("cannot reach its peers", "epochs given up: cut off"),
     ("the control log has ended this epoch", "epochs given up: superseded"),
     ("this leader cannot reach the logs", "leaders that made way"),
+    ("was trimmed past this coordinator", "coordinators that started again"),
     ("could not read an import", "import reads retried"),
     ("falling back to an older checkpoint", "fallbacks to an older checkpoint"),
     ("is now the better way to recover", "replays given up for a checkpoint"),

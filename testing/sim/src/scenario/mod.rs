@@ -17,7 +17,9 @@ use tidewater_model::hash::mix_all;
 
 use self::scripted::floors;
 use self::scripted::misleading_stores;
-use self::scripted::{feeds, healing, health, nodes, programs, readers, replicas, sickness, storage, time, turns};
+use self::scripted::{
+    feeds, healing, health, nodes, programs, readers, replicas, sickness, stops, storage, time, turns,
+};
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
@@ -181,6 +183,22 @@ pub enum Scenario {
     PassedNumber,
     /// The epoch after a restart does not count on a worker that was lost just before it
     UnheardWorker,
+    /// A leader that can read the logs but not append to them is left out, unless nobody can append
+    MuteLeader,
+    /// A coordinator that cannot append makes way for the standby
+    MuteCoordinator,
+    /// Gateways say that the update log refuses appends, for as long as it does
+    MuteGateway,
+    /// A worker that reaches no log does not hold up a recovery that another leads
+    StrandedFollower,
+    /// A coordinator that wakes to find the control log trimmed past it is of use again
+    SleepingCoordinator,
+    /// Coordinators that cannot reach each other still replace an epoch that has lost most of its workers
+    CoordinatorsApart,
+    /// Of several workers with one name, one is kept
+    Namesakes,
+    /// A cluster whose window has emptied its graph takes inserts, however much memory its workers keep
+    EmptyGraph,
 }
 
 impl Scenario {
@@ -224,6 +242,13 @@ impl Scenario {
             Self::LostMachine => nodes::lost_machine(load).await,
             Self::UnreachableWorker => nodes::unreachable_worker(load).await,
             Self::StrandedLeader => nodes::stranded_leader(load).await,
+            Self::MuteLeader => stops::mute_leader(load).await,
+            Self::MuteCoordinator => stops::mute_coordinator(load).await,
+            Self::MuteGateway => stops::mute_gateway(load).await,
+            Self::StrandedFollower => stops::stranded_follower(load).await,
+            Self::SleepingCoordinator => stops::sleeping_coordinator(load).await,
+            Self::CoordinatorsApart => stops::coordinators_apart(load).await,
+            Self::Namesakes => stops::namesakes(load).await,
             Self::SickWorker => sickness::sick_worker(load).await,
             Self::SickNewcomer => sickness::sick_newcomer(load).await,
             Self::NobodySick => sickness::nobody_sick(load).await,
@@ -268,6 +293,7 @@ impl Scenario {
             Self::LongRecovery => storage::long_recovery(load).await,
             Self::WrongClock => time::wrong_clock(load).await,
             Self::FullWindow => time::full_window(load).await,
+            Self::EmptyGraph => time::empty_graph(load).await,
             Self::TrimClock => time::trim_clock(load).await,
             Self::ReadOnlyStore => sickness::read_only_store(load).await,
         };
@@ -289,6 +315,8 @@ impl Scenario {
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::ReturningMachine | Self::ShortReplica => 6,
             Self::PatchyStore => 10,
+            Self::MuteLeader => rng.usize(1..=4),
+            Self::CoordinatorsApart => rng.usize(3..=6),
             Self::TwoMachines => 2,
             Self::SickWorker | Self::NobodySick | Self::SlowImporter => rng.usize(4..=7),
             _ => rng.usize(2..=6),
@@ -314,11 +342,21 @@ impl Scenario {
             settings.programs = vec!["pagerank:rounds=2".into()];
         }
         match self {
-            Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
+            Self::WrongClock => settings.window = Some(pick(rng, [5, 30, 200])),
+            // Its one edge must outlast the refusals, since an empty graph is not full.
+            Self::FullWindow => settings.window = Some(pick(rng, [60, 100, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
+            Self::MuteLeader => setup.spares = setup.spares.max(usize::from(workers == 1)),
+            Self::MuteCoordinator => setup.replicas = pick(rng, [1, 2]),
+            Self::StrandedFollower => settings.trim_after = None,
+            Self::SleepingCoordinator => {
+                (settings.limits.snapshot_records, settings.limits.control_records_kept) = (10, 20)
+            }
+            Self::CoordinatorsApart => setup.spares = 0,
+            Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             Self::TrailingFeed | Self::PassedNumber => setup.replicas = 2,
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)

@@ -116,6 +116,9 @@ impl LogClient {
 #[async_trait]
 impl Log for LogClient {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        if self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party)) {
+            return self.request(|_, _| Err(LogError::Unavailable("it refuses appends".into()))).await?;
+        }
         let copy = payload.clone();
         let outcome = self.request(move |log, world| log.push(world, &copy)).await;
         if outcome.is_err() && self.world.rng().u8(..3) == 0 {
@@ -127,6 +130,10 @@ impl Log for LogClient {
     async fn end(&self) -> Result<Position, LogError> {
         let mut rng = self.world.rng();
         self.request(move |log, _| if rng.u8(..3) == 0 { rng.u64(..=log.end()) } else { log.end() }).await
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        Ok(())
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

@@ -57,6 +57,8 @@ pub(crate) struct World {
     private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
     /// The nodes whose writes the store refuses.
     pub read_only: Mutex<Option<Parties>>,
+    /// The nodes whose appends are refused, and the logs that refuse them.
+    pub mute: Mutex<Option<(Parties, Parties)>>,
     pub observer: Arc<Observer>,
     /// Notified by every frame, append and put, so that a fault can be aimed between any two of them.
     activity: Event,
@@ -77,6 +79,7 @@ impl World {
             store: Arc::default(),
             private_store: Mutex::default(),
             read_only: Mutex::default(),
+            mute: Mutex::default(),
             observer: Arc::new(Observer::new(scheduler.clone(), is_traced)),
             activity: Event::new(),
             scheduler,

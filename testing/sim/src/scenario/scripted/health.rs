@@ -13,7 +13,7 @@ use crate::load::Load;
 use crate::world::{Effect, Parties};
 
 /// Three probes in a row may have to go unanswered.
-const NOTICE: Duration = Duration::from_secs(15);
+pub(super) const NOTICE: Duration = Duration::from_secs(15);
 
 /// One fault on an idle cluster, where silence proves nothing. Each gateway must name it for as long as it lasts.
 pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
@@ -90,7 +90,7 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
     expect([&is_well, &is_well]).await
 }
 
-async fn monitor(cluster: &Cluster, gateway: usize) -> Monitor {
+pub(super) async fn monitor(cluster: &Cluster, gateway: usize) -> Monitor {
     let (reader, node) = (cluster.reader(gateway).await, cluster.node(gateway));
     Monitor::start(&node.process.expect("it has connected").host(&node.disk), &reader)
 }

@@ -10,6 +10,7 @@ pub(super) mod programs;
 pub(super) mod readers;
 pub(super) mod replicas;
 pub(super) mod sickness;
+pub(super) mod stops;
 pub(super) mod storage;
 pub(super) mod time;
 pub(super) mod turns;

@@ -251,7 +251,8 @@ pub(crate) async fn operations(load: &Load) -> Verdict {
     };
     warm_up(load).await?;
     let full = Fault::FullMemory(worker).during(cluster, summary()).await?;
-    require!("memory", full.is_memory_full && !summary().await?.is_memory_full, "the summary does not follow it");
+    let is_told = full.is_memory_full == (full.edges() > 0);
+    require!("memory", is_told && !summary().await?.is_memory_full, "the summary does not follow it");
     let (before, after) = Fault::MigrationCap(0).during(cluster, async { (summary().await, summary().await) }).await;
     require!("pause", before?.moves == after?.moves, "vertices moved during a pause");
     let retiring = async {

@@ -97,6 +97,23 @@ pub(crate) async fn full_window(load: &Load) -> Verdict {
     Ok(())
 }
 
+/// A worker keeps all its memory though the window empties the graph. A writer that goes on retrying gets in.
+pub(crate) async fn empty_graph(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let start = world.unix_time().as_secs() as Time;
+    export(cluster, call(cluster, GATEWAYS[0], 1, Some(start)).await.unwrap_or(0)).await;
+    let retrying = async {
+        let flag = Record::Batch(Batch::numbered(source(), 1 << 60, [Change::Flag(1)]));
+        export(cluster, client::write(cluster, &GATEWAYS, &Write { record: flag, object: None }).await).await;
+        let latest = cluster.reader(GATEWAYS[0]).await.latest().expect("it has just answered");
+        require!("memory", latest.value.is_memory_full, "memory is not full, with an edge in the graph");
+        let is_taken = world.within(PATIENCE, call(cluster, GATEWAYS[0], 2, None)).await.flatten().is_some();
+        require!("memory", is_taken, "inserts are still refused, long after the last edge has expired");
+        Ok(())
+    };
+    Fault::FullMemory(any(&cluster.workers(), &mut world.rng())).during(cluster, retrying).await
+}
+
 /// No coordinator lives for as long as the log must wait, and their clocks jump. It is trimmed, and not early.
 pub(crate) async fn trim_clock(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
