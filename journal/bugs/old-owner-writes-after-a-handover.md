@@ -14,14 +14,15 @@ A handover also changes the revision of the operators' orders in the control log
 handover is acknowledged only after 1.1 s. On a new revision a gateway drops its grants, and takes only verdicts that are as of the update log's end (`gateway/src/writes/handovers.rs`).
 That covers updates as well as closings. The script now gets 503 for the closing, and all 1,000 calls apply.
 
-A request that a gateway admitted before the handover was acknowledged can still be logged after it. To judge it in the log's order, records would have to name their token, and no
-write could be acknowledged before the leader had read it. That was not tried.
+A write that has been admitted may still wait for seconds, for the audit log or the store. So a gateway checks its lease again just before it appends, and answers 503 if the orders have changed.
+One that it is already appending [can still be logged after the handover](write-on-its-way-passes-a-handover.md).
 
 ## Test
 
 `admission::an_old_owner_is_refused_once_a_handover_is_acknowledged_though_no_superstep_shows_it`. Without the fix both the write and the closing were acknowledged.
+`admission::a_write_that_waited_through_a_handover_is_not_logged` holds a write at the audit log. Without the second check it was acknowledged.
 
 ## Cost
 
 With tokens, one write a second on each gateway waits for a marker in the control log, as do those that arrive meanwhile, and writes get 503 while that log does not answer. This was not timed.
-A handover takes 1.1 s longer. After any order, such as `retire`, each source's next write waits for the leader, which in a recovery means until it reads the log again. No format changed.
+A handover takes 1.1 s longer. After any order, such as `retire`, each source's next write waits for the leader, which in a recovery means until it reads the log again. A write that is waiting at that moment gets 503, and must be sent again. No format changed.

@@ -68,6 +68,22 @@ enum LocalCheck {
 }
 
 impl SourceGrants {
+    /// A position that every acknowledged handover has reached. Without tokens there are no owners, and so there is none.
+    pub async fn horizon(&self, intent: &Intent, reader: &Reader, log: &dyn Log) -> Result<Option<Position>, Refusal> {
+        if intent.token().is_none() {
+            return Ok(None);
+        }
+        self.handovers.horizon(reader.control(), log).await.map(Some)
+    }
+
+    /// Refuses a write that was granted as of this horizon, if a handover may have been acknowledged since.
+    pub async fn ensure_still(&self, horizon: Position, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
+        if self.handovers.horizon(reader.control(), log).await? == horizon {
+            return Ok(());
+        }
+        Err(Refusal::unavailable("a source may have been handed over while this write waited; try again"))
+    }
+
     /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget. Returns the
     /// claim, if one must first be logged and [confirmed](Self::confirm).
     pub async fn ensure(
@@ -78,8 +94,7 @@ impl SourceGrants {
         log: &dyn Log,
         budgets: SourceBudgets,
     ) -> Result<Option<Record>, Refusal> {
-        // Without tokens there are no owners.
-        let horizon = if intent.token().is_some() { self.handovers.horizon(reader.control(), log).await? } else { 0 };
+        let horizon = self.horizon(intent, reader, log).await?.unwrap_or(0);
         self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
         let outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);

@@ -91,12 +91,18 @@ pub struct Admitted<'a> {
     record: Bytes,
     updates: u64,
     reservation: Option<Reservation<'a>>,
+    /// As of which its sources were its token's.
+    horizon: Option<Position>,
 }
 
 impl Admitted<'_> {
     /// Logs it. It is durable when this returns.
     pub async fn append(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation } = self;
+        let Self { writes, kind, record, updates, reservation, horizon } = self;
+        if let Some(horizon) = horizon {
+            let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
+            writes.grants.ensure_still(horizon, reader, log).await?;
+        }
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.update_log().await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -172,6 +178,7 @@ impl Writes {
         if reserved.is_reservation() {
             budgets.sources_per_token = u64::MAX;
         }
+        let horizon = self.grants.horizon(&intent, reader, log).await?;
         if let Some(claim) = self.grants.ensure(caller, &intent, reader, log, budgets).await? {
             let encoded = claim.encode();
             let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
@@ -183,7 +190,7 @@ impl Writes {
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
         spend_allowance(caller, &record)?;
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation })
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon })
     }
 
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets
@@ -205,7 +212,7 @@ impl Writes {
         let encoded = record.encode();
         let reservation = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
         caller.account.spend(Allowance::UpdateLog, ORDER_BYTES)?;
-        Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, updates: 0, reservation })
+        Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, updates: 0, reservation, horizon: None })
     }
 
     /// Ends an import for the token that owns its sources.

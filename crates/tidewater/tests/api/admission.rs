@@ -139,6 +139,26 @@ async fn an_old_owner_is_refused_once_a_handover_is_acknowledged_though_no_super
     assert_eq!(sources[0].lowest_open, Some(2));
 }
 
+/// A batch with a flag waits for the audit log after it has been admitted, and that waits for the file's lock.
+#[tokio::test]
+async fn a_write_that_waited_through_a_handover_is_not_logged() {
+    let site = Site::start(&["--workers", "1"]).await;
+    let switch = Source::new("switch").unwrap();
+    let writer = site.client(Role::Writer).for_each_gateway().next().unwrap();
+    let admin = site.client(Role::Admin).for_each_gateway().nth(1).unwrap();
+    site.await_position(writer.write(&Batch::numbered(switch.clone(), 0, [Change::Flag(1)])).await.unwrap()).await;
+    let audit = std::fs::File::open(site.cluster.dir().join("data/gateway-0.audit")).unwrap();
+    audit.lock().unwrap();
+    let (late, writer) = (Batch::numbered(switch.clone(), 1, [Change::Flag(2)]), writer.with_patience(Duration::ZERO));
+    let (written, ()) = tokio::join!(writer.write(&late), async {
+        site.await_position(0).await;
+        admin.hand_over(switch.clone(), "admin").await.unwrap();
+        audit.unlock().unwrap();
+    });
+    assert!(written.is_err(), "{written:?}");
+    assert_eq!(admin.sources(Some(switch), 0).await.unwrap()[0].highest, Some(0));
+}
+
 #[tokio::test]
 async fn only_its_own_token_ends_an_import_and_orders_are_bounded() {
     let site = Site::start(&["--workers", "1"]).await;

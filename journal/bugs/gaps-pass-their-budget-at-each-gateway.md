@@ -1,0 +1,23 @@
+# A source can pass its budget of gaps once for each gateway
+
+## How it showed
+
+The documents admit it. In `gaps_pass_their_budget_at_each_gateway` the worker is frozen, and two gateways let a source with a budget of 20,000 open 40,000 gaps. One gateway alone lets it open 20,000.
+Nothing that was acknowledged is lost: the leader only keeps more gaps than the setting says.
+
+## Cause
+
+Only the leader knows a source's gaps. A gateway takes a budget's worth on trust between two supersteps, so that writes need not wait for the leader, and knows nothing of what other gateways take.
+
+## What was tried
+
+Nothing was built. A gateway cannot take a share of the budget, since the cluster keeps no list of gateways. To ask the leader before each write would stop calls in every recovery, and writes that are
+judged at the same moment would still pass together. The leader cannot refuse afterwards, since what is logged has been acknowledged. An exact limit needs gaps to be reserved by a logged record first.
+
+## Test
+
+The script, which is expected to fail.
+
+## Cost
+
+Allow the leader memory for a budget of gaps for each gateway.
