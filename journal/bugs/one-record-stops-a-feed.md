@@ -15,11 +15,12 @@ The feed probes each partition at its place to find the batch, and finds where i
 A record whose letter is refused gets a pointer too. The ids stay open, and trying a pointer again reads the records from their own topic, so a higher limit or a mended disk brings the calls in once.
 The reader of letters passes over such batches as well. The script exits 0. With the flipped bit the feed went on, and applied the rest when it was restarted with the bit put back.
 
-The library still unpacks all the batches of one fetch at once, so many batches that are each just under its limit can take much memory. That was not tried.
+Many batches that are each under the limit are [another matter](packed-batches-fill-a-feed.md).
 
 ## Test
 
 `feeds::odd_records::no_record_ends_a_feed_and_no_lost_place_goes_untold`, in `batches_that_cannot_be_unpacked_are_set_aside_and_read_later` and `a_record_that_is_too_large_for_a_letter_is_read_from_its_topic`. Both failed without the fix.
+`a_damaged_batch_is_set_aside_and_read_once_it_is_mended` flips a bit on the broker's disk. It was written later, and was not run without the fix.
 
 ## Cost
 

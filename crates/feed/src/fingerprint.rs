@@ -1,9 +1,13 @@
 //! Knowing the last record that was read from a partition, so that one which has lost its end cannot hide that by
 //! growing again.
 
-use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
+use rdkafka::{Message, Offset};
 use tidewater_model::hash::checksum;
+
+use crate::Error;
+use crate::probe::{Found, Probe};
+use crate::topic::Topic;
 
 /// That leaves room for 2^44 offsets.
 const HASH_BITS: u32 = 20;
@@ -22,4 +26,35 @@ impl Fingerprint {
     pub fn offset(self) -> u64 {
         self.0 >> HASH_BITS
     }
+}
+
+/// An offset at which a partition is not as it was read, when it ended with `last` and no other record below `void_below`.
+pub(crate) async fn changed_offset(
+    probe: &Probe,
+    topic: &Topic,
+    partition: i32,
+    last: Fingerprint,
+    void_below: u64,
+) -> Result<Option<u64>, Error> {
+    let (offset, mut is_doubted) = (last.offset(), false);
+    loop {
+        match probe.at(partition, Offset::Offset(offset.cast_signed())).await? {
+            Found::Record(record) if Fingerprint::of(&record) == Some(last) => break,
+            Found::Record(record) if record.offset().cast_unsigned() == offset => return Ok(Some(offset)),
+            Found::Unreadable(first) if first <= offset => return Ok(None),
+            // A transaction's marker or an aborted record has its place, or the partition ends before it.
+            _ if topic.offsets(partition).await?.start > offset => break,
+            // A new leader may briefly end too soon, but not once it has answered for its offsets.
+            _ if !is_doubted => is_doubted = true,
+            _ if topic.is_compacted().await? => break,
+            _ => return Ok(Some(offset)),
+        }
+    }
+    if void_below <= offset + 1 {
+        return Ok(None);
+    }
+    let Found::Record(next) = probe.at(partition, Offset::Offset(offset.cast_signed() + 1)).await? else {
+        return Ok(None);
+    };
+    Ok(Some(next.offset().cast_unsigned()).filter(|&it| it < void_below))
 }

@@ -16,19 +16,18 @@ use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
-use tidewater_model::BATCH_UPDATES_MAX;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
 use crate::dead_letters::DeadLetters;
 use crate::figures::{PartitionFigures, unix_time};
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, changed_offset};
 use crate::inserts::{Insert, write};
-use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, sift};
+use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, next_arrivals, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing};
 use crate::mapping::Flaw;
-use crate::probe::{Found, Probe};
+use crate::probe::Probe;
 use crate::progress::Progress;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Figures};
@@ -90,23 +89,18 @@ impl<'a> Follower<'a> {
         tracing::info!("following {topic} in the group {group}");
 
         let consumer = Arc::clone(&self.consumer);
-        let arrivals = consumer.stream().map(|arrival| arrival.map(|record| record.detach()));
-        let mut arrivals = arrivals.ready_chunks(BATCH_UPDATES_MAX);
+        let mut arrivals = consumer.stream();
         let mut resumed = Some(Partitions::new());
         let mut deadline = Instant::now();
         loop {
             let (mut records, mut is_blocked) = (Vec::new(), false);
             tokio::select! {
-                arrived = arrivals.next() => {
-                    let mut arrived = arrived.ok_or_else(|| Error::Kafka("the consumer has closed".into()))?;
+                mut arrived = next_arrivals(&mut arrivals, |arrival| arrival.map(|record| record.detach())) => {
                     let lost = arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count();
                     (records, is_blocked) = sift(arrived)?;
                     // The library may lose its place at a damaged batch, which must be set aside before the feed resumes.
                     if lost > 0 && !is_blocked {
-                        // A partition may have lost its end, which only the very last records can show.
-                        for (partition, progress) in resumed.take().unwrap_or_default() {
-                            self.keep_last_record(partition, &progress).await?;
-                        }
+                        resumed = None;
                     }
                 }
                 _ = self.rebalances.changed() => resumed = None,
@@ -217,6 +211,9 @@ impl<'a> Follower<'a> {
 
     async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
         let read_below = progress.read_below();
+        if progress.ends_with_gap() {
+            self.ledger.note_void(partition, read_below).await?;
+        }
         let mut open_letters = standing.gaps.saturating_sub(progress.gaps().len() as u64);
         // Older letters may be calls by this mapping, so they are kept until it has been tried on them.
         let first = if self.has_tried_letters.get() { 0 } else { progress.first() };
@@ -233,15 +230,9 @@ impl<'a> Follower<'a> {
         if standing.read_below < read_below {
             self.ledger.close_below(self.ledger.read_mark(partition), read_below).await?;
         }
-        self.keep_last_record(partition, progress).await?;
         progress.settle();
         self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
         Ok(())
-    }
-
-    async fn keep_last_record(&self, partition: i32, progress: &Progress) -> Result<(), Error> {
-        let Some(record) = progress.last_record() else { return Ok(()) };
-        self.ledger.note_last_record(partition, record).await
     }
 
     /// Writes each record, or sets it aside.
@@ -268,13 +259,13 @@ impl<'a> Follower<'a> {
                 Err(flaw) => flawed.push((record, flaw)),
             }
         }
+        let last_records = BTreeMap::from_iter(records.iter().map(|record| (record.partition(), record)));
+        let marks = last_records.into_iter().filter_map(|(partition, it)| Some((partition, Fingerprint::of(it)?)));
+        self.ledger.note_last_records(marks.collect()).await?;
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
         dead_letters.send(&flawed).await?;
         flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());
-        for (partition, record) in BTreeMap::from_iter(records.iter().map(|record| (record.partition(), record))) {
-            progress_of(partitions, partition).note_last_record(Fingerprint::of(record));
-        }
         self.figures.records.inc_by(records.len() as u64);
         self.figures.dead_letters.inc_by(flawed.len() as u64);
         for (partition, time) in newest_calls {
@@ -339,19 +330,17 @@ impl<'a> Follower<'a> {
         if self.topic.id().await? == self.topic_id { Ok(()) } else { Err(self.made_anew()) }
     }
 
-    /// A record that is not there any more proves nothing, since Kafka may have deleted it for its age.
     async fn ensure_none_replaced(&self, standings: &BTreeMap<i32, Standing>) -> Result<(), Error> {
         if standings.values().all(|standing| standing.last_record.is_none()) {
             return Ok(());
         }
         let probe = Probe::new(&self.feed.kafka, &self.feed.topic)?;
-        for (&partition, &Standing { read_below, last_record, .. }) in standings {
+        for (&partition, &Standing { read_below, last_record, void_below, .. }) in standings {
             if let Some(known) = last_record
-                && let Found::Record(record) = probe.at(partition, Offset::Offset(known.offset().cast_signed())).await?
-                && Fingerprint::of(&record).is_some_and(|found| found.offset() == known.offset() && found != known)
+                && let Some(offset) = changed_offset(&probe, &self.topic, partition, known, void_below).await?
             {
                 self.ensure_same_topic().await?;
-                return Err(self.cut_short(partition, known.offset(), read_below));
+                return Err(self.cut_short(partition, offset, read_below));
             }
         }
         Ok(())

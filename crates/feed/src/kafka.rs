@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::{Client, DefaultClientContext};
-use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance, StreamConsumer};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, MessageStream, Rebalance, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{FutureProducer, Producer};
 use rdkafka::{ClientConfig, ClientContext};
+use tidewater_model::BATCH_UPDATES_MAX;
 use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -22,8 +25,15 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const ROAMING_PAUSE: Duration = Duration::from_secs(3);
 /// Kafka's way of saying "as the brokers are set up".
 const BROKERS_CHOICE: i32 = -1;
-/// A record of a transaction that is aborted is no call.
-const CONSUMER_FIXED: &[(&str, &str)] = &[("enable.auto.commit", "false"), ("isolation.level", "read_committed")];
+/// A record of a transaction that is aborted is no call. A consumer sends no records, and `message.max.bytes` only
+/// keeps its fetches from being smaller.
+const CONSUMER_FIXED: &[(&str, &str)] =
+    &[("enable.auto.commit", "false"), ("isolation.level", "read_committed"), ("message.max.bytes", "1000")];
+/// The library unpacks all that a fetch brings at once, and zstd can unpack to 32,768 times the size. A first batch comes
+/// whole however large it is.
+const CONSUMER_TUNED: &[(&str, &str)] = &[("check.crcs", "true"), ("fetch.max.bytes", "16384")];
+/// Records are taken from a consumer until their keys and values pass this.
+const ARRIVAL_BYTES_MAX: usize = 32 << 20;
 /// A feed gives its consumer all its partitions' places at once, which only these protocols allow. The library must
 /// never choose a place by itself: it would pass over deleted records, and can do so even after it has been given one.
 const GROUP_MEMBER_FIXED: &[(&str, &str)] =
@@ -39,7 +49,7 @@ impl Kafka {
         context: C,
     ) -> Result<Arc<StreamConsumer<C>>, Error> {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
-        let tuned = [("session.timeout.ms", "10000"), ("check.crcs", "true")];
+        let tuned = [CONSUMER_TUNED, &[("session.timeout.ms", "10000")]].concat();
         let fixed = [CONSUMER_FIXED, GROUP_MEMBER_FIXED, &[("group.id", group)]].concat();
         Ok(with_failover(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
@@ -55,7 +65,7 @@ impl Kafka {
     }
 
     fn assigned_consumer(&self, tuned: &[(&str, &str)], reset: &str) -> Result<Arc<StreamConsumer<Reports>>, Error> {
-        let tuned = [&[("group.id", "tidewater-feed"), ("check.crcs", "true")], tuned].concat();
+        let tuned = [CONSUMER_TUNED, &[("group.id", "tidewater-feed")], tuned].concat();
         let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", reset)]].concat();
         Ok(with_failover(self.config(&tuned, &fixed).create_with_context(Reports::default())?, StreamConsumer::client))
     }
@@ -180,6 +190,22 @@ pub(crate) async fn insist<T>(call: impl Fn() -> Result<T, KafkaError>) -> Resul
         }
         tokio::time::sleep(RETRY_PAUSE).await;
     }
+}
+
+/// Waits for one arrival, and takes with it as many as are ready and make a batch. Nothing is lost if it is cancelled.
+pub(crate) async fn next_arrivals<C: ConsumerContext, T>(
+    stream: &mut MessageStream<'_, C>,
+    keep: impl Fn(Result<BorrowedMessage<'_>, KafkaError>) -> T,
+) -> Vec<T> {
+    let (mut arrived, mut bytes, mut next) = (Vec::new(), 0, stream.next().await);
+    while let Some(arrival) = next.take() {
+        bytes += arrival.as_ref().map_or(0, |record| record.key_len() + record.payload_len());
+        arrived.push(keep(arrival));
+        if arrived.len() < BATCH_UPDATES_MAX && bytes < ARRIVAL_BYTES_MAX {
+            next = stream.next().now_or_never().flatten();
+        }
+    }
+    arrived
 }
 
 /// The records that have arrived, and whether they end at a batch that cannot be unpacked. The library may have passed

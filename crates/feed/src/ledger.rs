@@ -6,7 +6,8 @@
 //! | `kafka:NAME:PARTITION` | The call at this offset has been applied, or there is none. A dead letter's id stays open |
 //! | `kafka:NAME:PARTITION:read` | Every id below here that is still open is a dead letter's |
 //! | `kafka:NAME:PARTITION:lost` | Dead letters below here may have been given up, so a seen id does not prove a call |
-//! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that is known to have been read |
+//! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that was read, noted before its id is used |
+//! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 
 use std::collections::BTreeMap;
@@ -38,6 +39,8 @@ pub(crate) struct Standing {
     /// The stretches of open ids below the highest that is seen.
     pub gaps: u64,
     pub last_record: Option<Fingerprint>,
+    /// No record came after that one and below this, though those offsets' ids may be closed.
+    pub void_below: u64,
 }
 
 impl<'a> Ledger<'a> {
@@ -62,6 +65,10 @@ impl<'a> Ledger<'a> {
         self.source(partition, ":last")
     }
 
+    fn void_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":void")
+    }
+
     fn lost_mark(&self, partition: i32) -> Source {
         self.source(partition, ":lost")
     }
@@ -83,12 +90,33 @@ impl<'a> Ledger<'a> {
             }
         }
         let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
-            self.close_below(self.calls(partition), 0).await?;
-            self.close_below(self.lost_mark(partition), 0).await?;
-            self.close_below(self.last_mark(partition), 0).await?;
-            self.close_below(self.read_mark(partition), 0).await
+            let marks = [Self::calls, Self::lost_mark, Self::last_mark, Self::void_mark, Self::read_mark];
+            for source in marks.map(|mark| mark(self, partition)) {
+                self.close_below(source, 0).await?;
+            }
+            Ok::<_, Error>(())
         });
-        claims.await
+        claims.await.map_err(|error| self.explain_foreign(error, partitions, &listed))
+    }
+
+    /// The cluster's own advice is a handover. But any writer can leave marks like a feed's, and only an operator knows
+    /// whose token has.
+    fn explain_foreign(&self, error: Error, partitions: &[i32], listed: &BTreeMap<Source, SourceStatus>) -> Error {
+        let sources = partitions.iter().flat_map(|&partition| [self.calls(partition), self.read_mark(partition)]);
+        let used = Vec::from_iter(sources.filter_map(|source| {
+            let SourceStatus { owner, highest, .. } = listed.get(&source)?;
+            Some(format!("\n  {source}, of the token {}, up to {}", owner.as_deref()?, (*highest)?))
+        }));
+        if !error.is_foreign() || used.is_empty() {
+            return error;
+        }
+        Error::Stuck(format!(
+            "another token has sources of {}, and the records at their used ids would be passed over. Only if that token \
+             was this topic's feed, have an admin move each with `tidewater sources hand-over`. Otherwise give the feed \
+             a new --source. These ids are used:{}",
+            self.topic,
+            used.concat()
+        ))
     }
 
     /// The topic whose offsets these ids are, once any feed has said.
@@ -113,12 +141,21 @@ impl<'a> Ledger<'a> {
             read_below: lowest_open(self.calls(partition)).max(lowest_open(self.read_mark(partition))),
             gaps: listed.get(&self.calls(partition)).map_or(0, |status| status.gaps),
             last_record: Some(lowest_open(self.last_mark(partition))).filter(|&it| it > 0).map(Fingerprint),
+            void_below: lowest_open(self.void_mark(partition)),
         };
         Ok(partitions.map(|partition| (partition, standing(partition))).collect())
     }
 
-    pub async fn note_last_record(&self, partition: i32, record: Fingerprint) -> Result<(), Error> {
-        self.close_below(self.last_mark(partition), record.0).await
+    /// Notes each partition's last record. It must come before the use of any id up to that record's, so that whenever a
+    /// feed is killed, the loss of a record whose id is used is also the loss of the one that is noted.
+    pub async fn note_last_records(&self, records: BTreeMap<i32, Fingerprint>) -> Result<(), Error> {
+        let note = |(partition, record): (i32, Fingerprint)| self.close_below(self.last_mark(partition), record.0);
+        stream::iter(records).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, note).await
+    }
+
+    /// Notes that no record follows the last one below this offset. It must come before those ids are closed.
+    pub async fn note_void(&self, partition: i32, below: u64) -> Result<(), Error> {
+        self.close_below(self.void_mark(partition), below).await
     }
 
     /// Closes the ids of offsets at which a partition has no record.

@@ -49,6 +49,10 @@ impl Error {
     fn is_over_budget(&self) -> bool {
         matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 422 && problem.detail.contains("gaps"))
     }
+
+    fn is_foreign(&self) -> bool {
+        matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 403 && problem.detail.contains("another token"))
+    }
 }
 
 impl From<KafkaError> for Error {

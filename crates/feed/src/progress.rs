@@ -5,8 +5,6 @@
 
 use std::ops::RangeInclusive;
 
-use crate::fingerprint::Fingerprint;
-
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
 
@@ -22,8 +20,6 @@ pub(crate) struct Progress {
     /// How many records between them were set aside.
     letters: usize,
     has_had_record: bool,
-    /// The last record between them.
-    last_record: Option<Fingerprint>,
 }
 
 impl Progress {
@@ -35,7 +31,6 @@ impl Progress {
             gaps: Vec::new(),
             letters: 0,
             has_had_record: false,
-            last_record: None,
         }
     }
 
@@ -55,12 +50,9 @@ impl Progress {
         &self.gaps
     }
 
-    pub(crate) fn last_record(&self) -> Option<Fingerprint> {
-        self.last_record
-    }
-
-    pub(crate) fn note_last_record(&mut self, record: Option<Fingerprint>) {
-        self.last_record = record;
+    /// Whether offsets without a record have been passed since the last record, and have yet to be settled.
+    pub(crate) fn ends_with_gap(&self) -> bool {
+        self.gaps.last().is_some_and(|gap| gap.end() + 1 == self.read_below)
     }
 
     /// Takes note of the next record. It must be written or set aside before anything is settled.

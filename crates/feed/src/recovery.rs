@@ -5,7 +5,6 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::StreamExt;
 use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
@@ -15,7 +14,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Edge};
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
-use crate::kafka::{Reports, sift};
+use crate::kafka::{Reports, next_arrivals, sift};
 use crate::ledger::Ledger;
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
@@ -116,12 +115,14 @@ impl<'a> Recovery<'a> {
 
     /// Waits for some letters, or for a partition's end, and tries them.
     pub async fn try_more(&mut self) -> Result<(), Error> {
-        let arrivals = self.consumer.stream().map(|arrival| match arrival {
+        let mut stream = self.consumer.stream();
+        let arrivals = next_arrivals(&mut stream, |arrival| match arrival {
             Ok(letter) => Ok(Arrival::Letter(Origin::of(&letter), letter.detach().into())),
             Err(KafkaError::PartitionEOF(partition)) => Ok(Arrival::End(partition)),
             Err(error) => Err(error),
         });
-        let (arrived, is_blocked) = sift(arrivals.ready_chunks(BATCH_UPDATES_MAX).next().await.unwrap_or_default())?;
+        let (arrived, is_blocked) = sift(arrivals.await)?;
+        drop(stream);
         let mut inserts = Vec::new();
         for arrival in arrived {
             match arrival {

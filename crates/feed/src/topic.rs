@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use rdkafka::admin::AdminClient;
+use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::bindings as native;
 use rdkafka::client::DefaultClientContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -46,6 +46,14 @@ impl Topic {
     pub fn ask_offsets(&self, partition: i32) -> Result<Range<u64>, KafkaError> {
         let (first, end) = self.admin.inner().fetch_watermarks(&self.name, partition, QUESTION_LIMIT)?;
         Ok(first.max(0).cast_unsigned()..end.max(0).cast_unsigned())
+    }
+
+    /// Whether Kafka may remove records from the midst of others. A topic whose settings cannot be read is taken not to.
+    pub async fn is_compacted(&self) -> Result<bool, Error> {
+        let described =
+            self.admin.describe_configs([&ResourceSpecifier::Topic(&self.name)], &AdminOptions::new()).await?;
+        let policy = described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.as_deref());
+        Ok(policy.is_some_and(|policy| policy.contains("compact")))
     }
 
     /// The Rust binding does not show a topic's id, so this asks the C library. Kafka before 2.8 answers with zeros.

@@ -38,7 +38,7 @@ struct Kafka {
     guarded_url: String,
     _processes: [tidewater_kafka::Process; 2],
     _ports: Ports,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Kafka {
@@ -70,7 +70,7 @@ impl Kafka {
             node.start(&jars).unwrap()
         });
         let guarded_url = format!("kafka://{guarded}?properties={}", properties.display());
-        Self { address, guarded_url, _processes: processes, _ports: ports, _folder: folder }
+        Self { address, guarded_url, _processes: processes, _ports: ports, folder }
     }
 
     fn config(&self) -> ClientConfig {

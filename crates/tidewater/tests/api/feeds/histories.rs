@@ -148,7 +148,9 @@ impl<'a> History<'a> {
             let prefix = Source::new(format!("kafka:{}:{partition}", self.topic)).unwrap();
             eventually(&self.account(), async || {
                 let sources = self.cluster.client().sources(Some(prefix.clone()), 0).await.unwrap();
-                sources.iter().any(|it| !it.source.as_str().ends_with(":last") && it.lowest_open >= Some(end))
+                let mut places =
+                    sources.iter().filter(|it| it.source == prefix || it.source.as_str().ends_with(":read"));
+                places.any(|it| it.lowest_open >= Some(end))
             })
             .await;
         }

@@ -1,5 +1,7 @@
 //! Whatever a producer sends, and whatever Kafka forgets, a feed goes on and hides nothing.
 
+use std::os::unix::fs::FileExt;
+
 use rdkafka::message::{Header, OwnedHeaders};
 
 use super::*;
@@ -7,10 +9,12 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn no_record_ends_a_feed_and_no_lost_place_goes_untold() {
     let kafka = Kafka::start();
-    in_parallel(0..4, async |scene| match scene {
+    in_parallel(0..6, async |scene| match scene {
         0 => batches_that_cannot_be_unpacked_are_set_aside_and_read_later(&kafka).await,
         1 => a_record_that_is_too_large_for_a_letter_is_read_from_its_topic(&kafka).await,
         2 => a_header_may_have_any_name(&kafka).await,
+        3 => batches_that_unpack_to_much_are_not_all_held_at_once(&kafka).await,
+        4 => a_damaged_batch_is_set_aside_and_read_once_it_is_mended(&kafka).await,
         _ => a_feed_of_alerts_without_its_place_tells_a_gap(&kafka).await,
     });
 }
@@ -62,6 +66,45 @@ async fn batches_that_cannot_be_unpacked_are_set_aside_and_read_later(kafka: &Ka
     recovery.wait();
     assert!(recovery.output().contains("9 letters are calls"), "{}", recovery.output());
     assert_eq!(callers(&cluster).await, Vec::from_iter(1..14));
+}
+
+async fn a_damaged_batch_is_set_aside_and_read_once_it_is_mended(kafka: &Kafka) {
+    kafka.create("damaged", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    send_batch(kafka, "damaged", 1..3, 0).await;
+    send_batch(kafka, "damaged", 3..6, 0).await;
+    let segment = kafka.folder.path().join("1/data/damaged-0/00000000000000000000.log");
+    let bytes = fs::read(&segment).unwrap();
+    send_batch(kafka, "damaged", 6..7, 0).await;
+    let (file, last) = (fs::OpenOptions::new().write(true).open(segment).unwrap(), bytes.len() - 1);
+    file.write_all_at(&[bytes[last] ^ 1], last as u64).unwrap();
+    let _feed = kafka.feed(&cluster, "calls --topic damaged");
+    await_calls(&cluster, 3).await;
+    assert_eq!(callers(&cluster).await, [1, 2, 6]);
+
+    file.write_all_at(&bytes[last..], last as u64).unwrap();
+    assert!(kafka.feed(&cluster, "calls --topic damaged-dead-letters --recover").wait().success());
+    assert_eq!(callers(&cluster).await, Vec::from_iter(1..7));
+}
+
+/// Together they fit in one fetch of the library's usual size, and unpack to 1.5 GB.
+async fn batches_that_unpack_to_much_are_not_all_held_at_once(kafka: &Kafka) {
+    kafka.create("padded", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let mut config = kafka.config();
+    config.set("enable.idempotence", "true").set("compression.type", "zstd").set("message.max.bytes", "100000000");
+    let (producer, padding): (FutureProducer, _) = (config.create().unwrap(), " ".repeat(10_000_000));
+    for src in 1..=150 {
+        let record = json!({"src": src, "dst": 0}).to_string() + &padding;
+        producer.send(FutureRecord::<(), _>::to("padded").payload(&record), Timeout::Never).await.unwrap();
+    }
+    let feed = kafka.feed(&cluster, "calls --topic padded");
+    for count in (10..=150).step_by(10) {
+        await_calls(&cluster, count).await;
+    }
+    let status = fs::read_to_string(format!("/proc/{}/status", feed.pid().as_raw_nonzero())).unwrap();
+    let peak_kb: u64 = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+    assert!(peak_kb < 1_200_000, "the feed took {peak_kb} kB");
 }
 
 async fn a_record_that_is_too_large_for_a_letter_is_read_from_its_topic(kafka: &Kafka) {

@@ -1,17 +1,23 @@
 //! A feed that cannot go on without dropping calls stops, and says what to do.
 
+use rdkafka::producer::Producer;
+use tidewater_gateway::Role;
+
 use super::*;
+use crate::admission::Site;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..7, async |scene| match scene {
+    in_parallel(0..9, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
         3 => letters_are_given_up_only_once_tried_and_are_then_not_called_recovered(&kafka).await,
         4 => on_ids_that_another_writer_has_used(&kafka).await,
         5 => on_another_record_than_it_read_at_an_offset(&kafka).await,
+        6 => on_a_partition_that_grew_again_around_markers(&kafka).await,
+        7 => on_marks_that_another_token_has_left(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -62,6 +68,77 @@ async fn on_another_record_than_it_read_at_an_offset(kafka: &Kafka) {
     if other >> 20 == 19 {
         assert_stops(&mut feed("third"), "has gone back to offset 19");
     }
+}
+
+/// As above, it is the cluster's marks that are changed. Each of two transactions has two calls, so the markers are at
+/// the offsets 2 and 5.
+async fn on_a_partition_that_grew_again_around_markers(kafka: &Kafka) {
+    kafka.create("marked", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let producer: FutureProducer = kafka.config().set("transactional.id", "marked").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    let consumer: StreamConsumer = kafka.config().create().unwrap();
+    let transact = async |end| {
+        producer.begin_transaction().unwrap();
+        for call in calls(0..2) {
+            producer.send(FutureRecord::<(), _>::to("marked").payload(&call), PATIENCE).await.unwrap();
+        }
+        producer.commit_transaction(PATIENCE).unwrap();
+        wait_for("the marker", || consumer.fetch_watermarks("marked", 0, PATIENCE).ok().filter(|it| it.1 == end));
+    };
+    let feed = |name, group| {
+        kafka.feed(&cluster, &format!("calls --topic marked {MAPPING} --source {name} --group marked-{group}"))
+    };
+    let (client, mark) = (cluster.client(), |name| Source::new(format!("kafka:{name}")).unwrap());
+    let known = async |name| client.sources(Some(mark(name)), 0).await.unwrap().pop().and_then(|it| it.lowest_open);
+
+    transact(3).await;
+    let running = feed("a", 1);
+    await_calls(&cluster, 2).await;
+    assert_eq!(known("a:0:last").await.map(|it| it >> 20), Some(1), "a feed may be killed at any moment");
+    eventually("the marker to be passed", async || known("a:0:void").await == Some(3)).await;
+    drop(running);
+
+    // There is a call where an aborted transaction was.
+    transact(6).await;
+    client.close(mark("a:0:void"), 4).await.unwrap();
+    assert_stops(&mut feed("a", 2), "has gone back to offset 3");
+    // There is a marker where a call was, in the midst of the partition and at its end.
+    for (name, last, offset) in [("b", "b:0:last", 2), ("c", "c:0:last", 5)] {
+        client.close(mark(last), offset << 20).await.unwrap();
+        assert_stops(&mut feed(name, offset + 1), &format!("has gone back to offset {offset}"));
+    }
+
+    // Nothing has been lost here.
+    let running = feed("d", 7);
+    eventually("the last marker to be passed", async || known("d:0:void").await == Some(6)).await;
+    drop(running);
+    transact(9).await;
+    let _running = feed("d", 8);
+    assert_eq!(await_calls(&cluster, 8).await, 8);
+}
+
+async fn on_marks_that_another_token_has_left(kafka: &Kafka) {
+    kafka.create("forged", PARTITIONS).await;
+    let site = Site::start(&["--workers", "1"]).await;
+    let (admin, mark) = (site.client(Role::Admin), Source::new("kafka:forged:1:read").unwrap());
+    admin.close(mark.clone(), 4).await.unwrap();
+    kafka.send("forged", "none", calls(0..30)).await;
+    let feed = |options| {
+        let token = site.token(Role::Writer);
+        kafka.feed(&site.cluster, &format!("calls --topic forged {MAPPING} --token {token} --group {options}"))
+    };
+    let await_edges = async |count| {
+        eventually("the calls", async || admin.status(Wanted::LATEST).await.unwrap().value.edges == count).await;
+    };
+    assert_stops(&mut feed("forged"), "kafka:forged:1:read, of the token admin, up to 3");
+
+    admin.hand_over(mark, "writer").await.unwrap();
+    let heir = feed("heir");
+    await_edges(26).await;
+    drop(heir);
+    let _renamed = feed("unforged --source unforged");
+    await_edges(30).await;
 }
 
 async fn on_records_that_kafka_has_deleted(kafka: &Kafka) {
