@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
+use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use tidewater_harness::{PATIENCE, Process, wait_for};
 use tidewater_storage::{KafkaSpec, LogSpec, open_log};
@@ -48,8 +49,11 @@ fn a_feed_moves_on_without_it() {
         for topic in ["calls", "rejects"] {
             let assignment = [&replicas[..]];
             let new = NewTopic::new(topic, 1, TopicReplication::Variable(&assignment));
-            let options = AdminOptions::new().request_timeout(Some(PATIENCE));
-            block_on(admin(&BROKERS).create_topics([&new], &options)).unwrap().remove(0).unwrap();
+            // Without the second limit, the request would have only the 1.5 s that the logs give theirs.
+            let options = AdminOptions::new().request_timeout(Some(PATIENCE)).operation_timeout(Some(PATIENCE));
+            let made = block_on(admin(&BROKERS).create_topics([&new], &options)).unwrap().remove(0);
+            // A starved Kafka can time out, try again, and find what it made the first time.
+            assert!(matches!(made, Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists))), "{made:?}");
         }
         let mut feed = Command::new(BINARY);
         feed.args(["feed", "calls", "--topic=calls", "--dead-letters=rejects"]);
