@@ -19,3 +19,6 @@ Each line is tried on the library as the file is read, and one that fails is nam
 ## Cost
 
 The error no longer says what is wrong with the line.
+
+The first version of the fix refused any value with `.password` in it, a valid password too. It now looks for that name followed by `=`, `:` or a space
+(`secrets::a_password_may_look_like_the_name_of_a_property`).

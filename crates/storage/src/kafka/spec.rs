@@ -176,7 +176,7 @@ fn read_properties(file: &str) -> Result<BTreeMap<String, String>, String> {
 
 /// The library repeats a name or a value that it cannot use. In a badly written line either may hold a password.
 fn is_property(key: &str, value: &str) -> bool {
-    let has_swallowed_a_line = value.contains(".password") && !key.ends_with(".location");
+    let has_swallowed_a_line = [".password=", ".password:", ".password "].iter().any(|sign| value.contains(sign));
     !has_swallowed_a_line && ClientConfig::new().set(key, value).create_native_config().is_ok()
 }
 

@@ -71,6 +71,14 @@ fn a_badly_written_property_is_named_by_its_line_alone() {
 }
 
 #[test]
+fn a_password_may_look_like_the_name_of_a_property() {
+    let login = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&login, "sasl.password=my.password").unwrap();
+    let spec = format!("kafka://127.0.0.1:1?properties={}", login.path().display());
+    assert!(spec.parse::<tidewater_storage::LogSpec>().is_ok());
+}
+
+#[test]
 fn a_node_warns_of_a_plain_kafka_beyond_loopback() {
     let site = Site::new("");
     await_output(&site.start(&["coordinator", "--log=kafka://kafka.invalid:9092"]), "without TLS");
