@@ -407,7 +407,7 @@ fn a_long_recovery_outlasts_brief_outages_of_the_store() {
 
 #[test]
 fn no_one_wrong_clock_costs_a_punctual_call() {
-    passes(Scenario::WrongClock, 60, &["fault: wrong clock"]);
+    passes(Scenario::WrongClock, 60, &["fault: wrong clock", "clocks that were wrong from the start"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Wrong clocks, a full window, and the time that the log waits to be trimmed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,7 +11,7 @@ use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time};
 use super::warm_up;
 use crate::checks::{PATIENCE, Verdict, progress, require};
 use crate::client::{self, Question};
-use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, name};
+use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault, any};
 use crate::history::Seen;
 use crate::load::Load;
@@ -25,11 +26,8 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let (liar, window) = (rng.bool().then(|| any(&cluster.nodes_where(|_| true), &mut rng)), window(cluster));
     let mut sent = Vec::new();
-    // Of fewer than three machines, nothing can tell which was wrong from the start.
-    let machines = BTreeSet::from_iter(cluster.workers().into_iter().map(|worker| cluster.node(worker).machine));
-    for gateway in GATEWAYS.into_iter().filter(|_| machines.len() < 3) {
-        let present = cluster.reader(gateway).await.present(PATIENCE).await;
-        require!("clocks", present.is_some(), "clocks that are all right do not agree");
+    if let Some(node) = liar.filter(|&node| could_be_the_right_one(cluster, node)) {
+        wrong_from_the_start(cluster, node).await?;
     }
     for _ in 0..4 {
         let error = pick(&mut rng, [5, i64::from(window), 3500, 1 << 25]) * pick(&mut rng, [1, 1, -1]);
@@ -62,6 +60,47 @@ pub(crate) async fn wrong_clock(load: &Load) -> Verdict {
         match liar {
             Some(node) => Fault::WrongClock(node, error).during(cluster, calling).await?,
             None => calling.await?,
+        }
+    }
+    Ok(())
+}
+
+/// Whether this node's wrong clock gives a new gateway the same readings as a right one would, if all the other nodes
+/// that it hears shared one wrong machine.
+fn could_be_the_right_one(cluster: &Cluster, node: usize) -> bool {
+    let machines = BTreeSet::from_iter(cluster.workers().into_iter().map(|worker| cluster.node(worker).machine));
+    machines.len() == 1 || machines.len() == 2 && cluster.node(node).role == Role::Worker
+}
+
+/// A gateway that cannot tell which clock is right allows no early call, and turns no punctual one away for good. It
+/// takes those if the wrong clock is ahead, and knows the present once that has been mended.
+async fn wrong_from_the_start(cluster: &Arc<Cluster>, liar: usize) -> Verdict {
+    let (world, window) = (&cluster.world, window(cluster));
+    let error = pick(&mut world.rng(), [5, i64::from(window), 3500, 1 << 25]) * pick(&mut world.rng(), [1, -1]);
+    let watching = async {
+        for gateway in GATEWAYS {
+            let (reader, deadline) = (cluster.reader(gateway).await, world.now() + PATIENCE);
+            let mut looks = 0;
+            while looks < 12 {
+                let present = reader.present(Duration::ZERO).await;
+                let time_max = present.map(|present| present.time_max).or_else(|| reader.safe_time_max()).unwrap_or(0);
+                let now = world.unix_time().as_secs() as Time;
+                require!("clocks", time_max <= now + lead_max(window), "it is {now}, and {time_max} is allowed");
+                require!("clocks", present.is_none() || now <= time_max, "a punctual call would be refused for good");
+                require!("clocks", world.now() < deadline, "punctual calls are not taken");
+                looks += usize::from(now <= time_max || error < 0);
+                world.sleep(SECOND / 4).await;
+            }
+        }
+        Ok(())
+    };
+    Fault::WrongClock(liar, error).during(cluster, watching).await?;
+    world.observer.count("clocks that were wrong from the start", 1_u64);
+    for gateway in GATEWAYS {
+        let (reader, deadline) = (cluster.reader(gateway).await, world.now() + PATIENCE);
+        while reader.agreed_time().is_none() {
+            require!("clocks", world.now() < deadline, "clocks that are all right do not agree");
+            world.sleep(RETRY_PAUSE).await;
         }
     }
     Ok(())
