@@ -21,8 +21,7 @@ Refusing every write whenever two machines differ would let one wrong clock stop
 - A gateway that has no such time takes what is safe whichever clock is right: inserts up to the usual lead beyond stream time, or beyond the earliest of two clocks
   that differ. Other inserts get 503 and not 422, so a feed does not give them up.
 
-One case remains, and has no fix. If every voter is on one machine, as under `up`, setting its clock forward gives the same readings as a pause of the machine or a
-start after a long outage, and then the window must move.
+A clock that every voter shares was [mended later](shared-clock-empties-graph.md), unless it is [wrong when the gateway starts](clock-is-wrong-at-the-start.md).
 
 The first version of this fix also believed a machine that was up first after a power cut, once the coordinator had begun an epoch with it alone. Now a gateway that has seen
 several machines asks the coordinator how many workers there should be, and believes one machine only if none is missing. A gateway that starts after the epoch has shrunk, or in a
@@ -36,7 +35,9 @@ In `operations`, `clocks::one_of_two_machines_does_not_outvote_the_other_and_pun
 `reader::clocks` cover clocks that are set while the gateway runs.
 
 Three tests required what is now refused, that a gateway and a coordinator decide the time. Two unit tests now expect no time there. The simulator's `wrong-clock`
-lets the clocks agree once before its first fault if the workers are on fewer than three machines, and is otherwise unchanged.
+required a time from gateways whose readings were just those of the bug: one worker's machine against another, or one node against a lone machine. In those runs alone it now has a
+round before the four that it had. The clock is wrong from the start, and no gateway may allow an early call or refuse a punctual one for good. If the clock is ahead, punctual calls
+must be taken. The clocks then agree once. Every other run keeps the timing that it had.
 
 ## Cost
 

@@ -40,6 +40,11 @@ pub trait Runtime: Send + Sync {
     /// The time since some moment before this node started. It never goes back.
     fn now(&self) -> Duration;
 
+    /// The same from another moment, and counting the time for which the machine was asleep, as far as it knows.
+    fn uptime(&self) -> Duration {
+        self.now()
+    }
+
     /// The time since 1970 by this node's clock, which may be wrong, and may jump either way.
     fn unix_time(&self) -> Duration;
 

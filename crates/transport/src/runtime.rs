@@ -44,6 +44,15 @@ impl Runtime for TokioRuntime {
         self.started.elapsed()
     }
 
+    fn uptime(&self) -> Duration {
+        #[cfg(target_os = "linux")]
+        let time = clock_gettime(ClockId::Boottime);
+        // On macOS this one counts sleep, and is not the one behind `Instant`.
+        #[cfg(not(target_os = "linux"))]
+        let time = clock_gettime(ClockId::Monotonic);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     fn unix_time(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_model::Time;
+use tidewater_model::{Time, clock_lead_max};
 
 /// Two readings that are closer than this agree.
 const TOLERANCE_MS: u64 = 1000;
@@ -41,7 +41,7 @@ pub struct WrongClock {
     pub ahead_seconds: i64,
 }
 
-/// A clock's Unix time less this node's monotonic time, in milliseconds. It stays the same as time passes, so a reading
+/// A clock's Unix time less this node's uptime, in milliseconds. It stays the same as time passes, so a reading
 /// is still of use while its node cannot be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Reading(i64);
@@ -75,8 +75,34 @@ pub(super) struct Clocks {
     /// How many workers there should be, if a coordinator has said since they last were.
     workers_wanted: Option<usize>,
     agreed: Option<Reading>,
-    /// What was agreed on last. Monotonic time carries it on, so it shows which of two clocks has been set since.
+    /// What was agreed on last. Uptime carries it on, so it shows which clocks have been set since.
     precedent: Option<Precedent>,
+    /// Without a window there is none, and a wrong time harms nothing else.
+    stream: Option<Stream>,
+}
+
+/// What the graph says of the time.
+#[derive(Clone, Copy, Debug)]
+struct Stream {
+    window: Time,
+    /// Stream time, if a superstep has been heard of.
+    reached: Option<Reading>,
+}
+
+impl Stream {
+    /// Whether clocks have gone too far from an `old` time to be followed. All of them may be one machine's, and a
+    /// clock that was set looks just like the pause of a virtual machine. Only the stream can bear such a leap out.
+    fn forbids_leap(self, old: Reading, new: Reading) -> bool {
+        let step_ms = (100 * i64::from(self.window)).max(WRONG_MS as i64);
+        let is_borne_out = |stream: Reading| if new > old { new.0 - stream.0 } else { stream.0 - new.0 } <= step_ms;
+        (new.0 - old.0).abs() > step_ms && !self.reached.is_some_and(is_borne_out)
+    }
+
+    /// Whether some gateway has taken an insert that this time would not have allowed.
+    fn refutes(self, reading: Reading) -> bool {
+        let lead_ms = 1000 * i64::from(clock_lead_max(self.window)) + WRONG_MS as i64;
+        self.reached.is_some_and(|stream| stream.0 - reading.0 > lead_ms)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,6 +139,12 @@ impl Clocks {
         self.workers_wanted = Some(count);
     }
 
+    /// It counts from the next poll, too.
+    pub(super) fn note_stream(&mut self, window: Time, stream_time: Option<Time>, now: Duration) {
+        let reached = stream_time.map(|time| Reading::new(Duration::from_secs(time.into()), now));
+        self.stream = Some(Stream { window, reached });
+    }
+
     /// `None` while there is no telling which clocks are right.
     pub(super) fn present(&self, own: Reading, now: Duration) -> Option<Time> {
         Some(self.agreed.filter(|_| !self.has_jumped(own))?.time(now))
@@ -121,15 +153,26 @@ impl Clocks {
     /// The same, or else a time that is near enough whichever clock is right, since they are all within `leeway`.
     pub(super) fn rough_present(&self, own: Reading, now: Duration, leeway: Time) -> Option<Time> {
         let leeway_ms = WRONG_MS.max(1000 * u64::from(leeway));
-        let rough = || median_within(&self.witnesses(), leeway_ms).filter(|_| !self.has_jumped(own));
+        let is_usable = |&reading: &Reading| !self.has_jumped(own) && !self.is_leap(reading);
+        let rough = || median_within(&self.witnesses(), leeway_ms).filter(is_usable);
         self.present(own, now).or_else(|| Some(rough()?.time(now)))
+    }
+
+    /// A machine's time that is later than the present, and that only this node's memory speaks against. This node's
+    /// own machine may have been paused since.
+    pub(super) fn rival_present(&self, now: Duration) -> Option<Time> {
+        let machines = self.readings.iter().filter_map(|(node, &reading)| node.machine().map(|_| reading));
+        let (agreed, latest) = (self.agreed?, machines.max()?);
+        (self.verdict().is_none() && latest.0 - agreed.0 >= WRONG_MS as i64).then(|| latest.time(now))
     }
 
     /// A time that is not in the future, whichever machine's clock is wrong.
     pub(super) fn surely_reached(&self, stream_time: Time, now: Duration) -> Time {
-        let Some((&earliest, &latest)) = self.readings.values().min().zip(self.readings.values().max()) else {
-            return 0;
-        };
+        // After a leap, either the old time or the new one is right.
+        let has_leapt = self.verdict().is_some_and(|reading| self.is_leap(reading));
+        let old = self.precedent().filter(|_| has_leapt).map(|old| old.reading);
+        let readings = self.readings.values().copied().chain(old);
+        let Some((earliest, latest)) = readings.clone().min().zip(readings.max()) else { return 0 };
         // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that.
         let by_clocks = if earliest.0.abs_diff(latest.0) >= WRONG_MS { earliest.time(now) } else { 0 };
         // Stream time may be a little ahead, and senders must not be able to walk it on without end.
@@ -150,30 +193,46 @@ impl Clocks {
         wrong.map(describe).collect()
     }
 
-    /// A clock that was set looks just like a machine that was suspended, during which monotonic time stands still.
+    /// A clock that was set looks just like a virtual machine that was paused, during which uptime stands still.
     /// In that case every reading is behind, so none is trusted.
     fn has_jumped(&self, own: Reading) -> bool {
         self.readings.get(&Node::Own).is_some_and(|before| !before.agrees_with(own))
     }
 
-    fn agree(&mut self) -> Option<Reading> {
-        let (votes, is_of_one_machine) = (self.witnesses(), self.has_one_machine());
-        // What a lone machine said settles nothing once there is another.
-        let precedent = self.precedent.filter(|precedent| is_of_one_machine || !precedent.is_of_one_machine);
-        let new = if is_of_one_machine {
+    /// What a lone machine said settles nothing once there is another.
+    fn precedent(&self) -> Option<Precedent> {
+        self.precedent.filter(|precedent| !precedent.is_of_one_machine || self.has_one_machine())
+    }
+
+    fn is_leap(&self, new: Reading) -> bool {
+        self.stream.zip(self.precedent()).is_some_and(|(stream, old)| stream.forbids_leap(old.reading, new))
+    }
+
+    /// What the latest readings agree on.
+    fn verdict(&self) -> Option<Reading> {
+        let votes = self.witnesses();
+        if self.has_one_machine() {
             // Those that have been read may all share the machine whose clock was set.
             let is_whole = self.members.iter().all(|node| node.machine().is_some() || self.readings.contains_key(node));
-            median_within(&votes, TOLERANCE_MS).filter(|_| is_whole || precedent.is_none())
+            median_within(&votes, TOLERANCE_MS).filter(|_| is_whole || self.precedent().is_none())
         } else if votes.len() >= QUORUM {
             Some(votes[(votes.len() - 1) / 2])
         } else {
             median_within(&votes, TOLERANCE_MS)
-        };
-        let Some(reading) = new else {
-            // After a suspension no clock bears it out.
+        }
+    }
+
+    fn agree(&mut self) -> Option<Reading> {
+        let (precedent, is_of_one_machine) = (self.precedent(), self.has_one_machine());
+        let Some(reading) = self.verdict() else {
+            // After a pause no clock bears it out, unless that was paused too.
             let is_borne_out = |old: &Reading| self.readings.values().any(|reading| reading.agrees_with(*old));
-            return precedent.map(|precedent| precedent.reading).filter(is_borne_out);
+            let is_refuted = |old: &Reading| self.stream.is_some_and(|stream| stream.refutes(*old));
+            return precedent.map(|old| old.reading).filter(|old| is_borne_out(old) && !is_refuted(old));
         };
+        if self.is_leap(reading) {
+            return None;
+        }
         // Through the loss of a machine, a time that has not changed is still the one that two agreed on.
         let is_confirmed = precedent.is_some_and(|old| !old.is_of_one_machine && old.reading.agrees_with(reading));
         self.precedent = Some(Precedent { reading, is_of_one_machine: is_of_one_machine && !is_confirmed });
@@ -321,6 +380,42 @@ mod tests {
         assert!(clocks.present(off_by(YEAR), Duration::ZERO).is_some());
         poll(&mut clocks, YEAR, two_machines(YEAR, 0));
         assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
+    }
+
+    const WEEK: Time = 7 * 86_400;
+
+    /// A poll of a cluster with a window of a week, whose stream time is off the truth by so many seconds.
+    fn poll_beside_stream(clocks: &mut Clocks, stream: i64, ash: i64, birch: i64) {
+        clocks.note_stream(WEEK, Some((i64::from(TRUTH) + stream) as Time), Duration::ZERO);
+        poll(clocks, ash, two_machines(ash, birch));
+    }
+
+    #[test]
+    fn clocks_that_leap_together_are_followed_only_a_little_way_or_where_the_stream_is() {
+        for leap in [YEAR, -YEAR] {
+            let mut clocks = clocks(0, two_machines(0, 0));
+            poll_beside_stream(&mut clocks, -9, leap, leap);
+            assert_eq!(clocks.rough_present(off_by(leap), Duration::ZERO, 1800), None);
+            assert_eq!(clocks.surely_reached(TRUTH - 9, Duration::ZERO), if leap > 0 { TRUTH } else { TRUTH - 9 });
+            poll_beside_stream(&mut clocks, -9, 0, 0);
+            assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
+            poll_beside_stream(&mut clocks, leap, leap, leap);
+            assert_eq!(clocks.present(off_by(leap), Duration::ZERO), Some(off_by(leap).time(Duration::ZERO)));
+        }
+        let (mut clocks, step) = (clocks(0, two_machines(0, 0)), WEEK / 10);
+        poll_beside_stream(&mut clocks, -YEAR, step.into(), step.into());
+        assert_eq!(clocks.present(off_by(step.into()), Duration::ZERO), Some(TRUTH + step));
+    }
+
+    #[test]
+    fn a_machine_that_was_paused_doubts_the_other_until_the_stream_shows_that_to_be_right() {
+        let mut clocks = clocks(-7200, two_machines(-7200, -7200));
+        assert_eq!(clocks.rival_present(Duration::ZERO), None);
+        poll_beside_stream(&mut clocks, -7200, -7200, 0);
+        assert_eq!(clocks.rival_present(Duration::ZERO), Some(TRUTH));
+        poll_beside_stream(&mut clocks, 0, -7200, 0);
+        assert_eq!(clocks.rough_present(off_by(-7200), Duration::ZERO, 1800), None);
+        assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub struct Present {
     pub now: Time,
     /// The latest time that an insert may have.
     pub time_max: Time,
+    /// A later time up to this one is refused only for now, since it is punctual by a machine that may be right.
+    pub disputed_max: Time,
 }
 
 /// The time that the cluster's clocks agree on, as one gateway has read them.
@@ -53,27 +55,33 @@ impl ClusterClock {
         let Some(window) = window else {
             // Without a window a wrong time harms nothing else, so no write need wait.
             let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
-            return Some(Present { now: self.agreed_time().unwrap_or_else(own), time_max: Time::MAX });
+            let now = self.agreed_time().unwrap_or_else(own);
+            return Some(Present { now, time_max: Time::MAX, disputed_max: Time::MAX });
         };
-        let now = self.clocks.until(|clocks| self.rough_present(clocks, window)).await;
-        Some(Present { now, time_max: now.saturating_add(clock_lead_max(window)) })
+        let present = |clocks: &mut Clocks| {
+            let now = self.rough_present(clocks, window)?;
+            let rival = clocks.rival_present(self.host.runtime.uptime()).unwrap_or(now);
+            let [time_max, disputed_max] = [now, rival].map(|time| time.saturating_add(clock_lead_max(window)));
+            Some(Present { now, time_max, disputed_max })
+        };
+        Some(self.clocks.until(present).await)
     }
 
     /// The latest time that an insert may have while [`present`](Self::present) is not known. It takes no more off the
     /// window than an early sender may at any time.
     pub(super) fn safe_time_max(&self, stream_time: Time) -> Option<Time> {
         let window = self.control.read(|state| state.cluster_settings()?.window)?;
-        let reached = self.clocks.with(|clocks| clocks.surely_reached(stream_time, self.host.runtime.now()));
+        let reached = self.clocks.with(|clocks| clocks.surely_reached(stream_time, self.host.runtime.uptime()));
         Some(reached.saturating_add(clock_lead_max(window)).max(stream_time))
     }
 
     /// The earlier of two clocks is taken, and a call that is punctual by the other must still be allowed.
     fn rough_present(&self, clocks: &Clocks, window: Time) -> Option<Time> {
-        clocks.rough_present(self.own_reading(), self.host.runtime.now(), clock_lead_max(window) / 2)
+        clocks.rough_present(self.own_reading(), self.host.runtime.uptime(), clock_lead_max(window) / 2)
     }
 
     pub(super) fn agreed_time(&self) -> Option<Time> {
-        self.clocks.with(|clocks| clocks.present(self.own_reading(), self.host.runtime.now()))
+        self.clocks.with(|clocks| clocks.present(self.own_reading(), self.host.runtime.uptime()))
     }
 
     pub(super) fn wrong_clocks(&self) -> Vec<WrongClock> {
@@ -88,9 +96,13 @@ impl ClusterClock {
         self.advance.lock().due(stream_time, limit, self.host.runtime.now())
     }
 
-    pub(super) async fn keep_reading(self: Arc<Self>) {
+    pub(super) async fn keep_reading(self: Arc<Self>, stream_time: impl Fn() -> Option<Time>) {
         self.control.epoch_after(0).await;
         for poll in 0.. {
+            if let Some(window) = self.control.read(|state| state.cluster_settings()?.window) {
+                let stream_time = stream_time();
+                self.clocks.update(|clocks| clocks.note_stream(window, stream_time, self.host.runtime.uptime()));
+            }
             self.read_some_clocks(poll).await;
             if self.clocks.with(|clocks| clocks.has_shrunk()) {
                 self.ask_workers_wanted().await;
@@ -132,14 +144,14 @@ impl ClusterClock {
     }
 
     async fn read_clock(&self, node: Node, asking: impl Future<Output = Option<Duration>>) -> Option<(Node, Reading)> {
-        let asked = self.host.runtime.now();
+        let asked = self.host.runtime.uptime();
         let unix_time = asking.await?;
         // This process may have been paused with the answer waiting.
-        let now = self.host.runtime.now();
+        let now = self.host.runtime.uptime();
         (now - asked <= READING_LIMIT).then(|| (node, Reading::new(unix_time, now)))
     }
 
     fn own_reading(&self) -> Reading {
-        Reading::new(self.host.runtime.unix_time(), self.host.runtime.now())
+        Reading::new(self.host.runtime.unix_time(), self.host.runtime.uptime())
     }
 }

@@ -161,10 +161,14 @@ impl Reader {
         let selector = Arc::new(ReplicaSelector::new(&host.runtime, &control));
         let clock = Arc::new(ClusterClock::new(&host, &control));
         let common_floor = Arc::new(CommonFloor::default());
+        let stream_time = {
+            let selector = Arc::clone(&selector);
+            move || Some(selector.view().latest()?.into_summary().value.stream_time.time)
+        };
         let _tasks = [
             Task::spawn(&*host.runtime, Arc::clone(&common_floor).keep_searching(control.clone())),
             Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&selector))),
-            Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading()),
+            Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading(stream_time)),
         ];
         let store = SharedStore::following(&host, &control);
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));

@@ -40,19 +40,21 @@ pub struct Clock {
     pub time_max: Time,
     /// Whether the present is not known. `time_max` is then only a bound, and a later time may yet prove right.
     pub is_in_doubt: bool,
+    /// The latest time that may yet prove right.
+    pub disputed_max: Time,
 }
 
 impl Clock {
     pub fn in_doubt(time_max: Time) -> Self {
-        Self { now: time_max, time_max, is_in_doubt: true }
+        Self { now: time_max, time_max, is_in_doubt: true, disputed_max: Time::MAX }
     }
 
     /// So that one bad clock cannot empty a windowed graph.
     pub fn check(self, time: Time) -> Result<Time, Fault> {
-        let Self { now, time_max, is_in_doubt } = self;
+        let Self { now, time_max, disputed_max, .. } = self;
         if time <= time_max {
             Ok(time)
-        } else if is_in_doubt {
+        } else if time <= disputed_max {
             Err(Fault::ClocksInDoubt { time_max })
         } else {
             Err(Fault::Future { time, now, lead_max: time_max - now })
@@ -66,8 +68,8 @@ impl Clock {
 }
 
 impl From<Present> for Clock {
-    fn from(Present { now, time_max }: Present) -> Self {
-        Self { now, time_max, is_in_doubt: false }
+    fn from(Present { now, time_max, disputed_max }: Present) -> Self {
+        Self { now, time_max, is_in_doubt: false, disputed_max }
     }
 }
 
@@ -88,7 +90,7 @@ pub enum Fault {
     Future { time: Time, now: Time, lead_max: Time },
     #[error(
         "the machines' clocks do not agree, or too few can be read, so an insert needs a `time` of at most {time_max}; \
-         check the clocks, and that the workers run"
+         check the clocks, and that the workers run. If all the clocks have leapt and are right, restart this gateway"
     )]
     ClocksInDoubt { time_max: Time },
     #[error(transparent)]
@@ -99,7 +101,7 @@ pub enum Fault {
 
 impl Fault {
     /// The refusal of a batch that has this fault in a row.
-    fn in_row(self, row: usize) -> Refusal {
+    pub fn in_row(self, row: usize) -> Refusal {
         match self {
             // The sender may be right, so it must try again and not give the call up.
             Self::ClocksInDoubt { .. } => Refusal::unavailable(self),

@@ -9,7 +9,7 @@ use tidewater_model::{Record, VertexId};
 
 use super::*;
 
-const CLOCK: Clock = Clock { now: 1_700_000_000, time_max: Time::MAX, is_in_doubt: false };
+const CLOCK: Clock = Clock { now: 1_700_000_000, time_max: Time::MAX, is_in_doubt: false, disputed_max: Time::MAX };
 const HEADER: &str = "source,seq,op,src,dst,weight,time\n";
 
 fn id() -> impl Strategy<Value = VertexId> {

@@ -202,7 +202,7 @@ fn describe(
     let mut ends = EndCounts::default();
     for (row, edge) in (1..).zip(&edges) {
         ends.add(*edge);
-        clock.check(edge.time).map_err(|fault| Refusal::bad_row(row, fault))?;
+        clock.check(edge.time).map_err(|fault| fault.in_row(row))?;
     }
     let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
     let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());

@@ -1,5 +1,6 @@
 //! One machine whose clock is wrong, with a node of every kind on it.
 
+use std::fs;
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -13,12 +14,22 @@ const YEAR: u64 = 365 * 86_400;
 
 /// Starts a node whose clock is so many seconds ahead.
 fn start(site: &Site, arguments: &[&str], ahead: u64) -> Process {
+    Process::spawn(&mut with_clock(site, arguments, ahead))
+}
+
+/// The same, but its clock is right except while the site has a file called `set`.
+fn start_settable(site: &Site, arguments: &[&str], ahead: u64) -> Process {
+    Process::spawn(with_clock(site, arguments, ahead).env("CLOCK_SWITCH", "set"))
+}
+
+fn with_clock(site: &Site, arguments: &[&str], ahead: u64) -> Command {
     let library = site.folder.path().join("wrong_clock.so");
     if !library.exists() {
         assert!(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&library).status().unwrap().success());
     }
     let mut command = site.command(arguments);
-    Process::spawn(command.current_dir(&site.folder).env("LD_PRELOAD", library).env("CLOCK_OFFSET", ahead.to_string()))
+    command.current_dir(&site.folder).env("LD_PRELOAD", library).env("CLOCK_OFFSET", ahead.to_string());
+    command
 }
 
 fn worker(site: &Site, machine: &str, ahead: u64) -> Process {
@@ -63,6 +74,16 @@ async fn until(mut is_so: impl AsyncFnMut() -> bool) {
 
 async fn await_both_workers(site: &Site) {
     until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 2).await;
+}
+
+/// A gateway that has had the time from both machines, and never from one alone.
+async fn gateway_with_a_present(site: &Site, start: impl Fn() -> Process) -> Process {
+    let onlooker = start();
+    await_both_workers(site).await;
+    drop(onlooker);
+    let gateway = start();
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.present.is_some()).await;
+    gateway
 }
 
 #[tokio::test]
@@ -116,4 +137,42 @@ async fn a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_
     drop(short_of_one);
     let _content = coordinator("--workers=1");
     until(async || is_taken(&site, 40, None).await).await;
+}
+
+#[tokio::test]
+async fn a_clock_that_every_node_shares_is_not_followed_when_it_is_set_far_ahead() {
+    let site = Site::new("");
+    let switch = site.folder.path().join("set");
+    let node = |arguments: &[&str]| start_settable(&site, arguments, YEAR);
+    let _workers = ["ash", "birch"].map(|machine| node(&["worker", "--machine", machine, "--dir", machine]));
+    let _coordinator = node(&["coordinator", "--workers=2", "--window=7d", "--failure-timeout=3m"]);
+    let gateway = gateway_with_a_present(&site, || node(&["gateway"])).await;
+    until(async || is_taken(&site, 1, None).await).await;
+
+    fs::write(&switch, "").unwrap();
+    assert!(!is_taken(&site, 2, None).await && !is_taken(&site, 3, Some(YEAR)).await);
+    until(async || is_taken(&site, 4, Some(0)).await).await;
+    fs::remove_file(&switch).unwrap();
+    until(async || is_taken(&site, 5, None).await).await;
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 3).await;
+
+    // If the new time is the right one, a restart says so.
+    fs::write(&switch, "").unwrap();
+    drop(gateway);
+    let _gateway = node(&["gateway"]);
+    until(async || is_taken(&site, 6, Some(YEAR)).await).await;
+}
+
+/// To a gateway whose machine was paused, the other machine's clock seems to have been set.
+#[tokio::test]
+async fn a_call_that_is_punctual_by_the_other_of_two_machines_is_not_refused_for_good() {
+    const PAUSE: u64 = 2 * 3600;
+    let site = Site::new("");
+    let _ash = (worker(&site, "ash", 0), coordinator(&site, 0));
+    let _birch = start_settable(&site, &["worker", "--machine", "birch", "--dir", "birch"], PAUSE);
+    let _gateway = gateway_with_a_present(&site, || start(&site, &["gateway"], 0)).await;
+
+    fs::write(site.folder.path().join("set"), "").unwrap();
+    until(async || !site.client().status(Wanted::LATEST).await.unwrap().value.wrong_clocks.is_empty()).await;
+    assert!(!is_taken(&site, 1, Some(PAUSE)).await);
 }
