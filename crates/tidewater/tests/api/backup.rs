@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidewater_model::export::Decoder;
+use tidewater_model::format::Format;
 use tidewater_model::{BulkChunk, Record};
 
 use super::restore::{await_checkpoint, files};
@@ -41,6 +42,22 @@ async fn a_backup_is_replaced_only_when_that_is_asked_for_and_only_by_a_whole_on
         Vec::from_iter(files(&backup).into_iter().filter(|file| good.contains(file))),
         [backup.join("manifest")]
     );
+}
+
+#[tokio::test]
+async fn a_backup_that_only_another_release_can_read_is_not_replaced_but_a_damaged_one_is() {
+    let cluster = start(&["--workers", "1"]).await;
+    let manifest = cluster.dir().join("backup/manifest");
+    let theirs = Format { name: "backup's manifest", tag: *b"TWbk", version: u8::MAX }.encode(&"another layout");
+    fs::create_dir(cluster.dir().join("backup")).unwrap();
+    fs::write(&manifest, &theirs).unwrap();
+    let nightly = || run(&cluster, &["backup", "--out", "backup", "--overwrite"]);
+    let said = nightly().unwrap_err();
+    assert!(said.contains("format version 255") && said.contains("another --out"), "{said}");
+    assert_eq!(fs::read(&manifest).unwrap(), theirs);
+
+    fs::write(&manifest, &theirs[..theirs.len() - 1]).unwrap();
+    nightly().unwrap();
 }
 
 #[tokio::test]

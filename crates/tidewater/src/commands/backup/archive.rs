@@ -16,14 +16,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_engine::leader::Sequencer;
 use tidewater_engine::{Cause, Checkpoint, Held, Segment, SwitchOff};
 use tidewater_host::{Store, StoreError};
-use tidewater_model::format::Format;
+use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
 use tidewater_storage::{StoreSpec, open_store};
@@ -145,7 +145,16 @@ impl Archive {
     /// Refuses to replace a sound backup with one that would lack some of its updates. A nightly job always says
     /// `--overwrite`, and goes on running after the cluster has been lost and started anew.
     pub fn ensure_superseded(&self, stored: &[u8], held: &Held, cutoff: Position) -> Result<()> {
-        let Ok(old) = MANIFEST.decode::<Manifest>(stored) else { return Ok(()) };
+        let old = match MANIFEST.decode::<Manifest>(stored) {
+            Ok(old) => old,
+            // No build could restore from it.
+            Err(FormatError::Foreign(_) | FormatError::Checksum(_)) => return Ok(()),
+            Err(error) => bail!(
+                "the backup in {} is whole, and may hold updates that this one would lack, but {error}; \
+                 choose another --out, or delete that backup yourself",
+                self.place
+            ),
+        };
         let is_ancestor = old.cluster == held.cluster || held.restored_from == Some(Digest::of(stored));
         ensure!(
             is_ancestor && old.cutoff <= cutoff,
