@@ -1,16 +1,12 @@
 //! `tidewater certificates`: everything that a cluster needs for TLS, from a new authority of its own.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tidewater_transport::Authority;
-
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -29,26 +25,21 @@ pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
     let authority = Authority::new(Duration::from_hours(24 * days))?;
     let (node, gateway) = (authority.node()?, authority.gateway(hosts).context("cannot use those --hosts")?);
     let files = [
-        ("authority.pem", authority.certificate(), PUBLIC),
-        ("node.pem", &node.certificate, PUBLIC),
-        ("node.key", &node.key, SECRET),
-        ("gateway.pem", &gateway.certificate, PUBLIC),
-        ("gateway.key", &gateway.key, SECRET),
+        ("authority.pem", authority.certificate()),
+        ("node.pem", &node.certificate),
+        ("node.key", &node.key),
+        ("gateway.pem", &gateway.certificate),
+        ("gateway.key", &gateway.key),
     ];
 
     fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     let out = out.canonicalize()?;
-    if let Some((name, ..)) = files.iter().find(|(name, ..)| out.join(name).exists()) {
+    if let Some((name, _)) = files.iter().find(|(name, _)| out.join(name).exists()) {
         bail!("{} exists already; choose another --out", out.join(name).display());
     }
-    for (name, content, mode) in files {
-        let write = || {
-            let mut file = File::create_new(out.join(name))?;
-            // Every file starts out private, and a certificate is meant to be handed round.
-            file.set_permissions(Permissions::from_mode(mode))?;
-            file.write_all(content.as_bytes())
-        };
-        write().with_context(|| format!("cannot write {name}"))?;
+    for (name, content) in files {
+        let written = File::create_new(out.join(name)).and_then(|mut file| file.write_all(content.as_bytes()));
+        written.with_context(|| format!("cannot write {name}"))?;
     }
 
     let path = |name| toml::Value::from(out.join(name).to_string_lossy().as_ref());

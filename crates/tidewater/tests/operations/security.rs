@@ -19,8 +19,8 @@ fn certificates(out: &Path) -> String {
 fn keys_are_private_and_never_overwritten() {
     let out = tempfile::tempdir().unwrap();
     certificates(out.path());
-    for key in ["node.key", "gateway.key"] {
-        assert_eq!(out.path().join(key).metadata().unwrap().permissions().mode() & 0o077, 0);
+    for file in ["node.key", "gateway.key", "authority.pem", "node.pem", "gateway.pem"] {
+        assert_eq!(out.path().join(file).metadata().unwrap().permissions().mode() & 0o077, 0, "{file}");
     }
     assert_refused(tidewater(&["certificates", "--out"]).arg(out.path()), "exists already");
 }
