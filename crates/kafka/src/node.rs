@@ -197,6 +197,13 @@ impl Node {
 
     pub(crate) fn write_settings(&self) -> Result<PathBuf, Error> {
         let path = self.folder.join("server.properties");
+        // `log.dirs` is a list on one line of text, and has no escape for a comma.
+        if self.folder.to_str().is_none_or(|folder| folder.contains([',', '\n', '\r'])) {
+            return Err(Error::Unsafe(format!(
+                "Kafka would keep its data outside {}; choose a --dir whose path is UTF-8, with no comma or line break",
+                self.folder.display()
+            )));
+        }
         fs::create_dir_all(&self.folder)
             .and_then(|()| fs::write(&path, escaped(&self.properties())))
             .map_err(at(&path))?;
@@ -266,6 +273,25 @@ impl Drop for Process {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_that_kafka_would_take_for_another_is_refused_before_anything_is_written() {
+        let top = tempfile::tempdir().unwrap();
+        let node = |name: &str| Node {
+            cluster: "test".into(),
+            controllers: Vec::new(),
+            id: 1,
+            host: "127.0.0.1".into(),
+            port: 1,
+            folder: top.path().join(name).join("kafka"),
+            settings: Vec::new(),
+        };
+        for name in ["calls,2027", "calls\n2027"] {
+            assert!(matches!(node(name).write_settings(), Err(Error::Unsafe(_))), "{name}");
+        }
+        assert_eq!(top.path().read_dir().unwrap().count(), 0);
+        node("jos\u{e9} a\\b").write_settings().unwrap();
+    }
 
     /// The script as it is, but with a `kill` that only says that it was called.
     fn watched(command: &str) -> (Process, std::process::ChildStdout) {
