@@ -16,7 +16,7 @@ If the memory is never given back, that batch fills the cluster again until it h
 
 ## Test
 
-The simulator's `empty-graph`, which fails with the fix undone. Two scenarios required the old behaviour. `full-window` now has windows that keep its one edge through the refusals, and `operations` requires
+The simulator's `empty-graph`, which fails with the fix undone. Two scenarios required the old behaviour. `full-window` keeps its windows and its workload, and now lets an insert in only once the window has emptied the graph. Stream time must still have followed real time up to then. `operations` requires
 full memory exactly when the graph has an edge.
 
 ## Cost

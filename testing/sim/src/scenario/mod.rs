@@ -342,9 +342,7 @@ impl Scenario {
             settings.programs = vec!["pagerank:rounds=2".into()];
         }
         match self {
-            Self::WrongClock => settings.window = Some(pick(rng, [5, 30, 200])),
-            // Its one edge must outlast the refusals, since an empty graph is not full.
-            Self::FullWindow => settings.window = Some(pick(rng, [60, 100, 200])),
+            Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
             Self::TrimClock => (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1),
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
