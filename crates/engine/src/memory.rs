@@ -103,7 +103,7 @@ const FULL_SLOTS_PERCENT: u64 = 75;
 /// and inserts that wait for a superstep may take it up to this one.
 const INSERTS_SLOTS_PERCENT: u64 = 85;
 /// The least that inserts are charged for each slot that they may take: two vertices and their mirrors, or a hub's contact.
-const CHARGE_PER_SLOT: u64 = (EDGE_BYTES + 2 * VERTEX_BYTES) / 4;
+pub const CHARGE_PER_SLOT: u64 = (EDGE_BYTES + 2 * VERTEX_BYTES) / 4;
 const _: () = assert!(CHARGE_PER_SLOT <= HUB_END_BYTES);
 /// Workers without a limit may hold as many marks as this one would allow, which is about a million each.
 pub const ASSUMED_LIMIT_BYTES: u64 = 4 << 30;

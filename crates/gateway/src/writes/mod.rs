@@ -229,13 +229,20 @@ impl Writes {
         self.admit_order(caller, &Record::Source(SourceChange::EndImport { began })).await?.append().await
     }
 
-    /// The secret by which all gateways sketch an import's vertices. There is none unless workers have a memory limit.
+    /// The secret by which all gateways sketch an import's vertices. There is none before the first superstep.
+    ///
+    /// Workers without a memory limit need sketches too, or every row would be charged four of their slots.
     pub fn sketch_key(&self) -> Option<u64> {
         let reader = self.cluster.connected()?;
-        let replicas = reader.control().read(ControlState::replica_numbers);
-        let limited =
-            replicas.filter_map(|replica| reader.latest_of(replica)).find(|it| it.value.limit_bytes().is_some());
-        Some(limited?.layout.epoch.home_key)
+        let mut replicas = reader.control().read(ControlState::replica_numbers);
+        Some(replicas.find_map(|replica| reader.latest_of(replica))?.layout.epoch.home_key)
+    }
+
+    fn has_memory_limit(&self) -> bool {
+        self.cluster.connected().is_some_and(|reader| {
+            let replicas = reader.control().read(ControlState::replica_numbers);
+            replicas.filter_map(|replica| reader.latest_of(replica)).any(|it| it.value.limit_bytes().is_some())
+        })
     }
 
     /// Counts acknowledged calls that had left the window before they came.
@@ -283,11 +290,11 @@ impl Writes {
         sketch: Option<GraphSketch>,
         is_placed: bool,
     ) -> Result<Option<Reservation<'_>>, Refusal> {
-        let key_if_limited = self.sketch_key();
-        if key_if_limited.is_none() && demand.inserts + demand.marks == 0 {
+        let is_limited = self.has_memory_limit();
+        if !is_limited && demand.inserts + demand.marks == 0 {
             return Ok(None);
         }
-        let sketch_key = key_if_limited.unwrap_or_default();
+        let sketch_key = self.sketch_key().unwrap_or_default();
         let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
         let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
@@ -295,7 +302,7 @@ impl Writes {
             self.room.reserve(demand, sketch, is_placed, &summary, self.cluster.update_log().await?, sketch_key).await
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
-        if is_refused && (summary.is_memory_full || (key_if_limited.is_some() && demand.inserts > 0 && !is_at_work)) {
+        if is_refused && (summary.is_memory_full || (is_limited && demand.inserts > 0 && !is_at_work)) {
             self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
         }
         outcome

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use tidewater_engine::memory::{
-    ASSUMED_LIMIT_BYTES, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
+    ASSUMED_LIMIT_BYTES, CHARGE_PER_SLOT, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
 };
 use tidewater_engine::{GraphSketch, Summary};
 use tidewater_host::{Log, LogReader};
@@ -103,7 +103,15 @@ impl Room {
             None if demand.inserts > 0 => (u64::MAX, ASSUMED_LIMIT_BYTES),
             None => return Ok(None),
         };
-        let slot_room = if demand.inserts > 0 { room_in_slots(summary) } else { u64::MAX };
+        let slot_room = |ledger: &Ledger| {
+            // An import's charges leave out the hubs in other gateways' chunks, and price its own below their slots.
+            let hub_degree = sketch.as_ref().map_or(0, |sketch| ledger.waiting_graph.union(sketch).hub_degree());
+            if demand.inserts > 0 {
+                room_in_slots(summary).saturating_sub(hub_degree * CHARGE_PER_SLOT)
+            } else {
+                u64::MAX
+            }
+        };
         if summary.is_memory_full && demand.inserts > 0 {
             return Err(Refusal::busy(
                 "the workers' memory is full (memory_limit), so inserts are refused until edges expire or workers \
@@ -124,7 +132,7 @@ impl Room {
         let is_trusted = {
             let mut ledger = self.ledger.lock();
             ledger.forget_until(summary.stamp.cutoff);
-            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room.min(slot_room))
+            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room.min(slot_room(&ledger)))
         };
         if !is_trusted {
             self.count(log, summary, sketch_key).await?;
@@ -153,7 +161,7 @@ impl Room {
                 room >> 10
             )));
         }
-        if bytes > slot_room {
+        if bytes > slot_room(&ledger) {
             return Err(Refusal::busy(
                 "this write and those that wait for a superstep may give one worker more vertices and mirrors than it \
                  can number, whatever its memory_limit",
@@ -476,6 +484,38 @@ mod tests {
                 assert!(contacts < 1 << 27, "the hub's owner would crash");
             }
             assert!(contacts > mirrors + 15_000_000, "only {contacts} were taken");
+        }
+    }
+
+    /// A gateway learns of the hub in another's chunks, and in those of a first import, only from their sketches.
+    #[tokio::test]
+    async fn an_imported_hub_is_refused_before_its_owner_runs_out_of_slots_through_any_number_of_gateways() {
+        const ROWS: u64 = 1 << 20;
+        let mut ends = EndCounts::default();
+        (0..ROWS).for_each(|leaf| ends.add(Edge { src: 7, dst: 8 + leaf, weight: 1, time: 0 }));
+        let Record::Bulk(chunk) = chunk(0, ROWS, None) else { unreachable!() };
+        // Each chunk has 2^20 new leaves, as drawn registers say, and one bucket has the hub's ends too.
+        let records = Vec::from_iter((0..128).map(|number: u64| {
+            let ranks = (0..2 * 4096).map(|register| {
+                let uniform = (mix(number << 32 | register) >> 11) as f64 / (1_u64 << 53) as f64;
+                (ROWS as f64 / 4096.0 / -uniform.ln()).log2().ceil() as u8
+            });
+            let counts = [ROWS, ROWS + ROWS / 128].into_iter().chain([ROWS / 128; 127]).flat_map(u64::to_le_bytes);
+            Record::Bulk(BulkChunk { sketch: ranks.chain(counts).collect(), ..chunk.clone() })
+        }));
+        for (gateways, is_placed) in [(1, true), (4, true), (4, false)] {
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 4]>::default());
+            let (mut summary, mut taken) = (summary(100, 25, 0), 0);
+            summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(1 << 20));
+            for (record, room) in records.iter().zip(rooms[..gateways].iter().cycle()) {
+                let (demand, sketch) = (Demand::of(record, 0).with_ends(&ends), GraphSketch::of_record(record, KEY));
+                let Ok(reservation) = room.reserve(demand, sketch, is_placed, &summary, &*log, KEY).await else {
+                    break;
+                };
+                reservation.unwrap().logged_at(log.append(record.encode()).await.unwrap());
+                taken += 1;
+            }
+            assert!((40..115).contains(&taken), "{gateways} gateways took {taken} chunks; placed: {is_placed}");
         }
     }
 
