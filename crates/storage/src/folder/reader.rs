@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
@@ -15,6 +16,8 @@ pub(super) struct FolderCursor {
     watch: Arc<FolderWatch>,
     /// The last position that the reader has, or did not want.
     delivered: Position,
+    /// The record at that position, by which a file that has taken another's place is known to go on from it.
+    last_record: Option<Entry>,
     open: Option<OpenSegment>,
 }
 
@@ -39,7 +42,7 @@ impl OpenSegment {
                 return Err(self.segment.untrustworthy(&format!("it has lost the records after {last}")));
             }
             None if header.mark == self.place && self.segment.is_full_at(self.place) => return Ok(None),
-            None if header.mark == self.place => return Ok(Some(Vec::new())),
+            None if header.mark == self.place => return Ok((!self.segment.is_displaced()?).then(Vec::new)),
             None => (header.mark.position, header.mark.offset),
         };
         let (mut entries, end) = match self.segment.read_durable(self.place, limit) {
@@ -59,7 +62,7 @@ impl OpenSegment {
 
 impl FolderCursor {
     pub fn new(segments: Segments, watch: Arc<FolderWatch>, delivered: Position) -> Self {
-        Self { segments, watch, delivered, open: None }
+        Self { segments, watch, delivered, last_record: None, open: None }
     }
 
     /// Opens the segment that holds the next record, or will. There is none while the newest is full.
@@ -98,7 +101,16 @@ impl FolderCursor {
                 continue;
             };
             let Some(last) = entries.last().map(|entry| entry.position) else { return Ok(None) };
+            if let Some(known) = &self.last_record
+                && entries.iter().any(|entry| entry.position == known.position && entry != known)
+            {
+                return Err(open.segment.untrustworthy(&format!("record {} has changed", known.position)));
+            }
             entries.retain(|entry| entry.position > self.delivered);
+            if let Some(Entry { position, payload }) = entries.last() {
+                // A copy, so as not to keep all that was read with it.
+                self.last_record = Some(Entry { position: *position, payload: Bytes::copy_from_slice(payload) });
+            }
             self.delivered = self.delivered.max(last);
             return Ok(Some(entries));
         }

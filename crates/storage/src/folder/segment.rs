@@ -100,6 +100,16 @@ impl Segment {
         Ok(self.file.metadata().map_err(|error| self.unavailable(&error))?.nlink() == 0)
     }
 
+    /// Whether its name no longer leads to this file, as after a trim, or when a copy has been put in its place.
+    pub fn is_displaced(&self) -> Result<bool, LogError> {
+        let own = self.file.metadata().map_err(|error| self.unavailable(&error))?;
+        match std::fs::metadata(&self.path) {
+            Ok(named) => Ok((named.dev(), named.ino()) != (own.dev(), own.ino())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            Err(error) => Err(self.unavailable(&error)),
+        }
+    }
+
     /// A read without the lock can catch the header half-written. One that fails under the lock is damaged, and so is
     /// one that fails while the holder is frozen, since a process freezes only between its writes.
     pub fn header(&self) -> Result<Header, LogError> {

@@ -58,11 +58,18 @@ fn serve(segments: &Segments, requests: &mpsc::Receiver<Request>) {
 /// Returns the position before the first payload.
 fn commit(segments: &Segments, current: &mut Option<Segment>, payloads: &[Bytes]) -> Result<Position, LogError> {
     loop {
+        if current.as_ref().map(Segment::is_displaced).transpose()? == Some(true) {
+            *current = None;
+        }
         let segment = match current {
             Some(segment) => segment,
             None => current.insert(segments.newest_for_writing()?),
         };
         match segment.commit(payloads)? {
+            // What is in a file that has lost its name will never be read.
+            Commit::After(_) if segment.is_displaced()? => {
+                return Err(LogError::Unavailable("its file was replaced while this was written".into()));
+            }
             Commit::After(before) => return Ok(before.position),
             Commit::Full(end) => segments.continue_after(segment, end.position)?,
             Commit::Sealed(written) => match (written, segments.end_of_sealed(segment)?) {

@@ -2,6 +2,7 @@
 //!
 //! What is public here is what any other client of Kafka needs too, such as a feed.
 
+mod durability;
 mod failover;
 mod markers;
 mod producer;
@@ -9,8 +10,8 @@ mod reader;
 mod spec;
 mod topics;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,6 +27,7 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
+use durability::DurabilityWatch;
 pub use failover::contact_all_brokers;
 use producer::{Producer, UNANSWERED};
 use reader::KafkaCursor;
@@ -40,6 +42,8 @@ pub(crate) struct KafkaLog {
     runtime: Handle,
     /// Made on first use, and again after it has failed.
     producer: Mutex<Option<Arc<Producer>>>,
+    /// Started by the first append.
+    durability: OnceLock<Result<Arc<DurabilityWatch>, LogError>>,
     /// A leader that has been deposed without knowing it reports an old end.
     end_seen: AtomicU64,
 }
@@ -48,7 +52,14 @@ impl KafkaLog {
     pub fn open(spec: &KafkaSpec, name: &str, runtime: &Handle) -> Result<Self, OpenError> {
         spec.producer_config().create_native_config().map_err(|error| OpenError::new(spec, explain(error)))?;
         let (spec, topic, runtime) = (spec.clone(), spec.topic(name), runtime.clone());
-        Ok(Self { spec, topic, runtime, producer: Mutex::new(None), end_seen: AtomicU64::new(0) })
+        Ok(Self {
+            spec,
+            topic,
+            runtime,
+            producer: Mutex::new(None),
+            durability: OnceLock::new(),
+            end_seen: AtomicU64::new(0),
+        })
     }
 
     fn connect(&self) -> Result<Arc<Producer>, LogError> {
@@ -76,12 +87,15 @@ impl KafkaLog {
 impl Log for KafkaLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         check_size(&payload)?;
+        let durability = self.durability.get_or_init(|| DurabilityWatch::start(&self.spec, &self.topic)).clone()?;
+        durability.ensure_sound()?;
         let producer = self.connect()?;
         let delivery =
             producer.send(payload).ok_or_else(|| LogError::Unavailable("too much is waiting to be appended".into()))?;
         let outcome = in_time(&self.runtime, delivery.map(Ok)).await.unwrap_or(Err(UNANSWERED));
         let position = outcome.map_err(|error| self.discard(&producer, error))?;
         self.note_end(position);
+        durability.confirm(&self.runtime).await?;
         Ok(position)
     }
 

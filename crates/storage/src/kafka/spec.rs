@@ -42,9 +42,19 @@ const PRODUCER_FIXED: &[(&str, &str)] = &[
     // With several requests in flight, some acknowledgements after a fault name no offset.
     ("max.in.flight", "1"),
     // When the library gives up on a record, it sends the rest of that batch as new, though Kafka may have them. They
-    // would be in the log before the positions that their writers are told. So it never does, under either name.
+    // would be in the log before the positions that their writers are told. So it never does.
     ("message.timeout.ms", "0"),
-    ("delivery.timeout.ms", "0"),
+    ("retries", "2147483647"),
+];
+
+/// The library's other names for settings. It also takes any setting of a topic with `topic.` before its name.
+const ALIASES: &[(&str, &str)] = &[
+    ("request.required.acks", "acks"),
+    ("max.in.flight.requests.per.connection", "max.in.flight"),
+    ("delivery.timeout.ms", "message.timeout.ms"),
+    ("message.send.max.retries", "retries"),
+    ("auto.commit.enable", "enable.auto.commit"),
+    ("metadata.broker.list", "bootstrap.servers"),
 ];
 
 const CONSUMER: &[(&str, &str)] = &[
@@ -135,13 +145,20 @@ impl KafkaSpec {
     /// The user's properties override what is `tuned`, but not what is `fixed`, on which promises rest.
     pub fn layered_config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         let own = self.properties.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+        // The library is given its settings in no fixed order, so no second name for a fixed one may reach it.
+        let fixed = [fixed, &[("bootstrap.servers", &self.brokers)]].concat();
+        let own = own.filter(|(key, _)| fixed.iter().all(|(name, _)| usual_name(name) != usual_name(key)));
         let mut config = ClientConfig::new();
         for (key, value) in tuned.iter().copied().chain(own).chain(fixed.iter().copied()) {
             config.set(key, value);
         }
-        config.set("bootstrap.servers", &self.brokers);
         config
     }
+}
+
+fn usual_name(key: &str) -> &str {
+    let key = key.strip_prefix("topic.").unwrap_or(key);
+    ALIASES.iter().find(|(alias, _)| *alias == key).map_or(key, |(_, name)| name)
 }
 
 impl FromStr for KafkaSpec {

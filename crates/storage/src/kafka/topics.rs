@@ -128,16 +128,22 @@ impl Topics {
         if replicas < REPLICAS {
             return refuse(format!("replication.factor={replicas}, and needs {REPLICAS} to go on when a broker fails"));
         }
-        let described = block_on(self.admin.describe_configs([&ResourceSpecifier::Topic(name)], &admin_options()));
-        let config = described.map_err(unavailable)?.into_iter().flatten().next();
-        for (key, need, harm) in SETTINGS {
-            // A broker that has not yet heard of the topic, or may not tell us, lists nothing.
-            let found = config.as_ref().and_then(|config| config.get(key)?.value.as_deref());
-            let found = found.ok_or_else(|| LogError::Unavailable(format!("cannot read {key} of {name}")))?;
-            if !need.is_met_by(found) {
-                return refuse(format!("{key}={found}, so {harm}; set it to {}", need.value()));
-            }
-        }
-        Ok(())
+        check_settings(&self.admin, name)
     }
+}
+
+/// Fails as untrustworthy if the topic has a setting with which it could lose records.
+pub(super) fn check_settings(admin: &AdminClient<Context>, name: &str) -> Result<(), LogError> {
+    let described = block_on(admin.describe_configs([&ResourceSpecifier::Topic(name)], &admin_options()));
+    let config = described.map_err(unavailable)?.into_iter().flatten().next();
+    for (key, need, harm) in SETTINGS {
+        // A broker that has not yet heard of the topic, or may not tell us, lists nothing.
+        let found = config.as_ref().and_then(|config| config.get(key)?.value.as_deref());
+        let found = found.ok_or_else(|| LogError::Unavailable(format!("cannot read {key} of {name}")))?;
+        if !need.is_met_by(found) {
+            let problem = format!("{key}={found}, so {harm}; set it to {}", need.value());
+            return Err(LogError::Untrustworthy(format!("the topic {name} has {problem}")));
+        }
+    }
+    Ok(())
 }

@@ -13,7 +13,7 @@ use tidewater_storage::FolderLog;
 use tokio::runtime::Handle;
 
 use crate::any_log::{self, assert_holds, insist};
-use crate::servers::signal;
+use crate::servers::{PATIENCE, signal};
 
 const HEADER_BYTES: usize = 56;
 
@@ -57,6 +57,47 @@ async fn complaint(log: &dyn Log, records: usize) -> String {
 async fn conforms() {
     let folder = tempfile::tempdir().unwrap();
     any_log::conforms(|| open(folder.path(), 2_000)).await;
+}
+
+/// Puts other bytes under a file's name, as `mv` and `rsync` do.
+fn replace(path: &Path, bytes: &[u8]) {
+    fs::write(path.with_extension("new"), bytes).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+#[tokio::test]
+async fn writers_and_readers_move_to_a_file_that_is_put_back_by_renaming() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path(), 2_000);
+    let mut reader = log.read_after(0);
+    fill(&*log, 1).await;
+    reader.next().await.unwrap();
+    let path = segments(folder.path()).remove(0);
+    replace(&path, &fs::read(&path).unwrap());
+
+    assert_eq!(log.append("second".into()).await, Ok(2));
+    assert_eq!(open(folder.path(), 2_000).append("third".into()).await, Ok(3), "a position was given twice");
+    for payload in ["second", "third"] {
+        assert_eq!(reader.next().await.unwrap().payload, payload);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_notices_that_its_file_has_been_replaced_by_a_shorter_or_a_different_one() {
+    for others in [&["record 0"][..], &["record 0", "another", "and one more"]] {
+        let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (log, other) = (open(folder.path(), 2_000), open(elsewhere.path(), 2_000));
+        let mut reader = log.read_after(0);
+        for entry in fill(&*log, 2).await {
+            assert_eq!(reader.next().await, Ok(entry));
+        }
+        for &payload in others {
+            other.append(payload.into()).await.unwrap();
+        }
+        replace(&segments(folder.path())[0], &fs::read(&segments(elsewhere.path())[0]).unwrap());
+        let outcome = tokio::time::timeout(PATIENCE, reader.next()).await;
+        assert!(matches!(outcome, Ok(Err(LogError::Untrustworthy(_)))), "{outcome:?}");
+    }
 }
 
 #[tokio::test]

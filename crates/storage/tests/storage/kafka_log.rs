@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::admin::{AdminClient, AdminOptions, AlterConfig, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
 use tidewater_host::{LogError, LogReader};
 use tidewater_kafka::{Jars, Node, Voter};
@@ -21,7 +21,52 @@ async fn conforms_and_refuses_what_it_cannot_trust() {
     tokio::join!(any_log::conforms(|| updates(&spec)), notices_a_replaced_topic(named("replaced")));
     tokio::join!(reads_past_transactions(named("strays")), notices_a_missing_record(named("holed")));
     takes_records_from_a_fast_clock(&spec).await;
-    refuses_weak_topics(named).await;
+    tokio::join!(stops_while_its_topic_is_weakened(named("weakened")), refuses_weak_topics(named));
+}
+
+#[test]
+fn no_property_undoes_a_fixed_setting_by_any_of_its_names() {
+    let undoing = [
+        ("max.in.flight.requests.per.connection", "5"),
+        ("request.required.acks", "1"),
+        ("topic.acks", "1"),
+        ("topic.message.timeout.ms", "5"),
+        ("message.send.max.retries", "1"),
+        ("retries", "1"),
+        ("topic.auto.offset.reset", "latest"),
+        ("metadata.broker.list", "elsewhere:9092"),
+    ];
+    let plain: KafkaSpec = "kafka://ash:9092".parse().unwrap();
+    let spec = KafkaSpec { properties: undoing.map(|(key, value)| (key.into(), value.into())).into(), ..plain.clone() };
+    let value = |config: rdkafka::ClientConfig, key| config.create_native_config().unwrap().get(key).unwrap();
+    // The library is given its settings in a random order, and the last of two names wins.
+    for _ in 0..100 {
+        for key in ["max.in.flight", "acks", "message.timeout.ms", "retries", "bootstrap.servers"] {
+            assert_eq!(value(spec.producer_config(), key), value(plain.producer_config(), key), "{key}");
+        }
+        assert_eq!(value(spec.consumer_config(), "auto.offset.reset"), "error");
+    }
+}
+
+async fn stops_while_its_topic_is_weakened(spec: KafkaSpec) {
+    spec.prepare(PATIENCE).unwrap();
+    let log = updates(&spec);
+    let require_copies = async |count: &str| {
+        let settings = [("flush.messages", "1"), ("retention.ms", "-1"), ("max.message.bytes", "9000000")];
+        let change = AlterConfig::new(ResourceSpecifier::Topic("weakened-updates")).set("min.insync.replicas", count);
+        let change = settings.into_iter().fold(change, |change, (key, value)| change.set(key, value));
+        let is_changed = async || {
+            let outcomes = admin(&spec).alter_configs([&change], &AdminOptions::new()).await;
+            outcomes.is_ok_and(|outcomes| outcomes[0].is_ok())
+        };
+        until("the topic is changed", is_changed).await;
+    };
+    insist(&*log, "sound".into()).await;
+    require_copies("1").await;
+    let is_refused = |error: LogError| error.to_string().contains("min.insync.replicas=1");
+    until("appends are refused", async || log.append("weak".into()).await.is_err_and(is_refused)).await;
+    require_copies("3").await;
+    insist(&*log, "sound again".into()).await;
 }
 
 async fn takes_records_from_a_fast_clock(spec: &KafkaSpec) {
