@@ -21,6 +21,8 @@ pub enum EpochError {
     CutOff,
     #[error("the control log has ended this epoch")]
     Superseded,
+    #[error("this worker's logs are not the cluster's, since they lack this epoch's claim; correct its `log`")]
+    ForeignLogs,
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
     #[error("no checkpoint can be read, and the log no longer holds position {0}")]

@@ -23,12 +23,15 @@ mod control;
 mod coordinator;
 mod epoch;
 mod error;
+mod fenced_log;
 mod graph_sketch;
 mod health;
 mod in_memory;
+mod landmark;
 pub mod leader;
 pub mod memory;
 pub mod migrate;
+mod milestone;
 pub mod peers;
 pub mod planning;
 mod protocol;
@@ -59,6 +62,8 @@ pub use error::EpochError;
 pub use graph_sketch::GraphSketch;
 pub use health::{Dependency, Health, Monitor};
 pub use in_memory::example_cluster;
+pub use landmark::Landmark;
+pub use milestone::Milestone;
 pub use peers::{Route, Traffic};
 pub use publish::{
     Contact, Contacts, Crossing, Crossings, Digests, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary,

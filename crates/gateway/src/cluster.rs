@@ -54,7 +54,7 @@ impl Cluster {
 
     /// Only the control log knows where its positions begin, so this waits for a gateway that is just starting.
     pub async fn update_log(&self) -> Result<&dyn Log, Refusal> {
-        Ok(&*self.reader(START_WAIT).await?.control().host().updates)
+        Ok(self.reader(START_WAIT).await?.updates())
     }
 
     pub fn control_log(&self) -> &dyn Log {

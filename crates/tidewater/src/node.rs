@@ -65,26 +65,34 @@ pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
     })
 }
 
-/// Refuses topics that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one
+/// Refuses logs that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one
 /// log from each other without end. A cluster of the same name is told apart by its place on S3, or it could trim the
-/// other's log behind checkpoints that only its own store has. A local log is in its cluster's own folder, and needs no such check.
+/// other's log behind checkpoints that only its own store has.
 pub async fn ensure_own_topics(settings: &Settings, host: &Host) -> Result<()> {
-    let Some(LogSpec::Kafka(topics)) = settings.cluster.log.as_deref() else { return Ok(()) };
-    let own = match settings.cluster.store.as_deref() {
+    let logs = match &**required(&settings.cluster.log, "cluster", "log")? {
+        LogSpec::Kafka(topics) => format!("the topics at {topics}"),
+        LogSpec::Folder(folder) => format!("the logs in {}", folder.display()),
+    };
+    let own = logged_name(settings);
+    let logged = Control::connect(host).await?.name(&own).await?;
+    if logged != own {
+        return Err(fatal(anyhow::anyhow!(
+            "{logs} belong to the cluster called {logged}, and this one is called {own}. \
+             Give it logs of its own, or if it is the same cluster, correct `name` or `store` under [cluster]"
+        )));
+    }
+    Ok(())
+}
+
+/// What the control log calls a cluster with these settings.
+pub fn logged_name(settings: &Settings) -> String {
+    match settings.cluster.store.as_deref() {
         Some(StoreSpec::S3 { bucket, prefix, .. }) => {
             format!("{} with the store s3://{bucket}/{}", cluster_name(settings), prefix.trim_matches('/'))
         }
         // Machines may mount one folder under different paths.
         _ => cluster_name(settings),
-    };
-    let logged = Control::connect(host).await?.name(&own).await?;
-    if logged != own {
-        return Err(fatal(anyhow::anyhow!(
-            "the topics at {topics} belong to the cluster called {logged}, and this one is called {own}. \
-             Give it topics of its own, or if it is the same cluster, correct `name` or `store` under [cluster]"
-        )));
     }
-    Ok(())
 }
 
 /// The cluster's name, out of what [`ensure_own_topics`] has logged.

@@ -48,12 +48,12 @@ pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) 
 }
 
 async fn append(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Acknowledgement> {
+    let reader = reader?;
     let log = async |record: &Record| {
         let payload = record.encode();
-        Some(Acknowledgement { position: host.updates.append(payload.clone()).await.ok()?, payload })
+        Some(Acknowledgement { position: reader.updates().append(payload.clone()).await.ok()?, payload })
     };
     let Some((chunk, object)) = &write.object else { return log(&write.record).await };
-    let reader = reader?;
     let chunk = BulkChunk { generation: reader.chunk_generation(), ..chunk.clone() };
     reader.store().put(&chunk.key(reader.control().read(|state| state.cluster)?), object.clone()).await.ok()?;
     reader.keep_chunk(&chunk).await.ok()?;

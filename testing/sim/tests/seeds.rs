@@ -401,6 +401,37 @@ fn a_wiped_control_log_is_refused_however_long_the_store_takes_to_list() {
 }
 
 #[test]
+fn logs_that_went_back_while_all_was_down_are_refused_and_nothing_is_collected() {
+    passes(Scenario::RolledBackLogs, 60, &["comparisons with the store put off"]);
+}
+
+#[test]
+fn a_cluster_whose_workers_remember_starts_without_its_store() {
+    passes(Scenario::RememberingStart, 20, &["comparisons with the store put off"]);
+}
+
+#[test]
+fn an_update_log_that_has_lost_records_takes_no_write() {
+    passes(Scenario::ShortUpdateLog, 30, &[]);
+    passes(Scenario::LostWaitingWrite, 20, &[]);
+}
+
+#[test]
+fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
+    passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
+}
+
+#[test]
+fn a_leader_on_other_logs_is_left_out_and_halts_nobody() {
+    passes(Scenario::LeaderOnOtherLogs, 30, &["leaders that found their logs foreign"]);
+}
+
+#[test]
+fn a_worker_with_a_disk_from_another_history_stops_no_running_cluster() {
+    passes(Scenario::ForeignDisk, 20, &[]);
+}
+
+#[test]
 fn a_long_recovery_outlasts_brief_outages_of_the_store() {
     passes(Scenario::LongRecovery, 40, &[]);
 }

@@ -189,7 +189,7 @@ mod tests {
             window: None,
             checkpoint: Some(Checkpoint::restored(cluster, &["a".into()], 4..=6, 70)),
             saved: 70,
-            declared: Declaration { superstep: 900, cutoff: 80, log_checksum: 0 },
+            declared: Declaration { superstep: 900, cutoff: 80, ..Declaration::default() },
             skipped: BTreeMap::new(),
             switched_off: Vec::new(),
             generation: 0,

@@ -209,6 +209,7 @@ impl ControlState {
         self.worker_statuses.retain(|name, _| epoch.members.iter().all(|member| member.name != *name));
         self.cluster = Some(epoch.cluster);
         self.epochs_claimed = epoch.number;
+        self.note_claim(&epoch);
         if epoch.replicas == 1
             && let Some(replica) = self.replicas.first_mut()
             && replica.dispute.take().is_some()

@@ -7,6 +7,7 @@ mod claims;
 mod completions;
 mod compression;
 mod disputes;
+mod lineage;
 mod meetings;
 mod numbering;
 mod replica;
@@ -44,10 +45,11 @@ pub use self::shadows::{Promotion, Served, Trial, TrialError};
 pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
-use crate::Epoch;
+use crate::fenced_log::{Fence, with_fenced_log};
 use crate::restored_log::{Prefix, with_whole_log};
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
+use crate::{Epoch, Landmark};
 
 /// A new reader looks for a snapshot in stretches of this many records, from the end backwards.
 const SEARCH_RECORDS: u64 = 4096;
@@ -112,6 +114,8 @@ impl Control {
         let mut control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
         let view = Arc::clone(&control.view);
         control.host = with_whole_log(host, move || view.with(|view| Prefix::of(&view.state)));
+        let view = Arc::clone(&control.view);
+        control.host = with_fenced_log(&control.host, move || view.with(|view| Fence::of(&view.state)));
         control.read_until(marker).await?;
         Ok(control)
     }
@@ -138,7 +142,7 @@ impl Control {
     }
 
     /// The host that it connected with, whose update log now has the cluster's positions. After a restore those are
-    /// not the log's own, so nothing may use the update log except through this.
+    /// not the log's own, so nothing may use the update log except through this. It takes no append if it has gone back.
     pub fn host(&self) -> &Host {
         &self.host
     }
@@ -187,10 +191,24 @@ impl Control {
 
     /// Appends a record, through any outage, and reads up to it. Only the state tells whether it was accepted.
     pub(crate) async fn propose(&self, record: &ControlRecord) -> Result<(), ControlError> {
-        match append(&self.host, record).await {
-            Ok(position) => self.read_until(position).await,
-            Err(error) => Err(self.view.update(|view| view.failure.insert(error.into()).clone())),
-        }
+        self.place(record).await.map(drop)
+    }
+
+    /// Logs a record by which other nodes can tell whether they have the same log.
+    pub(crate) async fn greet(&self) -> Result<Landmark, ControlError> {
+        let record = ControlRecord::Greeting(self.host.runtime.unix_time().as_nanos() as u64);
+        Ok(Landmark::new(self.place(&record).await?, &record.encode()))
+    }
+
+    /// Proposes a record, and returns where it is.
+    async fn place(&self, record: &ControlRecord) -> Result<Position, ControlError> {
+        let read = self.read(|state| state.position);
+        let error = match append(&self.host, record).await {
+            Ok(position) if position > read => return self.read_until(position).await.map(|()| position),
+            Ok(position) => LogError::Untrustworthy(format!("it has given out position {position} again")),
+            Err(error) => error,
+        };
+        Err(self.view.update(|view| view.failure.insert(error.into()).clone()))
     }
 
     /// Changes the operators' orders, and returns them as they then are. Making `change` twice must do no harm.
@@ -303,6 +321,14 @@ impl Control {
         self.until(|state| state.name.clone()).await
     }
 
+    /// Gives the cluster this name, whatever it had.
+    pub async fn rename(&self, name: &str) -> Result<(), ControlError> {
+        if self.read(|state| state.name.as_deref() != Some(name)) {
+            self.propose(&ControlRecord::Rename(name.into())).await?;
+        }
+        Ok(())
+    }
+
     /// Takes or renews a hold on the newest checkpoints. Returns false if there are too many others.
     pub async fn hold(&self, id: u64) -> Result<bool, ControlError> {
         self.propose(&ControlRecord::Hold(id)).await?;
@@ -399,6 +425,13 @@ mod tests {
 
     fn take_over(term: u64) -> bytes::Bytes {
         ControlRecord::TakeOver { term, coordinator: "c".into() }.encode()
+    }
+
+    #[test]
+    fn nothing_is_proposed_to_a_log_that_has_gone_back() {
+        let cluster = MemoryCluster::default();
+        let control = Control::resume(&cluster.host(), ControlState { position: 5, ..ControlState::default() });
+        assert!(cluster.block_on(control.catch_up()).is_err());
     }
 
     #[test]

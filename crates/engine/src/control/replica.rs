@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Omission, Position, Superstep};
 
 use super::{Dispute, Promotion};
-use crate::{Epoch, Member};
+use crate::{Epoch, Landmark, Member};
 
 /// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
 const CHECKPOINTS_KEPT: usize = 3;
@@ -57,6 +57,8 @@ pub struct Declaration {
     pub cutoff: Position,
     /// A running checksum of the update log up to there, by which a changed log is noticed.
     pub log_checksum: u64,
+    /// The last record up to there that has updates, by which one is noticed without reading all of it.
+    pub landmark: Option<Landmark>,
 }
 
 /// A graph in the store: for each worker of an epoch, a base and the deltas after it.
@@ -103,7 +105,7 @@ impl ReplicaState {
     /// That of a replica which has had no epoch.
     pub(super) const UNSTARTED: &Self = &Self {
         epoch: None,
-        declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0 },
+        declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0, landmark: None },
         declarations: 0,
         earlier_declarations: 0,
         checkpoints: Vec::new(),
@@ -257,7 +259,7 @@ mod tests {
     #[test]
     fn an_earlier_epoch_changes_nothing() {
         let mut replica = in_epoch(2);
-        replica.declare(1, Declaration { superstep: 1, cutoff: 1, log_checksum: 0 });
+        replica.declare(1, Declaration { superstep: 1, cutoff: 1, ..Declaration::default() });
         replica.commit(1, 1, 1, 1);
         replica.halt(1, Halt { reason: String::new(), unreadable: None, is_shared: false });
         assert_eq!(replica, in_epoch(2));

@@ -79,7 +79,10 @@ impl Scene {
     fn arrive(&mut self, replica: usize, digest: char) {
         let (epoch, cutoff) = (self.epoch(replica), self.meeting);
         let superstep = cutoff * 1000 + replica as u64;
-        self.log(ControlRecord::Declare { epoch, declaration: Declaration { superstep, cutoff, log_checksum: 0 } });
+        self.log(ControlRecord::Declare {
+            epoch,
+            declaration: Declaration { superstep, cutoff, ..Declaration::default() },
+        });
         self.log(ControlRecord::Met { cutoff, arrival: Arrival { replica, epoch, superstep, digest: digest.into() } });
     }
 
@@ -184,6 +187,9 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Failed { epoch: scene.epoch(0), failure: failure("new") },
         ControlRecord::Switch { revision: 9, program: "new".into(), is_on: true },
         ControlRecord::Marker,
+        ControlRecord::Greeting(12),
+        ControlRecord::Acknowledged(13),
+        ControlRecord::Rename("moved".into()),
     ] {
         scene.log(record);
     }

@@ -14,13 +14,14 @@ use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
+use super::lineage::PastClaim;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
     SwitchOff, Trial, compression,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 11 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 12 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +80,12 @@ pub enum ControlRecord {
     Switch { revision: u64, program: String, is_on: bool },
     /// Every worker has staged this superstep. Nothing of it may be shown until this has been accepted too.
     Complete { epoch: u64, superstep: Superstep },
+    /// Nothing, but unlike any other record. A gateway asks other nodes whether their log has it.
+    Greeting(u64),
+    /// A new name, from whoever has the logs to itself.
+    Rename(String),
+    /// A gateway has acknowledged this position of the update log, and no superstep has taken it for a while.
+    Acknowledged(Position),
 }
 
 /// Why a position may not be skipped.
@@ -146,6 +153,8 @@ pub enum WorkerStatus {
     ForeignStore,
     /// Its binary is not that of the workers which it would join.
     OtherBuild,
+    /// It is left out, because its disk is from a history of the cluster that the logs do not have.
+    ForeignDisk,
     /// Another worker has its name, so it is listed by its address too.
     DuplicateName,
 }
@@ -161,6 +170,7 @@ impl WorkerStatus {
             Self::Standby => "standby",
             Self::ForeignStore => "foreign_store",
             Self::OtherBuild => "other_build",
+            Self::ForeignDisk => "foreign_disk",
             Self::DuplicateName => "duplicate_name",
         }
     }
@@ -201,9 +211,13 @@ pub struct ControlState {
     pub declared: Declaration,
     /// The highest superstep that any serving replica has completed.
     pub(crate) completed: Option<Completion>,
+    /// The update log is known to have reached this far, if that is beyond the declared cutoff.
+    pub(crate) acknowledged: Position,
     pub(crate) numbering: Numbering,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
+    /// The latest claims, oldest first.
+    pub(crate) claims: Vec<PastClaim>,
     /// Rises with each claim, and each other change in which replicas there are and which of them may be read.
     pub(crate) revision: u64,
     /// The active coordinator's configuration.
@@ -399,6 +413,8 @@ impl ControlState {
             }
             ControlRecord::Chunks(chunks) => self.chunks.raise(chunks),
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
+            ControlRecord::Acknowledged(position) => self.acknowledged = self.acknowledged.max(position),
+            ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),
@@ -440,7 +456,7 @@ mod tests {
     }
 
     fn declare(epoch: u64, superstep: Superstep, cutoff: Position) -> ControlRecord {
-        ControlRecord::Declare { epoch, declaration: Declaration { superstep, cutoff, log_checksum: 0 } }
+        ControlRecord::Declare { epoch, declaration: Declaration { superstep, cutoff, ..Declaration::default() } }
     }
 
     fn fold(records: impl IntoIterator<Item = ControlRecord>) -> ControlState {

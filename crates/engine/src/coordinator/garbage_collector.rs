@@ -8,10 +8,10 @@ use futures::{StreamExt, stream};
 use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
 use tidewater_model::Position;
 
-use super::CoordinatorError;
 use super::chunk_collector::ChunkCollector;
+use super::{CoordinatorError, provenance};
 use crate::checkpoint::{FOLDER, Origin, identifying_keys};
-use crate::{Control, ControlRecord, ControlState};
+use crate::{Control, ControlRecord, ControlState, Milestone};
 
 const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
@@ -72,7 +72,7 @@ impl<'a> GarbageCollector<'a> {
         let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         self.end_abandoned_holds(&state).await?;
-        if !is_store_shared || state.checkpoints().next().is_none() {
+        if !is_store_shared || state.checkpoints().next().is_none() || !self.compare_with_store().await? {
             return Ok(());
         }
         if let Some(margin) = settings.trim_after {
@@ -89,6 +89,19 @@ impl<'a> GarbageCollector<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the store shows that the logs have gone back, since it may then have the only copy of what they lost. It may
+    /// have been another store at the last look. Returns whether it answered.
+    async fn compare_with_store(&self) -> Result<bool, CoordinatorError> {
+        let Ok(mut milestones) = Milestone::list(&*self.host.store).await else { return Ok(false) };
+        provenance::ensure_reached(self.control, &milestones).await?;
+        milestones.retain(|milestone| self.control.read(|state| state.cluster == Some(milestone.cluster)));
+        milestones.sort_by_key(|milestone| (milestone.superstep, milestone.acknowledged));
+        for older in milestones.iter().rev().skip(1) {
+            drop(self.host.store.delete(&older.key()).await);
+        }
+        Ok(true)
     }
 
     async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {

@@ -15,6 +15,7 @@ mod provenance;
 mod quarantine;
 mod roster;
 mod service;
+mod witnesses;
 mod worker_pool;
 
 use std::convert::Infallible;
@@ -41,8 +42,8 @@ use crate::control::Role;
 use crate::protocol::to_coordinator;
 use crate::tasks::race;
 use crate::{
-    Configuration, Control, ControlError, ControlRecord, ControlState, Epoch, Member, REPLICAS_MAX, Settings,
-    SharedStore,
+    Configuration, Control, ControlError, ControlRecord, ControlState, Epoch, Member, Milestone, REPLICAS_MAX,
+    Settings, SharedStore,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -95,6 +96,12 @@ pub enum CoordinatorError {
          it was wiped or rolled back"
     )]
     ControlLogChanged { logged: u64, stored: u64 },
+    #[error(
+        "{witness} knows of {milestone}, which the control log lacks: it was wiped or rolled back, or `log` names an old \
+         copy. Put the newer logs back, or restore a backup. To go back to a cold copy, put back its store too, and \
+         empty every worker's `dir`"
+    )]
+    LogsWentBack { witness: String, milestone: Milestone },
     #[error(
         "the control log is blank, but the store has checkpoints of cluster {0}. If that is this cluster, its log is \
          elsewhere, or it was wiped or rolled back: correct `log`, or restore a backup. If it is another cluster, \
@@ -208,7 +215,11 @@ impl Coordinator {
     async fn coordinate(&self) -> Result<Infallible, CoordinatorError> {
         let control = &Control::connect(&self.host).await?;
         self.check_window(control)?;
-        provenance::check(&self.host, control, self.config.failure_timeout).await?;
+        // On a blank log it must leave no trace before it has seen the store, and no worker can stand in for that.
+        let is_blank = control.read(|state| state.cluster.is_none() || state.is_being_restored());
+        if is_blank {
+            self.compare_with_store(control).await?;
+        }
         self.note_promoted_programs(control);
         let store = &self.state.connect(control);
         let deciding =
@@ -217,9 +228,23 @@ impl Coordinator {
         let convener = &Mutex::default();
         let deciding =
             race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
-        let assisting =
-            race(self.stand_by(control), race(self.collect_garbage(control, store), self.log_statuses(control)));
+        let collecting = async {
+            if !is_blank {
+                self.compare_with_store(control).await?;
+            }
+            self.collect_garbage(control, store).await
+        };
+        let collecting = race(collecting, provenance::examine_workers(control, self.state.witnesses()));
+        let assisting = race(self.stand_by(control), race(collecting, self.log_statuses(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
+    }
+
+    async fn compare_with_store(&self, control: &Control) -> Result<(), CoordinatorError> {
+        provenance::glance(control).await?;
+        self.state.witnesses().lock().note_store_asked();
+        provenance::check(&self.host, control).await?;
+        self.state.witnesses().lock().note_store_compared();
+        Ok(())
     }
 
     fn is_active(&self, control: &Control) -> bool {
@@ -256,6 +281,8 @@ impl Coordinator {
             });
             match decision {
                 Decision::Wait => {}
+                // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
+                Decision::Claim { .. } if !control.read(|state| self.state.witnesses().lock().agree(state)) => {}
                 Decision::Claim { members, reason } => {
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
                     let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));

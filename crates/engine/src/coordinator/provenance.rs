@@ -2,27 +2,56 @@
 //!
 //! A blank control log is how a new cluster begins. It is also what a deleted topic or a mistyped address looks like, and
 //! then only the store, or the update log's first record, can tell that there is data which the cluster would start without.
+//! One that is not blank may have gone back. That shows in the [milestones](Milestone) of the store and of the workers, and
+//! either will do for a start, so that a store which is down stops only a cluster that remembers nothing.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::try_join;
+use parking_lot::Mutex;
 use tidewater_host::{Host, LogError};
 use tidewater_model::Record;
 
 use super::CoordinatorError;
+use super::witnesses::Witnesses;
 use crate::checkpoint::{FOLDER, Origin};
-use crate::{Control, ControlRecord, ControlState};
+use crate::{Control, ControlRecord, ControlState, Milestone};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const GLANCE_LIMIT: Duration = Duration::from_secs(4);
+const WARN_EVERY: Duration = Duration::from_secs(30);
+const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 
-/// A large cluster's checkpoints take long to list. A running cluster waits for that no longer than `limit`.
-pub(super) async fn check(host: &Host, control: &Control, limit: Duration) -> Result<(), CoordinatorError> {
-    let keys = loop {
-        if control.read(|state| state.cluster.is_some()) {
-            break host.runtime.within(limit, host.store.list(FOLDER)).await.and_then(Result::ok).unwrap_or_default();
-        }
-        match host.store.list(FOLDER).await {
-            Ok(keys) => break keys,
-            Err(error) => tracing::warn!("a new cluster starts only once it has seen that its store is empty: {error}"),
+/// Compares the control log with the store's milestones, if those are soon to be had.
+pub(super) async fn glance(control: &Control) -> Result<(), CoordinatorError> {
+    let host = control.host();
+    let stored = host.runtime.within(GLANCE_LIMIT, Milestone::list(&*host.store)).await;
+    ensure_reached(control, &stored.and_then(Result::ok).unwrap_or_default()).await
+}
+
+/// Compares the control log with the store, however long that takes to answer.
+pub(super) async fn check(host: &Host, control: &Control) -> Result<(), CoordinatorError> {
+    if control.read(ControlState::is_being_restored) {
+        control.catch_up().await?;
+        control.read(|state| judge(state, &[]))?;
+    }
+    let mut next_warning = Duration::ZERO;
+    let (keys, milestones) = loop {
+        match try_join(host.store.list(FOLDER), Milestone::list(&*host.store)).await {
+            Ok(found) => break found,
+            Err(_) if host.runtime.now() < next_warning => {}
+            Err(error) => {
+                next_warning = host.runtime.now() + WARN_EVERY;
+                if control.read(|state| state.cluster.is_none()) {
+                    tracing::warn!("a new cluster starts only once it has seen that its store is empty: {error}");
+                } else {
+                    tracing::warn!(
+                        "the logs have yet to be compared with the store, and only a worker that remembers how \
+                         far they went can stand in for it: {error}"
+                    );
+                }
+            }
         }
         host.runtime.sleep(RETRY_PAUSE).await;
     };
@@ -32,6 +61,7 @@ pub(super) async fn check(host: &Host, control: &Control, limit: Duration) -> Re
         control.propose(&ControlRecord::Marker).await?;
     }
     control.read(|state| judge(state, &stored))?;
+    ensure_reached(control, &milestones).await?;
     let is_blank = || control.read(|state| state.cluster.is_none());
     if is_blank() && begins_with_restore(host).await {
         // A restore may have been completed since the control log was read.
@@ -42,6 +72,44 @@ pub(super) async fn check(host: &Host, control: &Control, limit: Duration) -> Re
         }
     }
     Ok(())
+}
+
+/// Fails if the control log lacks any of the milestones that were found in the store.
+pub(super) async fn ensure_reached(control: &Control, stored: &[Milestone]) -> Result<(), CoordinatorError> {
+    let lacking = || control.read(|state| stored.iter().copied().find(|milestone| state.lacks(milestone)));
+    if lacking().is_some() {
+        control.catch_up().await?;
+    }
+    lacking().map_or(Ok(()), |milestone| Err(CoordinatorError::LogsWentBack { witness: "the store".into(), milestone }))
+}
+
+/// Settles the doubts that workers' milestones raise. A cluster that goes on in this log is not stopped on one's word.
+pub(super) async fn examine_workers(
+    control: &Control,
+    witnesses: &Mutex<Witnesses>,
+) -> Result<Infallible, CoordinatorError> {
+    let declared_at_start = control.read(|state| state.declared);
+    let is_under_way = || control.read(|state| state.declared != declared_at_start);
+    loop {
+        control.host().runtime.sleep(EXAMINATION_PAUSE).await;
+        if is_under_way() {
+            witnesses.lock().note_under_way();
+        }
+        let doubts = control.read(|state| witnesses.lock().doubts(state));
+        if !doubts.is_empty() {
+            control.catch_up().await?;
+        }
+        for (worker, milestone) in doubts.into_iter().filter(|(_, it)| control.read(|state| state.lacks(it))) {
+            if !is_under_way() {
+                return Err(CoordinatorError::LogsWentBack { witness: worker, milestone });
+            }
+            tracing::error!(
+                "{worker} remembers {milestone}, which the control log lacks. If its disk is this cluster's, the logs \
+                 have gone back, and what they lost is not served. It is left out until its `dir` is emptied"
+            );
+            witnesses.lock().disprove(worker, milestone);
+        }
+    }
 }
 
 /// A log that is trimmed or damaged is left to the leader, which halts on it.

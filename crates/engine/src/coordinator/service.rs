@@ -10,30 +10,35 @@ use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Service};
 
 use super::CoordinatorVitals;
+use super::witnesses::Witnesses;
 use super::worker_pool::WorkerPool;
 use crate::appends::{Appends, LogName, is_free_of};
 use crate::calls::serve;
 use crate::control::EpochAssignment;
-use crate::protocol::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
+use crate::protocol::{Heartbeat, HeartbeatReply, Standing, Testimony, ToCoordinator};
 use crate::shared_store::{Vote, Voters};
-use crate::{Control, ControlState, SharedStore, WorkerStatus, WorkerStatuses};
+use crate::{Control, ControlState, Landmark, Milestone, SharedStore, WorkerStatus, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 /// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
 const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
+/// How long workers that are up may take to be heard by a coordinator that has just started.
+const LISTENING: Duration = Duration::from_secs(2);
 
 /// What a coordinator's own loops share with the network's threads.
 pub(super) struct CoordinatorState {
     host: Host,
     appends: Appends,
     machine: String,
+    created: Duration,
     heartbeat_hold: Duration,
     workers_wanted: usize,
     /// By replica. Each hears every worker, since an idle one may stand in anywhere.
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
+    witnesses: Mutex<Witnesses>,
     /// Set while it follows the control log.
     connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
@@ -53,10 +58,12 @@ impl CoordinatorState {
             host: host.clone(),
             appends,
             machine: machine.into(),
+            created: host.runtime.now(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
             workers_wanted: replicas,
             pools: (0..replicas).map(pool).collect(),
             foreign_stores: Mutex::default(),
+            witnesses: Mutex::default(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
         }
@@ -81,6 +88,10 @@ impl CoordinatorState {
 
     pub(super) fn appends(&self) -> &Appends {
         &self.appends
+    }
+
+    pub(super) fn witnesses(&self) -> &Mutex<Witnesses> {
+        &self.witnesses
     }
 
     /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
@@ -111,6 +122,9 @@ impl CoordinatorState {
         foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
         let foreign = foreign_stores.keys().filter(|name| !state.orders.retired.contains(*name));
         all.extend(foreign.map(|name| (name.clone(), WorkerStatus::ForeignStore)));
+        let witnesses = self.witnesses.lock();
+        let disproved = witnesses.disproved().filter(|name| !state.orders.retired.contains(*name));
+        all.extend(disproved.map(|name| (name.clone(), WorkerStatus::ForeignDisk)));
         Some(all)
     }
 
@@ -150,11 +164,25 @@ impl CoordinatorState {
         self.connected.lock().as_ref().map(|(control, _)| control.clone())
     }
 
-    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
+    /// It first waits to hear from the workers, whose disks are a little ahead of the store.
+    async fn vouch(&self, greeting: Option<Landmark>) -> Option<Testimony> {
+        let control = self.control()?;
+        let has_listened = self.host.runtime.now() >= self.created + LISTENING || self.witnesses.lock().is_under_way();
+        let milestone = control.read(|state| self.witnesses.lock().agree(state).then(|| state.milestone()));
+        Testimony::give(&self.host, greeting, milestone.filter(|_| has_listened)?).await
+    }
+
+    /// Notes what a worker remembers. Returns whether its heartbeat counts.
+    fn examine(&self, worker: &str, milestones: &[Milestone]) -> bool {
+        let hear = |state: &ControlState| self.witnesses.lock().hear(worker, milestones, state);
+        self.control().map_or_else(|| hear(&ControlState::default()), |control| control.read(hear))
+    }
+
+    async fn hear(&self, heartbeat: Heartbeat, milestones: Vec<Milestone>) -> HeartbeatReply {
         let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
         let own = own_replica.unwrap_or(0);
-        if own < self.pools.len() {
+        if own < self.pools.len() && self.examine(&member.name, &milestones) {
             for replica in 0..self.pools.len() {
                 self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
             }
@@ -165,7 +193,8 @@ impl CoordinatorState {
                 Some(joined) => Some(joined.replica).filter(is_newer),
                 None => [*last, own].into_iter().find(is_newer),
             };
-            replica.map(|replica| (replica, self.assignment(state)))
+            let is_sound = || !milestones.iter().any(|milestone| state.lacks(milestone));
+            replica.filter(|_| is_sound()).map(|replica| (replica, self.assignment(state)))
         };
         let newer = async {
             let Some(control) = self.control() else { return std::future::pending().await };
@@ -192,7 +221,10 @@ impl Service for CoordinatorState {
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| async move {
             match request {
-                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(*heartbeat).await),
+                ToCoordinator::Heartbeat { heartbeat, milestones, reply } => {
+                    reply.with(self.hear(*heartbeat, milestones).await)
+                }
+                ToCoordinator::Vouch { greeting, reply } => reply.with(self.vouch(greeting).await),
                 ToCoordinator::ForeignStore { name, reply } => {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
                     reply.with(())

@@ -215,6 +215,7 @@ impl Prober {
         loop {
             let outcome = log.probe(self.reader.control().host()).await;
             let reach = match outcome {
+                _ if self.reader.has_foreign_logs() => Reach::CutOff,
                 Ok(end) => Reach::EndsAt(end),
                 // Failing both before and after a worker's success is what tells this from an outage that just ended.
                 _ if do_workers_reach_it => Reach::CutOff,

@@ -16,7 +16,7 @@ use crate::error::EpochError;
 use crate::peers::SendBuffers;
 use crate::shard::{RoutedUpdate, read_chunk};
 use crate::tasks::RETRY_PAUSE;
-use crate::{ControlState, Declaration, Epoch, SourceFigures, StreamTime};
+use crate::{ControlState, Declaration, Epoch, Landmark, SourceFigures, StreamTime};
 
 /// A log's end may briefly seem to go back.
 /// One that stays short for this many checks, a second apart, has lost records.
@@ -67,6 +67,7 @@ enum Phase {
 pub(super) struct Applied {
     pub cutoff: Position,
     pub log_checksum: u64,
+    pub landmark: Option<Landmark>,
     pub sources: SourceFigures,
     pub stream_time: StreamTime,
     pub is_full_run: bool,
@@ -303,6 +304,7 @@ impl LogApplier {
         Applied {
             cutoff: sequencer.position(),
             log_checksum: sequencer.log_checksum(),
+            landmark: sequencer.landmark().or(self.inherited.landmark),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
             stream_time: StreamTime { time: sequencer.stream_time(), is_advanced: sequencer.is_advanced() },
             is_full_run: full_run.is_some(),
@@ -426,7 +428,7 @@ mod tests {
     fn the_log_must_still_hold_what_an_earlier_epoch_declared() {
         let Applied { cutoff, log_checksum, .. } =
             first_superstep(&[0, 1].map(chunk), Declaration::default()).unwrap().1;
-        let declared = Declaration { superstep: 1, cutoff, log_checksum };
+        let declared = Declaration { superstep: 1, cutoff, log_checksum, landmark: None };
         assert_eq!(first_superstep(&[0, 1, 2].map(chunk), declared).unwrap().1.cutoff, 3);
         for changed in [&[chunk(0)][..], &[chunk(7), chunk(1)]] {
             assert!(matches!(first_superstep(changed, declared), Err(EpochError::LogChanged(_))));

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::TryFutureExt;
 use tidewater_host::{Entry, Host, LogReader};
 use tidewater_model::hash::checksum;
 use tidewater_model::{BulkChunk, Omission, Position, Record, Update};
@@ -11,9 +13,10 @@ use super::Sequencer;
 use crate::error::EpochError;
 use crate::tasks::Task;
 use crate::watched::Watched;
-use crate::{ControlState, Skips};
+use crate::{ControlState, Landmark, Skips};
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
+const LANDMARK_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Logged {
     pub position: Position,
@@ -47,8 +50,10 @@ impl ReadAhead {
         let last_checksum = (sequencer.position() > control.restored_cutoff()).then(|| sequencer.last_checksum());
         let resume = (sequencer.position(), last_checksum);
         let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
+        let is_earlier = |it: &Landmark| it.position > control.restored_cutoff() && it.position < sequencer.position();
+        let checking = check_landmark(host.clone(), control.declared.landmark.filter(is_earlier));
         let reader = Task::spawn(&*host.runtime, async move {
-            let Err(failure) = fill(&shared, reader, &decoder, resume, bytes_max).await;
+            let Err(failure) = checking.and_then(|()| fill(&shared, reader, &decoder, resume, bytes_max)).await;
             shared.update(|queue| queue.failure = Some(failure));
         });
         Self { queue, _reader: reader }
@@ -127,6 +132,20 @@ impl Decoder {
     }
 }
 
+/// The last applied record may be one that any log could have there, such as a meeting. Nothing needs a landmark
+/// from before it, so one that is trimmed or cannot be read stops nothing.
+async fn check_landmark(host: Host, landmark: Option<Landmark>) -> Result<(), EpochError> {
+    let Some(landmark) = landmark else { return Ok(()) };
+    match host.runtime.within(LANDMARK_LIMIT, landmark.is_in(&*host.updates)).await {
+        Some(Ok(false)) => Err(not_checkpointed(landmark.position)),
+        _ => Ok(()),
+    }
+}
+
+fn not_checkpointed(position: Position) -> EpochError {
+    EpochError::LogChanged(format!("position {position} is not the record that was checkpointed"))
+}
+
 /// Starts by reading the last applied record again: if the log has been replaced, that is where it shows.
 async fn fill(
     queue: &Watched<Queue>,
@@ -138,7 +157,7 @@ async fn fill(
     if let Some(expected) = last_checksum
         && checksum(0, &reader.next().await?.payload) != expected
     {
-        return Err(EpochError::LogChanged(format!("position {position} is not the record that was checkpointed")));
+        return Err(not_checkpointed(position));
     }
     queue.update(|queue| queue.reached = Some(position));
     loop {
@@ -161,12 +180,32 @@ async fn fill(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidewater_host::MemoryCluster;
-    use tidewater_model::{Batch, Source};
+    use tidewater_model::{Batch, Change, Source};
 
     use super::*;
+
+    #[test]
+    fn another_log_is_noticed_though_it_has_a_meeting_where_the_checkpoint_ends() {
+        let flag = |id| Record::Batch(Batch::numbered(Source::new("analyst").unwrap(), 0, [Change::Flag(id)]));
+        let mut sequencer = Sequencer::default();
+        for (record, position) in [flag(1), Record::Meeting].into_iter().zip(1..) {
+            sequencer.reach(position, checksum(0, &record.encode()));
+            sequencer.admit(record, &crate::Settings::default().limits, drop);
+        }
+        let mut control = ControlState::default();
+        control.declared.landmark = sequencer.landmark();
+        for (first, is_same) in [(flag(1), true), (flag(2), false)] {
+            let cluster = MemoryCluster::default();
+            let outcome = cluster.block_on(async {
+                for record in [first, Record::Meeting, flag(3)] {
+                    cluster.host().updates.append(record.encode()).await.unwrap();
+                }
+                ReadAhead::start(&cluster.host(), &sequencer, &control, u64::MAX).wait(3).await
+            });
+            assert_eq!(outcome.is_ok(), is_same, "{outcome:?}");
+        }
+    }
 
     #[test]
     fn records_without_updates_fill_the_queue_by_their_bytes() {

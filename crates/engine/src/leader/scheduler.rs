@@ -113,13 +113,22 @@ impl Scheduler {
 
     /// Fixes the superstep's number and cutoff, and everything that it is to do.
     pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
-        let Applied { cutoff, log_checksum, sources, stream_time, is_full_run, has_import, is_large, is_meeting } =
-            applied;
+        let Applied {
+            cutoff,
+            log_checksum,
+            landmark,
+            sources,
+            stream_time,
+            is_full_run,
+            has_import,
+            is_large,
+            is_meeting,
+        } = applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
         let superstep = above(control.declared.superstep).or_else(|| above(0)).expect("a used-up cutoff is moved on");
-        self.declared = Declaration { superstep, cutoff, log_checksum };
+        self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
         if has_news {
             self.pacing.note_news(now);
         }
@@ -202,7 +211,7 @@ mod tests {
 
     /// An epoch whose predecessor declared superstep 7 at position 10.
     fn scheduler() -> Scheduler {
-        let declared = Declaration { superstep: 7, cutoff: 10, log_checksum: 0 };
+        let declared = Declaration { superstep: 7, cutoff: 10, ..Declaration::default() };
         Scheduler::new(
             &Epoch::on_machines(["m"]),
             &ControlState { declared, ..ControlState::default() },

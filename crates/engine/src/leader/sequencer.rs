@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
 
-use crate::Limits;
 use crate::sources::{OpenImport, Sources};
+use crate::{Landmark, Limits};
 
 /// Which calls are inside the window at some stream time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +70,9 @@ pub struct Sequencer {
     /// Of the record at `position`, and of all records up to it.
     last_checksum: u64,
     log_checksum: u64,
+    /// The last record that had updates, since the checkpoint. The control log has the one before.
+    #[serde(skip)]
+    landmark: Option<Landmark>,
     /// The greatest time of any insert so far.
     stream_time: Time,
     /// Where a logged advance last took it.
@@ -85,6 +88,10 @@ impl Sequencer {
 
     pub(super) fn last_checksum(&self) -> u64 {
         self.last_checksum
+    }
+
+    pub(super) fn landmark(&self) -> Option<Landmark> {
+        self.landmark
     }
 
     /// A running checksum of every record so far.
@@ -174,6 +181,9 @@ impl Sequencer {
         limits: &Limits,
         apply: impl FnMut(Change),
     ) -> Option<AdmittedChunk> {
+        if record.updates() > 0 {
+            self.landmark = Some(Landmark { position: self.position, checksum: self.last_checksum });
+        }
         match record {
             Record::Batch(batch) => self.admit_batch(&batch, limits, apply),
             Record::Bulk(chunk) => return self.admit_chunk(chunk),

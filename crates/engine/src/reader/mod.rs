@@ -18,6 +18,7 @@ mod selector;
 mod serving;
 mod trail;
 mod view;
+mod vouched_log;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
-use tidewater_host::{Host, LogError, Store, StoreError};
+use tidewater_host::{Host, Log, LogError, Store, StoreError};
 use tidewater_model::{BulkChunk, Position, Rank, Record, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 
@@ -38,6 +39,7 @@ pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
 use self::trail::LeftTrails;
 use self::view::ReplicaView;
+use self::vouched_log::VouchedLog;
 use crate::appends::Appends;
 use crate::calls::Request;
 use crate::leader::PinMoment;
@@ -148,6 +150,8 @@ struct ReaderState {
     clock: Arc<ClusterClock>,
     pin_requests: [Semaphore; REPLICAS_MAX],
     left_trails: LeftTrails,
+    updates: Arc<VouchedLog>,
+    _vouching: Task,
     common_floor: Arc<CommonFloor>,
     /// They keep `selector`, `clock` and `common_floor` up to date.
     _tasks: [Task; 3],
@@ -173,6 +177,10 @@ impl Reader {
         let store = SharedStore::following(&host, &control);
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
         let left_trails = LeftTrails::default();
+        let updates = Arc::new(VouchedLog::new(&control));
+        let asking = Arc::clone(&updates);
+        // The control log remembers a failure, and the gateway ends on it.
+        let _vouching = Task::spawn(&*host.runtime, async move { drop(asking.run().await) });
         Ok(Self(Arc::new(ReaderState {
             host,
             control,
@@ -182,6 +190,8 @@ impl Reader {
             pin_requests,
             left_trails,
             common_floor,
+            updates,
+            _vouching,
             _tasks,
         })))
     }
@@ -189,6 +199,16 @@ impl Reader {
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
     pub fn control(&self) -> &Control {
         &self.0.control
+    }
+
+    /// The update log, for writes. What it acknowledges is in the log that the leaders read, beyond all that was served.
+    pub fn updates(&self) -> &dyn Log {
+        &*self.0.updates
+    }
+
+    /// Whether another node has shown that this one's logs are not the cluster's.
+    pub(crate) fn has_foreign_logs(&self) -> bool {
+        self.0.updates.is_foreign()
     }
 
     /// The store, for imports. What is put there is in the store that the workers read.

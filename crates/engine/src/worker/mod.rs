@@ -2,6 +2,8 @@
 
 mod checks;
 mod heartbeats;
+mod milestones;
+mod own_logs;
 mod recovery;
 mod report;
 mod service;
@@ -22,6 +24,7 @@ use tidewater_placement::Policy;
 
 use self::checks::SelfChecks;
 use self::heartbeats::Heartbeats;
+use self::milestones::Milestones;
 use self::service::WorkerService;
 use self::status::EpochStatus;
 use self::superstep::Driver;
@@ -136,6 +139,9 @@ struct WorkerState {
     versions: Arc<ResultVersions>,
     pins: Arc<Pins>,
     last_plan: LastPlan,
+    milestones: Arc<Milestones>,
+    /// The same store, with no other node asked to confirm what is put there.
+    unchecked_store: Arc<dyn Store>,
 }
 
 impl Worker {
@@ -149,6 +155,8 @@ impl Worker {
             leader_requests: Arc::default(),
             versions: Arc::default(),
             last_plan: LastPlan::default(),
+            milestones: Arc::default(),
+            unchecked_store: Arc::clone(&host.store),
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },
             store,
@@ -182,7 +190,7 @@ impl Worker {
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
     pub async fn run(self) -> Infallible {
         let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
-        host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
+        join(host.runtime.within(STORE_CHECK_LIMIT, store.check()), self.state.milestones.recall(host)).await;
         let _tasks = self.spawn_tasks();
         let mut assigned = status.await_epoch_after(0).await;
         loop {
@@ -206,6 +214,10 @@ impl Worker {
         let mut tasks: Vec<Task> = state.config.coordinators.iter().map(heartbeats).collect();
         tasks.push(Task::spawn(runtime, Arc::clone(&state.pins).expire_leases()));
         tasks.push(Task::spawn(runtime, checks.run()));
+        let state = Arc::clone(state);
+        tasks.push(Task::spawn(runtime, async move {
+            match state.milestones.keep_saving(&state.host, &*state.unchecked_store).await {}
+        }));
         tasks
     }
 
@@ -220,7 +232,16 @@ impl Worker {
     /// Runs an epoch, if it names this worker, until something goes wrong.
     async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
         let state = &*self.state;
-        let Some(rank) = epoch.members.iter().position(|member| *member == state.config.member) else { return };
+        let rank = epoch.members.iter().position(|member| *member == state.config.member);
+        // Only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
+        if rank == Some(Epoch::LEADER) || state.status.has_foreign_logs() {
+            state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
+        }
+        let Some(rank) = rank else { return };
+        if rank == Epoch::LEADER && state.status.has_foreign_logs() {
+            tracing::error!(epoch = epoch.number, "giving up the epoch: {}", EpochError::ForeignLogs);
+            return state.status.give_up(&epoch, &EpochError::ForeignLogs);
+        }
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
         state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
         let prefix = Prefix::of(&control);

@@ -1,6 +1,7 @@
 //! The newest epoch that a worker has been told of, and how its part in it is going.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,7 +9,7 @@ use tidewater_host::Runtime;
 
 use super::timing::Pace;
 use crate::protocol::{Ending, Heartbeat, Trouble};
-use crate::sickness::CheckResults;
+use crate::sickness::{CheckResults, FAILED};
 use crate::watched::Watched;
 use crate::{ControlState, Epoch, EpochError, Member};
 
@@ -23,6 +24,8 @@ pub(super) struct EpochStatus {
     state: Watched<State>,
     /// When a coordinator last answered a heartbeat.
     answered: Mutex<Option<Duration>>,
+    /// Whether its control log lacked the last claim that it looked for.
+    has_foreign_logs: AtomicBool,
 }
 
 /// All of it starts again with each epoch.
@@ -55,6 +58,7 @@ impl EpochStatus {
             replica,
             state: Watched::default(),
             answered: Mutex::default(),
+            has_foreign_logs: AtomicBool::new(false),
         }
     }
 
@@ -88,7 +92,7 @@ impl EpochStatus {
     pub(super) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
         let suspect = match *error {
             EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
-            EpochError::CutOff => Some(self.member.name.clone()),
+            EpochError::CutOff | EpochError::ForeignLogs => Some(self.member.name.clone()),
             _ => None,
         };
         self.state.with(|state| {
@@ -118,6 +122,14 @@ impl EpochStatus {
 
     pub(super) fn is_importing(&self) -> bool {
         self.state.with(|state| state.is_importing)
+    }
+
+    pub(super) fn note_foreign_logs(&self, are_foreign: bool) {
+        self.has_foreign_logs.store(are_foreign, Ordering::Relaxed);
+    }
+
+    pub(super) fn has_foreign_logs(&self) -> bool {
+        self.has_foreign_logs.load(Ordering::Relaxed)
     }
 
     pub(super) fn note_answer(&self) {
@@ -151,7 +163,7 @@ impl EpochStatus {
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
             pace: state.pace.at(self.runtime.now()),
-            checks,
+            checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },
         })
     }
 }

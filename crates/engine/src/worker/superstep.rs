@@ -21,7 +21,7 @@ use crate::migrate::{Migration, Migrator};
 use crate::peers::{Aggregate, Inbox, Outbox, Peers};
 use crate::publish::Publisher;
 use crate::shard::{Checksums, CompactionVotes, Shard};
-use crate::{ControlState, EpochError, Summary};
+use crate::{ControlState, EpochError, Milestone, Summary};
 
 /// How many workers have taken so long over a superstep that no migration step should follow it.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -204,19 +204,22 @@ impl<'a> Driver<'a> {
         inbox: Inbox,
         is_full_run: bool,
     ) -> Result<(), EpochError> {
+        let milestone = Milestone::new(self.peers.epoch(), plan.superstep);
         let staged = self.publisher.stage(summary, &inbox)?;
         let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
         self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), replaced);
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
+            self.worker.milestones.lead(&self.worker.host, milestone).await;
         }
         let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
             leader.complete().await?;
         }
         self.publisher.complete(&mut self.peers, staged).await?;
-        if let Some(leader) = &mut self.leader {
-            leader.conclude(summary, &inbox, digest);
+        match &mut self.leader {
+            Some(leader) => leader.conclude(summary, &inbox, digest),
+            None => self.worker.milestones.follow(milestone),
         }
         Ok(())
     }

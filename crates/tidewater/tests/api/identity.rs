@@ -1,6 +1,9 @@
 //! No cluster is taken for another, by its clients or by its own nodes.
 
+use std::fs;
+
 use tidewater_client::Error;
+use tidewater_harness::Process;
 
 use super::*;
 
@@ -18,4 +21,46 @@ async fn a_request_for_another_cluster_is_refused_at_once() {
     let outcome = stranger.for_cluster(id).write(&flag).await;
     assert!(matches!(outcome, Err(Error::OtherCluster { expected, .. }) if expected == id), "{outcome:?}");
     assert_eq!(stranger.for_cluster(id).anew().write(&flag).await.unwrap(), 1, "the refused write was logged");
+}
+
+#[tokio::test]
+async fn a_cluster_of_another_name_is_refused_a_local_log() {
+    let mut cluster = start(&["--workers", "1"]).await;
+    assert!(cluster.supervisor().stop().success());
+    let settings = fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap();
+    let staging = cluster.dir().join("staging.toml");
+    fs::write(&staging, settings.replace("name = \"local-", "name = \"staging-")).unwrap();
+    for role in ["coordinator", "gateway"] {
+        let mut command = Command::new(BINARY);
+        command.args([role, "--listen", "127.0.0.1:0", "--config"]).arg(&staging).current_dir(cluster.dir());
+        let mut node = Process::spawn(&mut command);
+        assert!(!node.wait().success() && node.output().contains("Give it logs of its own"), "{}", node.output());
+    }
+}
+
+#[tokio::test]
+async fn logs_that_went_back_are_refused_until_the_store_and_the_workers_disks_go_back_too() {
+    let options = ["--workers", "2"];
+    let mut cluster = start(&options).await;
+    let dir = cluster.dir().to_owned();
+    let copy = |from: &str, to: &str| {
+        drop(fs::remove_dir_all(dir.join(to)));
+        assert!(Command::new("cp").args(["-r", from, to]).current_dir(&dir).status().unwrap().success());
+    };
+    apply(&cluster, "a", &[insert(1, 2, 1, 50)]).await;
+    assert!(cluster.supervisor().stop().success());
+    copy("data", "cold");
+    cluster.resume(&options);
+    apply(&cluster, "b", &[insert(3, 4, 1, 50)]).await;
+    let disks = ["worker-0", "worker-1"].map(|name| cluster.node(name).dir);
+    assert!(cluster.supervisor().stop().success());
+
+    copy("cold/log", "data/log");
+    let mut refused = cluster.attempt(&options);
+    assert!(!refused.wait().success() && refused.output().contains("rolled back"), "{}", refused.output());
+
+    copy("cold", "data");
+    disks.iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+    cluster.resume(&options);
+    assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [1]);
 }

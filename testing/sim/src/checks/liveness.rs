@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Answer, Checkpoint, ReplicaState, Wanted};
+use tidewater_engine::{Answer, Checkpoint, Milestone, ReplicaState, Wanted};
 
 use super::{Verdict, Violation, folder, require};
 use crate::client::{self, Question};
@@ -86,5 +86,13 @@ fn litter(cluster: &Cluster) -> Option<String> {
     let kept: Vec<String> =
         control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
-    objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
+    let (milestones, others): (Vec<_>, Vec<_>) = objects.keys().partition(|key| Milestone::from_key(key).is_some());
+    // Each leader stores its next before it deletes its last.
+    if milestones.len() > 2 * control.replicas.len() {
+        return Some(format!("{milestones:?} are left"));
+    }
+    others
+        .into_iter()
+        .find(|key| !kept.iter().any(|prefix| key.starts_with(prefix)))
+        .map(|key| format!("{key} is left"))
 }

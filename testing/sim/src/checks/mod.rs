@@ -38,6 +38,7 @@ const EXCUSES: &[(&str, &str)] = &[
     ("could not collect old checkpoints", "collections of checkpoints put off"),
     (FOREIGN_STORE, "private stores found out"),
     ("has seen that its store is empty", "new clusters that waited for the store"),
+    ("have yet to be compared with the store", "comparisons with the store put off"),
     ("too few workers are left to hold the graph", "replicas that waited for workers"),
     ("could not collect old imports", "collections of imports put off"),
     ("could not trim the logs", "trims of the logs put off"),

@@ -18,7 +18,7 @@ use tidewater_model::hash::mix_all;
 use self::scripted::floors;
 use self::scripted::misleading_stores;
 use self::scripted::{
-    feeds, healing, health, nodes, programs, readers, replicas, sickness, stops, storage, time, turns,
+    feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -199,6 +199,20 @@ pub enum Scenario {
     Namesakes,
     /// A cluster whose window has emptied its graph takes inserts, however much memory its workers keep
     EmptyGraph,
+    /// Logs that went back while all was down are refused, on the word of the store or of the workers' disks
+    RolledBackLogs,
+    /// A cluster whose workers remember how far it had got starts without its store
+    RememberingStart,
+    /// No write is taken into an update log that has lost records
+    ShortUpdateLog,
+    /// A gateway on a copy of the logs acknowledges nothing
+    GatewayOnACopy,
+    /// A leader with other logs is left out, and halts nobody
+    LeaderOnOtherLogs,
+    /// A worker that remembers what never happened in a running cluster is left out, and stops nobody
+    ForeignDisk,
+    /// The loss of a write that no superstep had taken is noticed
+    LostWaitingWrite,
 }
 
 impl Scenario {
@@ -289,6 +303,13 @@ impl Scenario {
             Self::FailingShadow => programs::failing_shadow(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,
             Self::WipedControlLog => storage::wiped_control_log(load).await,
+            Self::RolledBackLogs => logs::rolled_back_logs(load).await,
+            Self::RememberingStart => logs::remembering_start(load).await,
+            Self::ShortUpdateLog => logs::short_update_log(load).await,
+            Self::GatewayOnACopy => logs::gateway_on_a_copy(load).await,
+            Self::LeaderOnOtherLogs => logs::leader_on_other_logs(load).await,
+            Self::LostWaitingWrite => logs::lost_waiting_write(load).await,
+            Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
             Self::WrongClock => time::wrong_clock(load).await,
@@ -356,6 +377,13 @@ impl Scenario {
             Self::CoordinatorsApart => setup.spares = 0,
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             Self::TrailingFeed | Self::PassedNumber => setup.replicas = 2,
+            // A simulated log cannot go back to before a trim.
+            Self::RolledBackLogs | Self::ShortUpdateLog | Self::RememberingStart => {
+                (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
+                setup.replicas = pick(rng, [1, 1, 2]);
+            }
+            Self::LostWaitingWrite => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
+            Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)
             }

@@ -40,6 +40,11 @@ impl SimLog {
         Self { party, records, trimmed_before, trimmed_at, grown }
     }
 
+    /// The first so many records, kept apart from now on.
+    pub(crate) fn copy(&self, end: Position) -> Arc<Self> {
+        Arc::new(Self { records: Mutex::new(self.records.lock()[..end as usize].to_vec()), ..Self::new(self.party) })
+    }
+
     pub(crate) fn end(&self) -> Position {
         self.records.lock().len() as Position
     }

@@ -55,6 +55,8 @@ pub(crate) struct World {
     pub store: Arc<Bucket>,
     /// What some nodes have instead of the store, without knowing it.
     private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
+    /// By node, the update log and the control log that it has in place of the cluster's, from its next start.
+    pub private_logs: Mutex<BTreeMap<usize, [Arc<SimLog>; 2]>>,
     /// The nodes whose writes the store refuses.
     pub read_only: Mutex<Option<Parties>>,
     /// The nodes whose appends are refused, and the logs that refuse them.
@@ -78,6 +80,7 @@ impl World {
             control: Arc::new(SimLog::new(Parties::CONTROL)),
             store: Arc::default(),
             private_store: Mutex::default(),
+            private_logs: Mutex::default(),
             read_only: Mutex::default(),
             mute: Mutex::default(),
             observer: Arc::new(Observer::new(scheduler.clone(), is_traced)),

@@ -48,11 +48,13 @@ impl Process {
         let (world, party) = (&self.world, Parties::node(self.node));
         let log = |log: &Arc<SimLog>| Arc::new(LogClient { world: world.clone(), party, log: log.clone() });
         let store = |remote_for, bucket| Arc::new(StoreClient { world: world.clone(), remote_for, bucket });
+        let private = world.private_logs.lock().get(&self.node).cloned();
+        let [updates, control] = private.unwrap_or_else(|| [&world.updates, &world.control].map(Arc::clone));
         Host {
             runtime: Arc::clone(self) as Arc<dyn Runtime>,
             network: Arc::new(SimNetwork::new(world, party)),
-            updates: log(&world.updates),
-            control: log(&world.control),
+            updates: log(&updates),
+            control: log(&control),
             store: store(Some(party), Arc::clone(&world.store)),
             cache: store(None, Arc::clone(disk)),
         }

@@ -17,7 +17,7 @@ impl Scene {
     /// Replica 1 has declared this superstep, and replica 0 none.
     fn new(declared: Superstep) -> Self {
         let cluster = MemoryCluster::default();
-        let declared = Declaration { superstep: declared, cutoff: declared / 1000, log_checksum: 0 };
+        let declared = Declaration { superstep: declared, cutoff: declared / 1000, ..Declaration::default() };
         let replicas = vec![ReplicaState::default(), ReplicaState { declared, ..ReplicaState::default() }];
         let control = Control::resume(&cluster.host(), ControlState { replicas, declared, ..ControlState::default() });
         let selector = Arc::new(ReplicaSelector::new(&cluster.host().runtime, &control));

@@ -21,7 +21,7 @@ use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX};
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_records::Numbering;
-use tidewater_storage::StoreSpec;
+use tidewater_storage::{LogSpec, StoreSpec};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -138,6 +138,10 @@ async fn operate(
     // A Kafka in the folder is this cluster's wherever the folder has been moved, though the default name would change.
     if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name.clone())) {
         settings.cluster.name = Some(Written::of(node::name_in(&name))?);
+    }
+    // So is a local log. It takes the new name, by which a copy of the folder is told from the original beside it.
+    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_))) {
+        control.rename(&node::logged_name(&settings)).await?;
     }
     node::ensure_own_topics(&settings, &host).await?;
     if let Some(backup) = backup {

@@ -1,0 +1,124 @@
+//! An update log that takes nothing unless it still holds all that is known to have been in it.
+//!
+//! A log that has lost records would give their positions out again, and whatever it took would be lost when the right one
+//! is put back. Even appends that are never acknowledged must stay out of it, or they would make it look whole.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_host::{Host, Log, LogError, LogReader};
+use tidewater_model::Position;
+
+use crate::{ControlState, Landmark};
+
+const CHECK_LIMIT: Duration = Duration::from_secs(5);
+/// A log's end may briefly seem to go back.
+const END_CHECKS_MAX: usize = 40;
+const END_CHECK_PAUSE: Duration = Duration::from_millis(25);
+
+/// What the control log says that the update log holds.
+pub(crate) struct Fence {
+    end: Position,
+    landmark: Option<Landmark>,
+}
+
+impl Fence {
+    pub(crate) fn of(state: &ControlState) -> Self {
+        Self { end: state.declared.cutoff.max(state.acknowledged), landmark: state.declared.landmark }
+    }
+}
+
+/// The same host, with an update log whose appends all land beyond the fence as it then is.
+pub(crate) fn with_fenced_log(host: &Host, fence: impl Fn() -> Fence + Send + Sync + 'static) -> Host {
+    let (appended, is_checked, turn) = Default::default();
+    Host { updates: Arc::new(FencedLog { host: host.clone(), fence, appended, is_checked, turn }), ..host.clone() }
+}
+
+struct FencedLog<F> {
+    host: Host,
+    fence: F,
+    /// The highest position that an append has been given.
+    appended: AtomicU64,
+    /// Whether the log has been compared with the fence, and has done nothing suspicious since.
+    is_checked: AtomicBool,
+    /// Appends that come together share one check.
+    turn: futures::lock::Mutex<()>,
+}
+
+impl<F: Fn() -> Fence> FencedLog<F> {
+    /// The last position that the log is known to have had.
+    fn floor(&self) -> Position {
+        (self.fence)().end.max(self.appended.load(Ordering::Relaxed))
+    }
+
+    async fn check(&self) -> Result<(), LogError> {
+        let _turn = self.turn.lock().await;
+        if self.is_checked.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let (landmark, floor) = ((self.fence)().landmark, self.floor());
+        self.ensure_reaches(floor).await?;
+        // A record that is trimmed or damaged is no sign of another log.
+        if let Some(landmark) = landmark
+            && landmark.is_in(&*self.host.updates).await == Ok(false)
+        {
+            return Err(changed(&format!("position {} is not the record that was served", landmark.position)));
+        }
+        self.is_checked.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn ensure_reaches(&self, floor: Position) -> Result<(), LogError> {
+        for _ in 0..END_CHECKS_MAX {
+            if floor == 0 || self.host.updates.end().await? >= floor {
+                return Ok(());
+            }
+            self.host.runtime.sleep(END_CHECK_PAUSE).await;
+        }
+        Err(changed(&format!("it ends before position {floor}, which has been given out")))
+    }
+}
+
+fn changed(how: &str) -> LogError {
+    LogError::Untrustworthy(format!("the update log is not what it was: {how}. Put it back, or restore a backup"))
+}
+
+#[async_trait]
+impl<F: Fn() -> Fence + Send + Sync> Log for FencedLog<F> {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        if !self.is_checked.load(Ordering::Relaxed) {
+            let unchecked = || LogError::Unavailable("it has yet to show that it holds what has been served".into());
+            self.host.runtime.within(CHECK_LIMIT, self.check()).await.ok_or_else(unchecked)??;
+        }
+        let floor = self.floor();
+        let outcome = match self.host.updates.append(payload).await {
+            Ok(position) if position <= floor => Err(changed(&format!("it has given out position {position} again"))),
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(position) => _ = self.appended.fetch_max(position, Ordering::Relaxed),
+            Err(LogError::Untrustworthy(_)) => self.is_checked.store(false, Ordering::Relaxed),
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    async fn end(&self) -> Result<Position, LogError> {
+        self.host.updates.end().await
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        self.host.updates.check_appends().await
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        self.host.updates.read_after(position)
+    }
+
+    async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        self.host.updates.trim_before(position).await
+    }
+}

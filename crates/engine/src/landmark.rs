@@ -1,0 +1,25 @@
+//! Knowing a log by one of its records.
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::{Log, LogError};
+use tidewater_model::Position;
+use tidewater_model::hash::checksum;
+
+/// A record that no other log is likely to have in the same place. A meeting would not do, since all are alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark {
+    pub(crate) position: Position,
+    pub(crate) checksum: u64,
+}
+
+impl Landmark {
+    pub(crate) fn new(position: Position, payload: &[u8]) -> Self {
+        Self { position, checksum: checksum(0, payload) }
+    }
+
+    /// Whether a log has this very record. It may wait for ever on one that has none at that position.
+    pub(crate) async fn is_in(self, log: &dyn Log) -> Result<bool, LogError> {
+        let entry = log.read_after(self.position.saturating_sub(1)).next().await?;
+        Ok(Self::new(entry.position, &entry.payload) == self)
+    }
+}

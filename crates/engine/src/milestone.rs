@@ -1,0 +1,63 @@
+//! How far a cluster has got, noted outside its logs, so that logs which have gone back are found out.
+//!
+//! Every worker keeps the last superstep that it completed, in memory and on its disk, and each leader keeps its own in
+//! the store too. So does a gateway whose writes wait for a superstep. A milestone is an empty object whose name says
+//! everything. So it cannot be damaged into another, and one that is written late replaces nothing.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::{Store, StoreError};
+use tidewater_model::{ClusterId, Position, Superstep};
+
+use crate::Epoch;
+
+/// Where milestones are, in the store and in a worker's cache.
+const FOLDER: &str = "milestones";
+
+/// The fact that a cluster's control log had declared a superstep, while this was some replica's newest epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub(crate) cluster: ClusterId,
+    pub(crate) epoch: u64,
+    pub(crate) nonce: u64,
+    pub(crate) superstep: Superstep,
+    /// A position of the update log that it knew to have been acknowledged, or 0.
+    pub(crate) acknowledged: Position,
+}
+
+impl Milestone {
+    pub(crate) fn new(epoch: &Epoch, superstep: Superstep) -> Self {
+        Self { cluster: epoch.cluster, epoch: epoch.number, nonce: epoch.nonce, superstep, acknowledged: 0 }
+    }
+
+    /// All that a store or a cache holds, of any cluster.
+    pub(crate) async fn list(store: &dyn Store) -> Result<Vec<Self>, StoreError> {
+        Ok(store.list(FOLDER).await?.iter().filter_map(|key| Self::from_key(key)).collect())
+    }
+
+    /// The milestone that an object's name stands for, if any.
+    pub fn from_key(key: &str) -> Option<Self> {
+        let name = key.strip_prefix(FOLDER)?.strip_prefix('/')?;
+        let [cluster, epoch, nonce, superstep, acknowledged] = Vec::from_iter(name.split('-'))[..] else { return None };
+        Some(Self {
+            cluster: cluster.parse().ok()?,
+            epoch: epoch.parse().ok()?,
+            nonce: u64::from_str_radix(nonce, 16).ok()?,
+            superstep: superstep.parse().ok()?,
+            acknowledged: acknowledged.parse().ok()?,
+        })
+    }
+
+    pub(crate) fn key(&self) -> String {
+        let Self { cluster, epoch, nonce, superstep, acknowledged } = self;
+        format!("{FOLDER}/{cluster}-{epoch}-{nonce:016x}-{superstep}-{acknowledged}")
+    }
+}
+
+impl fmt::Display for Milestone {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "superstep {} of epoch {}", self.superstep, self.epoch)?;
+        if self.acknowledged > 0 { write!(out, " and a write at position {}", self.acknowledged) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,168 @@
+//! The update log as a gateway appends to it: only once another node has shown that these logs are the cluster's.
+//!
+//! An old copy of the logs takes records as readily as the original, and has the same names and identity. So a gateway logs
+//! a greeting, and asks the active coordinator and the leaders whether their control log has it. They answer only if
+//! they know their own to be sound. It then goes on asking how far they have got, in case the cluster moves without it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidewater_host::{Address, Log, LogError, LogReader};
+use tidewater_model::Position;
+
+use crate::calls::ask;
+use crate::protocol::{Testimony, to_coordinator, to_worker};
+use crate::tasks::{RETRY_PAUSE, race};
+use crate::watched::Watched;
+use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark, REPLICAS_MAX};
+
+/// How long an append waits for the first answer.
+const WAIT: Duration = Duration::from_secs(5);
+const RECHECK_PAUSE: Duration = Duration::from_secs(2);
+const NOTE_DELAY: Duration = Duration::from_secs(1);
+const CALL_LIMIT: Duration = Duration::from_secs(6);
+
+const UNKNOWN: &str = "no coordinator or leader has yet confirmed that this gateway's logs are the cluster's";
+const FOREIGN: &str =
+    "this gateway's logs are not the cluster's: they are an old copy, or have gone back. Correct its `log`";
+
+#[derive(Clone, Copy)]
+enum Witness {
+    Coordinator,
+    Leader(usize),
+}
+
+impl Witness {
+    fn address(self, state: &ControlState) -> Option<Address> {
+        match self {
+            Self::Coordinator => state.coordinator.clone(),
+            Self::Leader(replica) => state.replica(replica).members().get(Epoch::LEADER).map(|it| it.address.clone()),
+        }
+    }
+}
+
+pub(super) struct VouchedLog {
+    control: Control,
+    /// Whether the logs are the cluster's, once someone has said.
+    is_own: Watched<Option<bool>>,
+    /// The highest position that it has acknowledged.
+    acknowledged: Watched<Position>,
+}
+
+impl VouchedLog {
+    pub(super) fn new(control: &Control) -> Self {
+        Self { control: control.clone(), is_own: Watched::default(), acknowledged: Watched::default() }
+    }
+
+    pub(super) fn is_foreign(&self) -> bool {
+        self.is_own.with(|is_own| *is_own == Some(false))
+    }
+
+    /// Runs until the control log fails.
+    pub(super) async fn run(&self) -> Result<(), ControlError> {
+        race(self.keep_asking(), self.keep_noting_writes()).await
+    }
+
+    /// Until a superstep takes a write, nothing but the update log knows of it. So one that has to wait is noted in the
+    /// control log and in the store, and its loss would show.
+    async fn keep_noting_writes(&self) -> Result<(), ControlError> {
+        let (control, host, mut noted) = (&self.control, self.control.host(), 0);
+        loop {
+            noted = self.acknowledged.until(|highest| (*highest > noted).then_some(*highest)).await;
+            host.runtime.sleep(NOTE_DELAY).await;
+            if control.read(|state| state.declared.cutoff.max(state.acknowledged)) < noted {
+                control.propose(&ControlRecord::Acknowledged(noted)).await?;
+                if let Some(milestone) = control.read(ControlState::milestone) {
+                    let store = Arc::clone(&host.store);
+                    let storing = async move { drop(store.put(&milestone.key(), Bytes::new()).await) };
+                    host.runtime.spawn(Box::pin(storing));
+                }
+            }
+        }
+    }
+
+    /// Asks each node by itself, so that one which is frozen holds up no other. Silence changes nothing, so writes are
+    /// taken while all of them are away.
+    async fn keep_asking(&self) -> Result<(), ControlError> {
+        let greeting = &Mutex::new(self.control.greet().await?);
+        let witnesses = (0..REPLICAS_MAX).map(Witness::Leader).chain([Witness::Coordinator]);
+        try_join_all(witnesses.map(|witness| self.keep_asking_one(witness, greeting))).await.map(drop)
+    }
+
+    async fn keep_asking_one(&self, witness: Witness, greeting: &Mutex<Landmark>) -> Result<(), ControlError> {
+        let (control, host) = (&self.control, self.control.host());
+        let is_own = || self.is_own.with(|is_own| *is_own);
+        loop {
+            if let Witness::Leader(replica) = witness {
+                control.until_claimed(|state| state.replica(replica).epoch.as_ref().map(drop)).await;
+            }
+            let to = control.until(|state| witness.address(state)).await?;
+            let mut shown = (is_own() != Some(true)).then(|| *greeting.lock());
+            if shown.is_some_and(|it| it.position < control.read(|state| state.snapshot_position)) {
+                // It may have been trimmed away.
+                let anew = control.greet().await?;
+                (*greeting.lock(), shown) = (anew, Some(anew));
+            }
+            let answer = match witness {
+                Witness::Coordinator => ask(host, &to, &to_coordinator::Vouch { greeting: shown }, CALL_LIMIT).await,
+                Witness::Leader(_) => ask(host, &to, &to_worker::Vouch { greeting: shown }, CALL_LIMIT).await,
+            };
+            if let Some(testimony) = answer.flatten() {
+                let found = self.judge(testimony).await?;
+                // Only a greeting shows that the logs are the cluster's, though either question can show that they are not.
+                if !found && self.is_own.update(|is_own| is_own.replace(false)) != Some(false) {
+                    tracing::error!("{FOREIGN}");
+                } else if found && shown.is_some() {
+                    self.is_own.update(|is_own| *is_own = Some(true));
+                }
+            }
+            host.runtime.sleep(if is_own().is_none() { RETRY_PAUSE } else { RECHECK_PAUSE }).await;
+        }
+    }
+
+    async fn judge(&self, Testimony { has_greeting, milestone }: Testimony) -> Result<bool, ControlError> {
+        let is_reached = |state: &ControlState| milestone.is_none_or(|milestone| !state.lacks(&milestone));
+        // As a rule the other node has only read a little further.
+        let reading_on = self.control.until(|state| is_reached(state).then_some(()));
+        if has_greeting && self.control.host().runtime.within(RECHECK_PAUSE, reading_on).await.is_none() {
+            self.control.catch_up().await?;
+        }
+        Ok(has_greeting && self.control.read(is_reached))
+    }
+}
+
+#[async_trait]
+impl Log for VouchedLog {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        let host = self.control.host();
+        match host.runtime.within(WAIT, self.is_own.until(|is_own| *is_own)).await {
+            Some(true) => {
+                let position = host.updates.append(payload).await?;
+                self.acknowledged.update(|highest| *highest = position.max(*highest));
+                Ok(position)
+            }
+            Some(false) => Err(LogError::Untrustworthy(FOREIGN.into())),
+            None => Err(LogError::Unavailable(UNKNOWN.into())),
+        }
+    }
+
+    async fn end(&self) -> Result<Position, LogError> {
+        self.control.host().updates.end().await
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        self.control.host().updates.check_appends().await
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        self.control.host().updates.read_after(position)
+    }
+
+    async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        self.control.host().updates.trim_before(position).await
+    }
+}

@@ -1,0 +1,101 @@
+//! Remembering the last superstep that this worker completed, and keeping that on its disk and, as leader, in the store.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join;
+use tidewater_host::{Host, Store};
+
+use crate::Milestone;
+use crate::tasks::race;
+use crate::watched::Watched;
+
+/// Between two milestones in the store, or on the disk of a worker that does not lead.
+const PAUSE: Duration = Duration::from_secs(1);
+/// The longest that a superstep waits for the leader's disk, and that a starting worker waits for its own.
+const SAVE_LIMIT: Duration = Duration::from_millis(100);
+const RECALL_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Milestones(Watched<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// What the disk had when this worker started.
+    recalled: Vec<Milestone>,
+    /// The last since then, and whether this worker led it.
+    reached: Option<Milestone>,
+    is_leader: bool,
+    /// The last that the disk has taken or refused.
+    saved: Option<Milestone>,
+}
+
+impl Milestones {
+    pub(super) async fn recall(&self, host: &Host) {
+        let recalled = host.runtime.within(RECALL_LIMIT, Milestone::list(&*host.cache)).await;
+        self.0.with(|known| known.recalled = recalled.and_then(Result::ok).unwrap_or_default());
+    }
+
+    /// What to tell the coordinators.
+    pub(super) fn remembered(&self) -> Vec<Milestone> {
+        self.0.with(|known| known.reached.map_or_else(|| known.recalled.clone(), |reached| vec![reached]))
+    }
+
+    /// The last milestone, if this worker led it.
+    pub(super) fn led(&self) -> Option<Milestone> {
+        self.0.with(|known| known.reached.filter(|_| known.is_leader))
+    }
+
+    /// Notes a superstep that has been declared, and is about to be shown. It waits for the disk, unless that is stuck.
+    pub(super) async fn lead(&self, host: &Host, milestone: Milestone) {
+        let is_disk_idle = self.0.update(|known| {
+            known.is_leader = true;
+            known.reached.replace(milestone) == known.saved
+        });
+        if is_disk_idle {
+            let saving = self.0.until(|known| (known.saved == Some(milestone)).then_some(()));
+            host.runtime.within(SAVE_LIMIT, saving).await;
+        }
+    }
+
+    /// Notes a superstep that another worker has led.
+    pub(super) fn follow(&self, milestone: Milestone) {
+        self.0.update(|known| (known.reached, known.is_leader) = (Some(milestone), false));
+    }
+
+    /// `store` is the host's own, since nothing depends on other nodes finding a milestone there.
+    pub(super) async fn keep_saving(&self, host: &Host, store: &dyn Store) -> Infallible {
+        join(self.keep_on_disk(host), self.keep_in_store(host, store)).await.0
+    }
+
+    async fn keep_on_disk(&self, host: &Host) -> Infallible {
+        let mut on_disk = self.0.with(|known| known.recalled.clone());
+        loop {
+            let newest = self.0.until(|known| known.reached.filter(|_| known.reached != known.saved)).await;
+            let is_saved = host.cache.put(&newest.key(), Bytes::new()).await.is_ok();
+            self.0.update(|known| known.saved = Some(newest));
+            if is_saved {
+                for older in std::mem::replace(&mut on_disk, vec![newest]).into_iter().filter(|it| *it != newest) {
+                    drop(host.cache.delete(&older.key()).await);
+                }
+            }
+            race(self.0.until(|known| known.is_leader.then_some(())), host.runtime.sleep(PAUSE)).await;
+        }
+    }
+
+    /// Whatever this leaves behind, the coordinator collects.
+    async fn keep_in_store(&self, host: &Host, store: &dyn Store) -> Infallible {
+        let mut stored = None;
+        loop {
+            let newest =
+                self.0.until(|known| known.reached.filter(|_| known.is_leader && known.reached != stored)).await;
+            if store.put(&newest.key(), Bytes::new()).await.is_ok()
+                && let Some(older) = stored.replace(newest)
+            {
+                drop(store.delete(&older.key()).await);
+            }
+            host.runtime.sleep(PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Scenarios in which the logs go back, or a node has others than the cluster's.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join;
+use tidewater_engine::{ControlRecord, Epoch, Wanted, WorkerStatus};
+use tidewater_model::Record;
+
+use super::{A_WHILE, warm_up};
+use crate::checks::{Verdict, progress, recovery, require};
+use crate::client::{self, Question};
+use crate::cluster::{Cluster, GATEWAYS, Role, name};
+use crate::faults::{Disk, Fault, any};
+use crate::load::Load;
+use crate::setup::pick;
+use crate::world::{Logged, SimLog};
+
+/// Restarts every node, and makes a change while all are down and nothing is left on the wire.
+async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: impl FnOnce() -> T) -> T {
+    let changing = async {
+        cluster.world.sleep(A_WHILE * 2).await;
+        change()
+    };
+    Fault::Crash(cluster.nodes_where(|_| true), disks).during(cluster, changing).await
+}
+
+/// Returns what the logs held.
+fn roll_back(logs: [&Arc<SimLog>; 2], ends: [u64; 2]) -> [Vec<Logged>; 2] {
+    let originals = logs.map(|log| log.records());
+    logs.iter().zip(ends).for_each(|(log, end)| log.tamper(|records| records.truncate(end as usize)));
+    originals
+}
+
+fn put_back(logs: [&Arc<SimLog>; 2], originals: [Vec<Logged>; 2]) {
+    logs.iter().zip(originals).for_each(|(log, original)| log.tamper(|records| *records = original));
+}
+
+async fn refuses_writes(load: &Load, gateways: &[usize]) -> Verdict {
+    let write = load.stream.lock().next();
+    let position = load.cluster.world.within(A_WHILE * 3, client::write(&load.cluster, gateways, &write)).await;
+    require!("refuses", position.is_none(), "a write was acknowledged at {position:?}");
+    Ok(())
+}
+
+async fn refuses_everything(load: &Load) -> Verdict {
+    let wanted = Wanted { wait: A_WHILE * 3, ..Wanted::default() };
+    let reading = client::read(&load.cluster, GATEWAYS[0], Question::Summary, wanted);
+    let (verdict, answer) = join(refuses_writes(load, &GATEWAYS), reading).await;
+    require!("refuses", answer.is_err(), "it answered from {:?}", answer.map(|answer| answer.stamp));
+    verdict
+}
+
+/// The control log goes back while all is down, with the update log or alone, by one superstep or by an epoch. Either the
+/// store or the workers' disks can tell, and a store that comes late is waited for. Nothing is served, taken or deleted.
+pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    let logs = [&world.updates, &world.control];
+    let mut ends = logs.map(|log| log.end());
+    if rng.bool() {
+        Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, async {}).await;
+    }
+    progress(load, GATEWAYS[0]).await?;
+    let (disks, is_store_out) = pick(&mut rng, [(Disk::Intact, true), (Disk::Lost, false), (Disk::Lost, true)]);
+    if matches!(disks, Disk::Lost) {
+        // The store is a second behind.
+        world.sleep(A_WHILE).await;
+    }
+    if rng.bool() {
+        ends[0] = u64::MAX;
+    }
+    let starting = async {
+        let before = restart_all(cluster, disks, || (roll_back(logs, ends), world.store.copy())).await;
+        refuses_everything(load).await.map(|()| before)
+    };
+    let (originals, stored) =
+        if is_store_out { Fault::DeadStore.during(cluster, starting).await } else { starting.await }?;
+    refuses_everything(load).await?;
+    let deleted = stored.objects.lock().keys().find(|key| !world.store.objects.lock().contains_key(*key)).cloned();
+    require!("kept", deleted.is_none(), "{deleted:?} was deleted");
+    require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
+
+    restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
+    recovery(load).await
+}
+
+/// Everything restarts while the store is dead. The workers' disks stand in for it.
+pub(crate) async fn remembering_start(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    let starting = async {
+        restart_all(cluster, Disk::Intact, || ()).await;
+        progress(load, GATEWAYS[0]).await
+    };
+    Fault::DeadStore.during(cluster, starting).await?;
+    recovery(load).await
+}
+
+/// The update log loses records while all is down, and may have grown again with others. It takes no write.
+pub(crate) async fn short_update_log(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    progress(load, GATEWAYS[0]).await?;
+    let shorten = || {
+        let original = world.updates.records();
+        let served = &original[..cluster.control().declared.cutoff as usize];
+        let has_updates = |logged: &Logged| Record::decode(&logged.payload).is_ok_and(|record| record.updates() > 0);
+        let last = served.iter().rposition(has_updates).expect("the load has written");
+        world.updates.tamper(|records| records.truncate(pick(&mut rng, [0, last / 2, last])));
+        while rng.u8(..200) > 0 && world.updates.end() <= original.len() as u64 {
+            world.updates.push(world, &Record::Meeting.encode());
+        }
+        original
+    };
+    let original = restart_all(cluster, Disk::Intact, shorten).await;
+    let end = world.updates.end();
+    refuses_writes(load, &GATEWAYS).await?;
+    require!("refuses", world.updates.end() == end, "the log has grown from {end} to {}", world.updates.end());
+    restart_all(cluster, Disk::Intact, || world.updates.tamper(|records| *records = original)).await;
+    world.observer.take_warnings("the update log is not what it was");
+    recovery(load).await
+}
+
+/// A write is taken while the workers are away, and is lost while all is down, from the update log or from both.
+pub(crate) async fn lost_waiting_write(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    cluster
+        .workers()
+        .into_iter()
+        .chain(cluster.nodes_where(|it| it.role == Role::Spare))
+        .for_each(|it| cluster.crash(it));
+    world.sleep(A_WHILE).await;
+    let (control_end, write) = (world.control.end(), load.stream.lock().next());
+    let position = client::write(cluster, &GATEWAYS, &write).await;
+    world.sleep(A_WHILE / 2).await;
+    let (logs, ends) = ([&world.updates, &world.control], [position - 1, pick(&mut rng, [control_end, u64::MAX])]);
+    let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
+    refuses_writes(load, &GATEWAYS).await?;
+    let put_back = || {
+        // A control log that lost nothing has gone on meanwhile, and stays as it is.
+        if ends[1] == u64::MAX {
+            originals[1] = world.control.records();
+        }
+        put_back(logs, originals)
+    };
+    restart_all(cluster, Disk::Intact, put_back).await;
+    world.observer.take_warnings("it was wiped or rolled back");
+    recovery(load).await
+}
+
+/// Restarts a node on a copy of so many records of each log, or on the cluster's own.
+async fn move_to(cluster: &Arc<Cluster>, node: usize, ends: Option<[u64; 2]>) {
+    let world = &cluster.world;
+    match ends {
+        Some([updates, control]) => {
+            world.private_logs.lock().insert(node, [world.updates.copy(updates), world.control.copy(control)])
+        }
+        None => world.private_logs.lock().remove(&node),
+    };
+    Fault::Crash(vec![node], Disk::Intact).during(cluster, async {}).await;
+}
+
+/// A gateway starts on a copy of the logs, which may be of this very moment. The other goes on taking writes.
+pub(crate) async fn gateway_on_a_copy(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    let ends = [world.updates.end(), world.control.end()];
+    if world.rng().bool() {
+        Fault::Crash(cluster.nodes_where(|_| true), Disk::Intact).during(cluster, async {}).await;
+    }
+    move_to(cluster, GATEWAYS[1], Some(ends)).await;
+    let going_on = async {
+        for _ in 0..10 {
+            progress(load, GATEWAYS[0]).await?;
+        }
+        Ok(())
+    };
+    let (refused, went_on) = join(refuses_writes(load, &GATEWAYS[1..]), going_on).await;
+    refused.and(went_on)?;
+    move_to(cluster, GATEWAYS[1], None).await;
+    world.observer.count(
+        "gateways that found their logs foreign",
+        world.observer.take_warnings("logs are not the cluster's") as u64,
+    );
+    recovery(load).await
+}
+
+/// The leader restarts on empty logs, or on a copy. The cluster goes on without it, and has it back once that is mended.
+pub(crate) async fn leader_on_other_logs(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    recovery(load).await?;
+    let leader = cluster.control().replica(0).members()[Epoch::LEADER].name.clone();
+    let node = cluster.nodes_where(|_| true).into_iter().find(|&node| name(node) == leader).expect("it is a node");
+    move_to(cluster, node, Some(pick(&mut world.rng(), [[0, 0], [world.updates.end(), world.control.end()]]))).await;
+    load.during(world.sleep(A_WHILE * 8)).await;
+    let is_halt = |logged: &Logged| matches!(ControlRecord::decode(&logged.payload), Ok(ControlRecord::Halt { .. }));
+    require!("left out", !world.control.records().iter().any(is_halt), "one worker's word halted a replica");
+    progress(load, GATEWAYS[0]).await?;
+    require!("left out", cluster.control().is_in_step(0), "its replica is not in step");
+    move_to(cluster, node, None).await;
+    world.observer.count(
+        "leaders that found their logs foreign",
+        world.observer.take_warnings("logs are not the cluster's") as u64,
+    );
+    recovery(load).await
+}
+
+/// A worker returns to a running cluster with a disk from a copy of it that has got further.
+pub(crate) async fn foreign_disk(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let epoch = Arc::clone(&warm_up(load).await?.layout.epoch);
+    let node = any(&cluster.workers(), &mut world.rng());
+    let key = format!("milestones/{}-{}-{:016x}-{}-0", epoch.cluster, epoch.number, epoch.nonce, 1_u64 << 40);
+    let planting = async { cluster.node(node).disk.objects.lock().insert(key, Bytes::new()) };
+    Fault::Crash(vec![node], Disk::Intact).during(cluster, planting).await;
+    load.during(world.sleep(A_WHILE * 4)).await;
+    progress(load, GATEWAYS[0]).await?;
+    let status = cluster.control().worker_statuses.get(&name(node)).copied();
+    require!("status", status == Some(WorkerStatus::ForeignDisk), "of node {node} it says {status:?}");
+    Fault::Crash(vec![node], Disk::Lost).during(cluster, async {}).await;
+    require!("left out", world.observer.take_warnings("until its `dir` is emptied") > 0, "nobody said what to do");
+    recovery(load).await
+}
