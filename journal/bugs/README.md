@@ -5,24 +5,137 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
+- [A gateway that starts while a clock is wrong cannot always tell](clock-is-wrong-at-the-start.md)
+- [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
+- [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
+- [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
+- [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
+- [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
 
 ## Mended or refuted
 
+- [The ageing test failed on seed 100](ageing-test-fails-on-seed-100.md)
+- [A feed of alerts that had lost its place started at the present without a gap](alert-feed-forgets-its-place.md)
+- [A feed of alerts never got past an event that took over 15 seconds to arrive](alert-feed-stuck-on-a-long-event.md)
+- [Feeds of alerts were counted neither while they waited nor while they were unread](alert-feeds-escape-their-budgets.md)
+- [Alerts watched the fraud score while reads served the learned one](alerts-pass-over-the-learned-score.md)
+- [After a restore, a feed of alerts sent nothing, and later went on with no gap](alerts-stop-after-a-restore.md)
+- [A cluster that was given another's store deleted that one's checkpoints](another-cluster-deletes-checkpoints.md)
+- [Another token could use up a feed's ids before it started](another-token-uses-a-feeds-ids.md)
+- [The audit log showed a flag that never applied](audit-shows-a-flag-that-never-applied.md)
+- [The backup of an empty cluster replaced a good one](backup-replaces-a-better-one.md)
+- [With replicas, `bench` saw a writer that was not there, and 1.2M supersteps a second](bench-misreads-replicas.md)
+- [A list of flags with a byte-order mark and no header lost its first number](byte-order-mark-loses-a-flag.md)
+- [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
+- [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
 - [Clients sent tokens and bodies in the clear to a gateway that was given as secured](clients-send-secrets-in-the-clear.md)
+- [An update with a closed id is acknowledged and dropped](closed-ids-are-dropped.md)
+- [A comma in `--dir` put Kafka's data outside that folder](comma-puts-kafka-outside-its-folder.md)
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
+- [Two coordinators that could not reach each other never replaced a lost majority](coordinators-apart-never-recover.md)
+- [In the local log, damage to a record that nobody needed halted every recovery](damage-behind-a-checkpoint.md)
+- [One damaged disk of Kafka's kept `up` from starting, or hung every reader](damaged-kafka-disk-stops-the-cluster.md)
+- [A call counted once from its topic and again from its dead letter](dead-letter-counts-twice.md)
+- [A dense ring of a thousand numbers stopped every result for many seconds](dense-ring-stalls-suspicion.md)
 - [The samples for production used a plain Kafka, and left the store's secrets readable](deployment-samples-leak.md)
+- [A file with another first row was counted a second time](edited-file-counts-twice.md)
+- [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
+- [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
+- [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
+- [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
+- [A feed told old alerts again while the cluster went down to one replica](feed-repeats-alerts-as-replicas-are-dropped.md)
+- [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
 - [Attempts that a token did not allow left no trace](forbidden-attempts-go-unaudited.md)
 - [A Python client that was used before a fork lost writes and mixed answers](forked-python-client-shares-its-connections.md)
+- [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
+- [A node that froze with the local log's lock stopped all the others](frozen-lock-holder-stops-everyone.md)
+- [One token's gaps or flags filled the memory for good](gaps-and-marks-pass-the-memory-limit.md)
+- [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
+- [A half-written last line was imported as a call](half-written-line-is-imported.md)
+- [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
+- [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
+- [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
+- [Without a permission on a consumer group, results were seconds late](kafka-acls-make-results-crawl.md)
 - [`kafka node` ended with a broker that gave up, and left the cluster a broker short](kafka-node-ends-with-its-broker.md)
 - [The watcher of a Kafka process could kill a stranger](kafka-watcher-could-kill-a-stranger.md)
+- [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
+- [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [Calls that had already left the window were acknowledged without a word](late-calls-are-dropped-without-a-word.md)
+- [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
+- [Health said `running` while the log took no writes](log-that-takes-no-writes-looks-well.md)
+- [A message between workers of over 2 GiB could never be sent](long-message-is-never-split.md)
+- [With three of four workers frozen, a new epoch took 22 s](loss-of-most-workers-is-noticed-late.md)
+- [Under `kafka node`, losing one broker in a full stop left the logs without a leader for good](lost-broker-leaves-no-leader.md)
+- [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
+- [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
+- [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
+- [A leader or a coordinator that could not append was never replaced](node-that-cannot-append-is-kept.md)
 - [Coordinators and gateways gave up on a Kafka that was slow to start](nodes-give-up-on-a-slow-kafka.md)
+- [A checkpoint's object that was put again vouched for a store that had been replaced](object-put-again-vouches-for-a-replaced-store.md)
+- [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
+- [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
+- [One bad answer of the store halted the cluster, with advice to throw safe rows away](one-bad-answer-of-the-store.md)
+- [After a full stop, one broker's old, empty or damaged disk erased the other replicas](one-brokers-disk-erases-the-others.md)
+- [A controller with an empty or old disk voted at once, and Kafka forgot its topics](one-controllers-disk-outvotes-the-others.md)
+- [One failed sync of the local log stopped a process from ever appending again](one-failed-sync-stops-the-cluster.md)
+- [One machine with a copy of the store outvoted all the others](one-machine-outvotes-the-store.md)
 - [One machine's wrong clock emptied a windowed graph](one-machines-clock-empties-graph.md)
+- [One record ended a feed at every start](one-record-stops-a-feed.md)
+- [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
+- [A few kilobytes of compressed records could take all a feed's memory](packed-batches-fill-a-feed.md)
+- [Ordinary batches took workers far past their `memory_limit`](plain-batches-kill-workers.md)
 - [An `http://` store was used despite `AWS_ALLOW_HTTP=false`](plain-store-despite-the-environment.md)
 - [A badly written line of Kafka's properties was echoed with its password](properties-line-echoes-its-password.md)
+- [A properties file could undo a fixed Kafka setting by its other name](properties-undo-fixed-settings.md)
 - [The Python client said that nothing was applied when 20,000 calls were](python-error-hides-what-was-written.md)
 - [The Python client sent other numbers than were in the frame](python-frames-are-misread.md)
+- [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
+- [A recovery took another log for its own if the last applied record was the same](recovery-compares-one-record.md)
+- [Dead letters counted twice after a restore, or not at all after a wrong recovery](recovery-of-letters-out-of-step.md)
+- [With the log trimmed, a recovery waited for ever for one object](recovery-waits-for-one-object.md)
+- [Refused batches filled the update log](refused-batches-fill-the-log.md)
+- [A feed skipped calls in a partition that had lost its end and grown again](regrown-partition-loses-calls.md)
+- [Calls in a topic that was made anew were dropped as repeats](remade-topic-drops-calls.md)
+- [A chunk's repeated row moved stream time](repeated-row-moves-stream-time.md)
+- [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
+- [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
+- [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
+- [A restore reported success when it had restored nothing, or only part](restore-into-a-running-cluster.md)
+- [After a restore, superstep numbers went back](restore-takes-the-superstep-back.md)
+- [While the store was down, the worker whose disk had what a recovery lacked was kept out](returned-worker-kept-out.md)
+- [Logs that went back while all was down were served, and superstep numbers were used again](rolled-back-logs.md)
+- [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
+- [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
+- [With a short `failure_timeout` no dead worker was ever replaced](short-failure-timeout-never-recovers.md)
+- [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
+- [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
+- [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
+- [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
+- [One stray quotation mark dropped the rest of a file](stray-quote-drops-rows.md)
+- [A read with no floor could be older than another gateway's earlier answer](superstep-goes-back-across-gateways.md)
+- [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
+- [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
+- [No test saw four fixes being undone](tests-blind-to-three-store-guards-and-the-key.md)
+- [With tokens, only the first file of a first import was placed](tokens-cut-a-first-import-short.md)
+- [Training learned nothing from cleared numbers, and took the credit for them](training-ignores-cleared-numbers.md)
+- [One stray transaction in either topic ended the cluster for good](transaction-marker-halts-for-good.md)
+- [The report of `train` showed a skill that the model did not have](trial-sees-its-honest-groups.md)
+- [Once `trim_after` was taken out of the settings, a trimmed log counted as whole](trimmed-log-counts-as-whole.md)
+- [A cluster of another name could join a log folder](two-clusters-on-one-log.md)
+- [Two requests at once could retire the last two workers](two-retirements-at-once.md)
+- [Two versions of a file that were imported at the same moment counted twice](two-versions-of-a-file-count-twice.md)
+- [Chunks that were never logged were stored without limit, for ever](unlogged-chunks-have-no-budget.md)
 - [`up` started a cluster that admitted everyone, though tokens had been asked for](up-drops-its-security.md)
+- [`up` took the dying nodes of a killed cluster for a running one](up-takes-dying-nodes-for-a-running-cluster.md)
+- [`verify` passed while reads gave wrong results](verify-passes-wrong-results.md)
+- [A topic that was weakened under a running cluster acknowledged updates with one copy](weakened-topic.md)
+- [A worker whose folder was the store's deleted checkpoints as its own stale cache](worker-folder-is-the-store.md)
+- [One worker with a wrong log halted every replica](worker-on-another-log.md)
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
+- [A worker that reached no log hung any recovery in which it had to fall back](worker-without-logs-hangs-a-recovery.md)
+- [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
+- [Writes went into a deleted file after the local log was put back](writes-into-a-replaced-file.md)
+- [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
+- [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)
