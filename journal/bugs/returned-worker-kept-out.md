@@ -11,7 +11,7 @@ No worker was let in while the store was down, so as to spare an epoch that was 
 ## Fix
 
 If a returning worker brings together all that saved the newest checkpoint, it ends a recovery that lacks the store. If none of them has restarted, it ends a working epoch too.
-A new or restarted worker still waits for the store while the others complete supersteps. To let it in would trade results for a replay of the whole log, or with a trimmed log for a stop.
+Unless [the present epoch has done without the store](silent-worker-kept-out-for-a-whole-outage.md), a new or restarted worker still waits for it while the others complete supersteps. To let it in would trade results for a replay of the whole log, or with a trimmed log for a stop.
 
 ## Test
 

@@ -101,6 +101,8 @@ pub(crate) struct Heartbeat {
     pub trouble: Option<Trouble>,
     /// Whether the store now has an object that it could not read in that epoch.
     pub has_regained_object: bool,
+    /// Whether it has read anything from the store in that epoch.
+    pub has_read_store: bool,
     /// How long its supersteps are taking just now.
     pub pace: Duration,
     pub checks: CheckResults,

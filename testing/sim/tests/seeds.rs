@@ -330,6 +330,11 @@ fn a_worker_with_its_part_of_the_checkpoint_is_taken_back_while_the_store_is_dow
 }
 
 #[test]
+fn an_epoch_that_has_done_without_the_store_takes_a_worker_back_without_it() {
+    passes(Scenario::SilenceInAnOutage, 20, &[]);
+}
+
+#[test]
 fn no_one_machine_outvotes_the_others_about_the_store() {
     passes(Scenario::PrivateMachine, 30, &["private stores found out"]);
 }

@@ -10,6 +10,7 @@ mod tests;
 use std::time::Duration;
 
 use super::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
+use super::outages::{can_repeat_recovery, with_leader_first};
 use super::quarantine::Failure;
 use super::roster::{Merit, Roster, Target};
 use super::worker_pool::{GATHERING, WorkerPool};
@@ -25,6 +26,8 @@ const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
 const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
 /// A recovery that takes longer than this may need the workers that are being left out.
 const RECOVERY_MAX: Duration = Duration::from_secs(300);
+/// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
+const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -54,6 +57,8 @@ pub(super) struct Membership {
 struct Progress {
     epoch: u64,
     claimed_at: Duration,
+    /// How long the epoch took to recover. The most there is, if that was over before this coordinator looked.
+    recovery_time: Duration,
     declarations: u64,
     declared_at: Duration,
     /// The size of the largest epoch, which tells how many workers may come back if more were added than were wanted.
@@ -63,8 +68,12 @@ struct Progress {
 impl Progress {
     fn note(&mut self, replica: &ReplicaState, now: Duration) {
         if replica.epoch_number() != self.epoch {
+            self.recovery_time = if self.epoch == 0 { Duration::MAX } else { Duration::ZERO };
             self.epoch = replica.epoch_number();
             self.claimed_at = now;
+        }
+        if !replica.has_recovered() {
+            self.recovery_time = now - self.claimed_at;
         }
         if replica.declarations != self.declarations {
             self.declarations = replica.declarations;
@@ -148,7 +157,7 @@ impl Membership {
         self.was_short = false;
         let Some(reason) = reason else { return Decision::Wait };
         self.best_offer = None;
-        Decision::Claim { members, reason }
+        Decision::Claim { members: with_leader_first(pool, replica, members), reason }
     }
 
     /// Whether the time for which another coordinator was active counts as waiting. Two that cannot reach each other
@@ -185,7 +194,8 @@ impl Membership {
         // A worker that has restarted may have done so with an empty disk.
         let can_load = replica.checkpoints.is_empty()
             || !chosen.iter().any(|member| pool.lacks_store(member))
-            || regains_caches(replica, chosen, Member::eq);
+            || regains_caches(replica, chosen, Member::eq)
+            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX && can_repeat_recovery(pool, replica, chosen));
         let is_safe = can_load && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
         let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));

@@ -11,6 +11,7 @@ mod failure_detector;
 mod garbage_collector;
 mod halts;
 mod membership;
+mod outages;
 mod provenance;
 mod quarantine;
 mod roster;

@@ -244,6 +244,7 @@ mod tests {
                     epoch: 1,
                     trouble: None,
                     has_regained_object: false,
+                    has_read_store: true,
                     pace,
                     checks,
                 },

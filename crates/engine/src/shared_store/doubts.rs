@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -45,11 +46,17 @@ pub(crate) struct Doubts {
     store: Arc<dyn Store>,
     /// By key, the checksum of an object that was asked for to the last attempt, or `None` if it did not come.
     answers: Mutex<BTreeMap<String, Option<u64>>>,
+    has_been_read: AtomicBool,
 }
 
 impl Doubts {
     pub(crate) fn about(store: &Arc<dyn Store>) -> Arc<Self> {
-        Arc::new(Self { store: Arc::clone(store), answers: Mutex::default() })
+        Arc::new(Self { store: Arc::clone(store), answers: Mutex::default(), has_been_read: false.into() })
+    }
+
+    /// Whether the epoch has been given any object.
+    pub(crate) fn has_been_read(&self) -> bool {
+        self.has_been_read.load(Ordering::Relaxed)
     }
 
     /// Waits until the store has an object that it lacked, or other bytes for one that was damaged. It does not
@@ -76,6 +83,7 @@ impl Doubts {
     }
 
     fn note(&self, key: &str, attempt: usize, answer: Result<Bytes, StoreError>) -> Result<Bytes, StoreError> {
+        self.has_been_read.fetch_or(answer.is_ok(), Ordering::Relaxed);
         match &answer {
             Ok(_) if attempt < ATTEMPTS => self.answers.lock().remove(key),
             answer => self.answers.lock().insert(key.into(), answer.as_ref().ok().map(|object| checksum(0, object))),

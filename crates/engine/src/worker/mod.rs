@@ -197,6 +197,7 @@ impl Worker {
             // A newer epoch ends this one, wherever it has got to.
             let (epoch, control) = assigned;
             let doubts = Doubts::about(&host.store);
+            status.note_store(&epoch, &doubts);
             assigned = race(status.await_epoch_after(epoch.number), async {
                 join(self.take_part(Arc::clone(&epoch), control, doubts.clone()), self.watch(&epoch, &doubts)).await;
                 std::future::pending().await

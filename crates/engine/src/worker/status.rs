@@ -9,6 +9,7 @@ use tidewater_host::Runtime;
 
 use super::timing::Pace;
 use crate::protocol::{Ending, Heartbeat, Trouble};
+use crate::shared_store::Doubts;
 use crate::sickness::{CheckResults, FAILED};
 use crate::watched::Watched;
 use crate::{ControlState, Epoch, EpochError, Member};
@@ -37,6 +38,8 @@ struct State {
     /// Why this worker has given it up, if it has.
     trouble: Option<Trouble>,
     has_regained_object: bool,
+    /// The store as this worker reads it in that epoch.
+    store: Option<Arc<Doubts>>,
     pace: Pace,
     /// Whether a coordinator has asked for a trial of the processor since the last one.
     is_trial_wanted: bool,
@@ -103,6 +106,14 @@ impl EpochStatus {
         });
     }
 
+    pub(super) fn note_store(&self, epoch: &Epoch, store: &Arc<Doubts>) {
+        self.state.with(|state| {
+            if state.epoch_number() == epoch.number {
+                state.store = Some(Arc::clone(store));
+            }
+        });
+    }
+
     pub(super) fn note_regained_object(&self, epoch: &Epoch) {
         self.state.with(|state| state.has_regained_object |= state.epoch_number() == epoch.number);
     }
@@ -162,6 +173,7 @@ impl EpochStatus {
             epoch: state.epoch_number(),
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
+            has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
             pace: state.pace.at(self.runtime.now()),
             checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },
         })

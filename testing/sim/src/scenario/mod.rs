@@ -177,6 +177,8 @@ pub enum Scenario {
     ReturningCache,
     /// With the other replica down, one saves checkpoints and chunks, and outlives a lost object
     LoneSurvivor,
+    /// While the store is down, a worker is taken back by an epoch that has itself done without the store
+    SilenceInAnOutage,
     /// A read with no floor is answered wherever the leader is lost, and never by a gateway that may be behind
     CommonFloor,
     /// An idle replica passes the number of one that is lost, without waiting for a new cutoff
@@ -289,6 +291,7 @@ impl Scenario {
             Self::ReturningImport => misleading_stores::returning_import(load).await,
             Self::UnreadableObject => misleading_stores::unreadable_object(load).await,
             Self::ReturningCache => misleading_stores::returning_cache(load).await,
+            Self::SilenceInAnOutage => misleading_stores::silence_in_an_outage(load).await,
             Self::LoneSurvivor => misleading_stores::lone_survivor(load).await,
             Self::StoreOutage => storage::store_outage(load).await,
             Self::Operations => nodes::operations(load).await,
@@ -421,6 +424,9 @@ impl Scenario {
             Self::LoneSurvivor => {
                 (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::ZERO), 1);
                 (setup.replicas, setup.workers, setup.spares) = (2, rng.usize(2..=4), 0);
+            }
+            Self::SilenceInAnOutage => {
+                (setup.workers, setup.spares, settings.trim_after) = (setup.workers.max(3), 0, None)
             }
             Self::CopyBesideCoordinators => setup.machines = setup.machines.max(2),
             Self::ReturningCache => {

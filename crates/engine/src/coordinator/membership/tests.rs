@@ -50,6 +50,7 @@ impl Scene {
             epoch: 0,
             trouble: None,
             has_regained_object: false,
+            has_read_store: true,
             pace: Duration::ZERO,
             checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, graph_percent: 0 },
         })
@@ -513,6 +514,35 @@ fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
         scene.worker('c').member.incarnation += restarts;
         assert_eq!(scene.run("abc", 60).len(), epochs);
     }
+}
+
+#[test]
+fn a_quick_recovery_that_needed_no_store_is_repeated_for_a_wiped_worker() {
+    for (has_read_store, seconds, epochs) in [(false, 20, 1), (true, 20, 0), (false, 200, 0)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+        scene.is_serving = false;
+        assert_eq!(scene.run("ab", seconds), ["ab"]);
+        scene.is_serving = true;
+        assert!(scene.run("ab", 1).is_empty());
+        for name in "ab".chars() {
+            let worker = scene.worker(name);
+            (worker.epoch, worker.has_read_store) = (2, has_read_store && name == 'b');
+        }
+        scene.worker('c').member.incarnation += 1;
+        assert_eq!(scene.run("abc", 60).len(), epochs);
+    }
+}
+
+#[test]
+fn without_the_store_the_leader_of_the_newest_checkpoint_leads_again() {
+    let mut scene = Scene::running(3, "bc");
+    scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+    assert_eq!(scene.run("abc", 10), ["abc"]);
+    assert_eq!(scene.run("ab", 10), ["ab"]);
+    "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+    assert_eq!(scene.run("abc", 60), ["bac"]);
 }
 
 #[test]

@@ -154,6 +154,33 @@ pub(crate) async fn returning_cache(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// The store dies before an epoch that has taken a worker back has saved anything. Then one of its workers falls silent.
+pub(crate) async fn silence_in_an_outage(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    settle(load).await?;
+    let workers = cluster.workers();
+    let all_are_back = async || {
+        let waiting = async {
+            while cluster.control().members().count() < workers.len() {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        require!("rejoins", world.within(PATIENCE, waiting).await.is_some(), "a worker is still kept out");
+        Ok(())
+    };
+    let away = load.during(world.sleep(A_WHILE * 4));
+    Fault::Crash(vec![any(&workers, &mut rng)], Disk::Lost).during(cluster, away).await;
+    all_are_back().await?;
+    let outage = async {
+        progress(load, GATEWAYS[0]).await?;
+        Fault::Freeze(vec![any(&workers, &mut rng)]).during(cluster, progress(load, GATEWAYS[0])).await?;
+        all_are_back().await?;
+        progress(load, GATEWAYS[0]).await
+    };
+    Fault::DeadStore.during(cluster, outage).await?;
+    recovery(load).await
+}
+
 /// One of two replicas is down. The other loses its leader's disk, and the object by which its checkpoint is known.
 pub(crate) async fn lone_survivor(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
