@@ -31,16 +31,21 @@ pub(crate) struct Vote {
 }
 
 impl Search {
-    /// `None` if the store does not answer.
+    /// `None` if the store does not answer, or changes meanwhile.
+    ///
+    /// A share can come or go between two looks. So the checkpoint that tells which store this is must be there both
+    /// before and after the look for the object.
     pub(crate) async fn run(&self, store: &dyn Store) -> Option<Finding> {
-        let lag = async {
-            let mut lag = 0;
-            while lag < self.checkpoint_keys.len() && !store.contains(&self.checkpoint_keys[lag]).await? {
-                lag += 1;
-            }
-            Ok(lag)
-        };
-        let (has_object, lag) = futures::try_join!(store.contains(&self.key), lag).ok()?;
+        let mut lag = 0;
+        while lag < self.checkpoint_keys.len() && !store.contains(&self.checkpoint_keys[lag]).await.ok()? {
+            lag += 1;
+        }
+        let has_object = store.contains(&self.key).await.ok()?;
+        if let Some(checkpoint_key) = self.checkpoint_keys.get(lag)
+            && !store.contains(checkpoint_key).await.ok()?
+        {
+            return None;
+        }
         Some(Finding { has_object, lag })
     }
 }
@@ -67,7 +72,52 @@ fn majority(findings: &[Option<Finding>]) -> Option<Finding> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use tidewater_host::StoreError;
+
     use super::*;
+
+    /// Holds only the first key for so many looks, and from then on only the second.
+    struct Remounted([&'static str; 2], usize, AtomicUsize);
+
+    #[async_trait]
+    impl Store for Remounted {
+        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+            let Self(keys, looks_before, looks) = self;
+            Ok(key == keys[usize::from(looks.fetch_add(1, Ordering::Relaxed) >= *looks_before)])
+        }
+
+        async fn put(&self, _: &str, _: Bytes) -> Result<(), StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn get(&self, _: &str) -> Result<Bytes, StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn list(&self, _: &str) -> Result<Vec<String>, StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn delete(&self, _: &str) -> Result<(), StoreError> {
+            unreachable!("a search only looks")
+        }
+    }
+
+    #[test]
+    fn one_stores_checkpoint_does_not_vouch_for_another_stores_object() {
+        let search = Search { key: "object".into(), checkpoint_keys: vec!["checkpoint".into()] };
+        for keys in [["object", "checkpoint"], ["checkpoint", "object"]] {
+            for looks in 0..4 {
+                let finding = search.run(&Remounted(keys, looks, AtomicUsize::new(0))).now_or_never().unwrap();
+                assert_ne!(finding, Some(Finding { has_object: true, lag: 0 }), "{keys:?}, after {looks} looks");
+            }
+        }
+    }
 
     /// A letter for each voter: `y` or `n`, in capitals if its store lacks the newest checkpoint, or `?`.
     fn outcome(voters: &str) -> Option<bool> {
