@@ -87,8 +87,8 @@ impl<'a> History<'a> {
 
     /// The callers in the graph, which must each have made their one call.
     async fn applied(&mut self) -> BTreeSet<u64> {
-        let ended = Vec::from_iter(self.feeds.iter_mut().filter_map(Process::ended));
-        assert_eq!(ended, [], "{}", self.account());
+        let ended = Vec::from_iter(self.feeds.iter_mut().filter_map(Process::last_words));
+        assert!(ended.is_empty(), "a feed {} after {}", ended.join(", and "), self.account());
         let edges = edges(&self.cluster).await;
         for edge in &edges {
             assert!(edge[2] == 1 && self.calls.contains_key(&edge[0]), "{edge:?} in {}", self.account());
