@@ -15,7 +15,7 @@ A feed changes replica with no gap only if the rule in force tells its cutoff. O
 
 ## Test
 
-`storms_on_several_replicas_break_no_promise_and_are_recovered_from` in `testing/sim/tests/seeds.rs` failed without the fix. Which seed meets the moment depends on the engine's timing.
+`a_feed_whose_replica_is_being_dropped_tells_nothing_twice` in `testing/sim/tests/seeds.rs` aims at that moment. Without the fix, 16 of its 20 seeds failed `told` as the storm did. The fix's absence is also a planted bug.
 
 ## Cost
 

@@ -26,7 +26,7 @@ What lost:
 ## Test
 
 - `a_read_with_no_floor_is_not_older_than_another_gateways_answer` and `without_the_control_log_every_read_needs_a_floor_and_0_will_do` in `crates/tidewater/tests/api/floors.rs`. The second tries every route that takes `min_superstep`.
-- The simulator's `common-floor`, and three planted bugs. Every scenario under load has a reader that goes from gateway to gateway with no floor, and those that lose a machine require its reads to be answered.
+- The simulator's `common-floor`, and three planted bugs, which 25, 38 and 35 of its 60 seeds caught. Every scenario under load has a reader that goes from gateway to gateway with no floor, and those that lose a machine require its reads to be answered.
 - The checker has such a reader too, and so has every fault test.
 
 ## Cost

@@ -355,6 +355,11 @@ fn a_read_with_no_floor_never_goes_back_and_outlasts_the_leader() {
 }
 
 #[test]
+fn a_feed_whose_replica_is_being_dropped_tells_nothing_twice() {
+    passes(Scenario::OrphanedFeed, 20, &["gaps in feeds"]);
+}
+
+#[test]
 fn an_idle_replica_passes_the_number_of_one_that_is_lost() {
     passes(Scenario::PassedNumber, 20, &[]);
 }

@@ -407,6 +407,12 @@ pub const BUGS: &[Bug] = &[
         replace: "if has_come(&completion) || completion.superstep > 0 {",
     },
     Bug {
+        name: "A feed changes replica though its superstep no longer tells its cutoff",
+        file: "crates/engine/src/reader/feed.rs",
+        find: "|| !state.numbering.tells_cutoff_of(self.told)",
+        replace: "|| !state.numbering.tells_cutoff_of(self.told) && self.told == 0",
+    },
+    Bug {
         name: "A pin is taken from below the floor",
         file: "crates/engine/src/reader/selector.rs",
         find: "&& least.is_met_by(stamp)",

@@ -24,6 +24,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("common-floor", 60),
     ("passed-number", 20),
     ("unheard-worker", 20),
+    ("orphaned-feed", 20),
     ("exposed-placement", 10),
     ("failing-shadow", 20),
     ("lagging-replica", 100),

@@ -215,6 +215,8 @@ pub enum Scenario {
     ForeignDisk,
     /// The loss of a write that no superstep had taken is noticed
     LostWaitingWrite,
+    /// A feed that is resumed while its replica is being dropped tells nothing twice
+    OrphanedFeed,
 }
 
 impl Scenario {
@@ -241,6 +243,7 @@ impl Scenario {
             Self::LostReplica => replicas::lost_replica(load).await,
             Self::LaggingReplica => replicas::lagging_replica(load).await,
             Self::SwitchingFeed => replicas::switching_feed(load).await,
+            Self::OrphanedFeed => feeds::orphaned_feed(load).await,
             Self::TrailingFeed => feeds::trailing_feed(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
@@ -335,7 +338,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
-            Self::FailingProgram | Self::FailingShadow => rng.usize(1..=3),
+            Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::ReturningMachine | Self::ShortReplica => 6,
             Self::PatchyStore => 10,
@@ -361,7 +364,7 @@ impl Scenario {
         };
         let mut setup = Setup::draw(rng, workers, shape);
         let settings = &mut setup.settings;
-        if matches!(self, Self::TrailingFeed | Self::ResumedFeed) {
+        if matches!(self, Self::TrailingFeed | Self::ResumedFeed | Self::OrphanedFeed) {
             // Some programs have no column that a feed could watch.
             settings.programs = vec!["pagerank:rounds=2".into()];
         }
@@ -379,7 +382,6 @@ impl Scenario {
             }
             Self::CoordinatorsApart => setup.spares = 0,
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
-            Self::TrailingFeed | Self::PassedNumber => setup.replicas = 2,
             // A simulated log cannot go back to before a trim.
             Self::RolledBackLogs | Self::ShortUpdateLog | Self::RememberingStart => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
@@ -387,6 +389,7 @@ impl Scenario {
             }
             Self::LostWaitingWrite => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
+            Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed => setup.replicas = 2,
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)
             }

@@ -15,6 +15,7 @@ use crate::cluster::GATEWAYS;
 use crate::faults::{Disk, Fault};
 use crate::follower::{self, GAPS};
 use crate::load::Load;
+use crate::operator::change_replicas;
 use crate::world::{Effect, Parties};
 
 const GATEWAY: usize = GATEWAYS[0];
@@ -78,6 +79,35 @@ pub(crate) async fn resumed_feed(load: &Load) -> Verdict {
     let writes = keep_writing(load, Duration::from_millis(10)).map(|never| match never {});
     let run = async { select(pin!(resuming), pin!(writes)).await.factor_first().0 };
     Fault::between(workers, workers, Effect::Delay(2)).during(cluster, run).await?;
+    recovery(load).await
+}
+
+/// A client comes back with a place in a replica that has been dropped. The one that is left still answers from its old
+/// epoch, whose history goes back to the empty graph, but numbers no longer tell cutoffs. So the feed has a gap.
+pub(crate) async fn orphaned_feed(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    world.sleep(A_WHILE / 4).await;
+    recovery(load).await?;
+    drop(follower::open(cluster, GATEWAY).await.expect("there has been an export"));
+    let pin = cluster.reader(GATEWAY).await.pin_of(1, Wanted { wait: A_WHILE, ..Wanted::default() }).await;
+    require!("answered", pin.is_ok(), "replica 1 gave no pin");
+    let place = pin.map_or(0, |pin| pin.stamp().superstep);
+    cluster.history.feed.lock().iter_mut().for_each(|followed| followed.skip_to(place));
+    recovery(load).await?;
+
+    let left = Parties::nodes(cluster.workers_of(0));
+    let resuming = async {
+        change_replicas(cluster, 1);
+        cluster.next_epoch().await;
+        world.sleep(PAUSE).await;
+        let mut feed = follower::open(cluster, GATEWAY).await.expect("it was open before");
+        while follower::advance(cluster, &mut feed).await.is_err() {
+            world.sleep(PAUSE).await;
+        }
+    };
+    // Without the log, the new epoch cannot replace the old one's results.
+    Fault::between(left, Parties::UPDATES, Effect::Hold).during(cluster, world.within(A_WHILE, resuming)).await;
     recovery(load).await
 }
 

@@ -12,7 +12,7 @@ use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, name};
 use crate::faults::Fault;
 use crate::load::Load;
 use crate::stream::Stream;
-use crate::world::{Effect, Parties};
+use crate::world::{Condition, Effect, Parties};
 
 /// Far shorter than the time between two meetings, each of which brings a new cutoff.
 const A_MOMENT: Duration = Duration::from_secs(1);
@@ -44,6 +44,28 @@ pub(crate) async fn common_floor(load: &Load) -> Verdict {
         Fault::Freeze(frozen).during(cluster, answered_from(cluster, least, Duration::ZERO)).await
     };
     join(losing, client::write(cluster, &GATEWAYS, &write)).await.0?;
+    recovery(load).await?;
+    overtaken_search(load).await
+}
+
+/// A gateway is slow to hear where the control log ended, and meanwhile the other shows a later superstep. A read that
+/// begins then must not make do with that end, as `forwards` checks.
+async fn overtaken_search(load: &Load) -> Verdict {
+    let (cluster, world, behind) = (&load.cluster, &load.cluster.world, Parties::node(GATEWAYS[1]));
+    progress(load, GATEWAYS[1]).await?;
+    let read = || client::read_without_floor(cluster, GATEWAYS[1], Question::Summary, Duration::ZERO);
+    let delay = world.link_faults.impose(Condition { from: Parties::CONTROL, to: behind, effect: Effect::Hold });
+    let overtaking = async {
+        progress(load, GATEWAYS[0]).await?;
+        let lifting = async {
+            world.sleep(A_MOMENT / 100).await;
+            world.link_faults.lift(delay);
+        };
+        drop(join(read(), lifting).await);
+        Ok(())
+    };
+    let workers = Parties::nodes(cluster.workers());
+    Fault::between(behind, workers, Effect::Hold).during(cluster, join(read(), overtaking)).await.1?;
     recovery(load).await
 }
 
