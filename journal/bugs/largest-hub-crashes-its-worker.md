@@ -17,12 +17,12 @@ It is a refusal, so such a hub is not served. A recovery on far fewer workers co
 The first version of this fix had two faults, both in imports:
 
 - It missed a hub in another gateway's chunks, and in a first import, whose hub is priced in bytes, at less than its slots. Now the hub that the sketches of all waiting chunks show is taken off the slots that are left.
-- Without a `memory_limit` there were no sketches, so no gateway could see such a hub, and each row was charged four slots, which leaves room for only 28 million rows for each worker. That was worked out from the charges: a real cluster with two frozen workers still took 63 million, and why was not found. Now every cluster sketches its imports.
+- Without a `memory_limit` there were no sketches, so no gateway could see such a hub, and each row was charged four slots, which leaves room for only 28 million rows for each worker. A real cluster with two frozen workers refused the 55th full chunk of a first import, and the importer ended the import there. Now every cluster sketches its imports, and the same cluster took all 60 chunks.
 
 ## Test
 
 `a_hub_is_refused_before_its_owner_runs_out_of_slots_however_much_memory_it_has`, which fails with the fix undone. `an_imported_hub_is_refused_before_its_owner_runs_out_of_slots_through_any_number_of_gateways`
-fails on the first version. No test shows that a cluster without a limit sketches. The script, which takes 15 GB, was not run again.
+fails on the first version. The run with 60 chunks takes two minutes and is not among the tests, so none shows that a cluster without a limit sketches. The script, which takes 15 GB, was not run again.
 
 ## Cost
 
