@@ -27,7 +27,9 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub(crate) fn of(state: &ControlState) -> Self {
-        Self { end: state.declared.cutoff.max(state.acknowledged), landmark: state.declared.landmark }
+        // A backup's records are in the store. They say nothing of the log, and writes must not wait for them.
+        let landmark = state.declared.landmark.filter(|landmark| landmark.position > state.restored_cutoff());
+        Self { end: state.declared.cutoff.max(state.acknowledged), landmark }
     }
 }
 
@@ -120,5 +122,46 @@ impl<F: Fn() -> Fence + Send + Sync> Log for FencedLog<F> {
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
         self.host.updates.trim_before(position).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::ClusterId;
+    use tidewater_model::hash::Digest;
+
+    use super::*;
+    use crate::{Control, Declaration, Restoration, Segment};
+
+    /// A store that takes for ever to give out the backup's records would stop every write.
+    #[test]
+    fn a_restored_cluster_appends_without_reading_the_backups_records() {
+        let cluster = MemoryCluster::default();
+        let landmark = Some(Landmark::new(1, b"served"));
+        let restoration = Restoration {
+            cluster: ClusterId::from_seed(1),
+            backup: Digest::of(b""),
+            window: None,
+            checkpoint: None,
+            saved: 0,
+            declared: Declaration { superstep: 1, cutoff: 1, log_checksum: 0, landmark },
+            skipped: BTreeMap::new(),
+            switched_off: Vec::new(),
+            generation: 0,
+            is_complete: false,
+        };
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            assert!(control.restore(&restoration).await.unwrap());
+            assert!(control.restore(&Restoration { is_complete: true, ..restoration.clone() }).await.unwrap());
+            assert_eq!(control.read(|state| state.declared.landmark), landmark);
+            // Reading this would refuse the append.
+            let segment = Segment { first: 1, records: vec!["not to be read".into()] };
+            control.host().store.put(&Segment::key(restoration.cluster, 1), segment.encode()).await.unwrap();
+            assert_eq!(control.host().updates.append("next".into()).await, Ok(2));
+        });
     }
 }

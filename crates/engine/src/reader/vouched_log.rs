@@ -125,7 +125,10 @@ impl VouchedLog {
     }
 
     async fn judge(&self, Testimony { has_greeting, milestone }: Testimony) -> Result<bool, ControlError> {
-        let is_reached = |state: &ControlState| milestone.is_none_or(|milestone| !state.lacks(&milestone));
+        // After a restore another cluster answers. One that has computed nothing may be just a coordinator on blank logs.
+        let is_reached = |state: &ControlState| {
+            milestone.is_none_or(|it| !state.lacks(&it) && (state.cluster == Some(it.cluster) || it.superstep == 0))
+        };
         // As a rule the other node has only read a little further.
         let reading_on = self.control.until(|state| is_reached(state).then_some(()));
         if has_greeting && self.control.host().runtime.within(RECHECK_PAUSE, reading_on).await.is_none() {
@@ -164,5 +167,30 @@ impl Log for VouchedLog {
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
         self.control.host().updates.trim_before(position).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::ClusterId;
+
+    use super::*;
+    use crate::Milestone;
+
+    #[test]
+    fn logs_are_foreign_once_another_cluster_computes_in_their_clusters_place() {
+        let cluster = MemoryCluster::default();
+        let own = Epoch { number: 1, ..Epoch::on_machines(["m"]) };
+        let restored = Epoch { cluster: ClusterId::from_seed(9), ..own.clone() };
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            control.propose(&ControlRecord::Claim(Arc::new(own.clone()))).await.unwrap();
+            let log = VouchedLog::new(&control);
+            for (epoch, superstep, is_own) in [(&own, 0, true), (&restored, 0, true), (&restored, 1, false)] {
+                let milestone = Some(Milestone::new(epoch, superstep));
+                assert_eq!(log.judge(Testimony { has_greeting: true, milestone }).await.unwrap(), is_own);
+            }
+        });
     }
 }

@@ -1,0 +1,21 @@
+# A gateway that was left running across a restore went on acknowledging writes into the old logs
+
+## How it showed
+
+It was found by reading, and reproduced on real processes: a backup was restored onto new logs, and the coordinator and the worker were started at their old addresses. The old gateway answered 200 to a write, and said `running`.
+
+## Cause
+
+A running gateway only asked whether its control log lacked the others' milestone. A restored cluster has a new identity, and no log lacks another cluster's milestone.
+
+## Fix
+
+A milestone of another cluster shows that the gateway's logs are foreign, once that cluster has a superstep. A coordinator that was started on blank logs and a blank store has none, so it stops no gateway.
+
+## Test
+
+`logs_are_foreign_once_another_cluster_computes_in_their_clusters_place`.
+
+## Cost
+
+None. The gateway still takes writes until it hears from the restored cluster, so a restore must begin by stopping every gateway.
