@@ -28,6 +28,9 @@ const DEFERENCE: Duration = Duration::from_secs(10);
 /// How long a replica may stay away, when the others cannot do without its word, before it counts as lost.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
 const START_KEY: &str = "start";
+/// Kafka would believe these over the segments, which are all that is compared. The first says that the broker has what
+/// it had. The second says, with no checksum, how far each log is trimmed, and followers trim as far as their leader.
+const UNTRUSTED_FILES: [&str; 2] = [".kafka_cleanshutdown", "log-start-offset-checkpoint"];
 
 /// What a broker had of a partition while that had no leader.
 #[derive(Serialize, Deserialize)]
@@ -89,8 +92,8 @@ impl Duty for Broker {
         if let Some(complaint) = unfit.filter(|_| !is_needed) {
             return Err(complaint);
         }
-        let marker = post.node.data().join(".kafka_cleanshutdown");
-        unless_missing(fs::remove_file(&marker)).map_err(at(&marker))
+        let paths = UNTRUSTED_FILES.map(|name| post.node.data().join(name));
+        paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error> {

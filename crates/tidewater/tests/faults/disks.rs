@@ -124,6 +124,29 @@ fn a_damaged_disk_erases_nothing() {
     traffic.assert_nothing_lost();
 }
 
+/// Whether or not this broker is elected at once, it leads in the end.
+#[test]
+fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
+    let mut kafka = Machines::found(|_| Vec::new());
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    kafka.stop_all(BROKERS[0]);
+
+    let note = kafka.disk(BROKERS[0]).join("data/log-start-offset-checkpoint");
+    fs::write(note, "0\n1\ntidewater-updates 0 9000000\n").unwrap();
+    kafka.start(&CONTROLLERS);
+    kafka.start(&BROKERS);
+    kafka.await_votes(&CONTROLLERS);
+    traffic.flows("after the full stop");
+    kafka.await_whole();
+    kafka.kill(&BROKERS[1..]);
+    kafka.await_in_sync(BROKERS[0], 1);
+    kafka.start(&BROKERS[1..]);
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
+
 /// The controllers demand TLS and a password here, which everything that mends the cluster must get past.
 #[test]
 fn a_secured_kafka_goes_on_without_the_machine_of_its_last_leader() {
