@@ -6,15 +6,21 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 ## Open, wholly or in part
 
 - [A gateway that starts while a clock is wrong cannot always tell](clock-is-wrong-at-the-start.md)
+- [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
+- [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
+- [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
 - [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
+- [Logs that go back, are copied or are shared can still go unnoticed in six cases](what-the-checks-of-the-logs-miss.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
 
 ## Mended or refuted
 
+- [A feed seemed to exit with status 1 after a restore (refuted)](a-feed-in-a-test-died-of-a-hangup.md)
+- [A store that changed in the middle of a search could confirm an object that the cluster's store lacks](a-search-mixes-two-stores.md)
 - [The ageing test failed on seed 100](ageing-test-fails-on-seed-100.md)
 - [A feed of alerts that had lost its place started at the present without a gap](alert-feed-forgets-its-place.md)
 - [A feed of alerts never got past an event that took over 15 seconds to arrive](alert-feed-stuck-on-a-long-event.md)
@@ -51,6 +57,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
 - [A node that froze with the local log's lock stopped all the others](frozen-lock-holder-stops-everyone.md)
 - [One token's gaps or flags filled the memory for good](gaps-and-marks-pass-the-memory-limit.md)
+- [A gateway that was left running across a restore went on acknowledging writes into the old logs](gateway-left-running-across-a-restore.md)
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
@@ -103,11 +110,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
 - [A restore reported success when it had restored nothing, or only part](restore-into-a-running-cluster.md)
 - [After a restore, superstep numbers went back](restore-takes-the-superstep-back.md)
+- [A restored cluster took no write while its store was down](restored-cluster-waits-for-its-store.md)
 - [While the store was down, the worker whose disk had what a recovery lacked was kept out](returned-worker-kept-out.md)
 - [Logs that went back while all was down were served, and superstep numbers were used again](rolled-back-logs.md)
 - [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
 - [With a short `failure_timeout` no dead worker was ever replaced](short-failure-timeout-never-recovers.md)
+- [A worker that fell silent for a moment was kept out for as long as the store was down](silent-worker-kept-out-for-a-whole-outage.md)
 - [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
@@ -138,4 +147,5 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
 - [Writes went into a deleted file after the local log was put back](writes-into-a-replaced-file.md)
 - [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
+- [One flipped bit in a broker's note of where its log starts erased the log on every replica](wrong-log-start-erases-every-replica.md)
 - [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)

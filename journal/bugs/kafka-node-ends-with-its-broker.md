@@ -21,6 +21,8 @@ A fault test that fails now ends its output with the nodes that have ended and e
 
 `slow_kafka::a_broker_that_gives_up_on_its_controllers_is_started_again_until_they_come` and `slow_kafka::a_setting_that_can_never_work_or_a_missing_disk_ends_the_command_with_the_reason`, in `operations`.
 
+Both failed on the binary without the fix. `lose-a-registration` exits 0 for both partition tests, and so does a copy that drops the answers for 50 s, past the present limit for registering.
+
 ## Cost
 
 Whatever runs `kafka node` no longer sees Kafka's process end. A bad setting that Kafka reports in words which `ending.rs` does not know is tried again for ever, with the reason printed each time.

@@ -35,3 +35,15 @@ What lost:
 - A read with no floor waits for the control log. On Kafka it stalls whenever writes do, as for three to five seconds when a broker is lost, and gets a 503 if that outlasts `wait_ms`. Such reads also add records to the control log, one at a time from each gateway.
 - A gateway that is cut off from the control log, or whose Kafka takes no writes, answers only reads that bring a floor.
 - Control records, requests and responses have new versions.
+
+`benchmarks/machine/floors.py` ran three times on each of `15e7778` and `ce4c058`, in turn, on a quiet machine of 32 cores. These are the ranges of its medians, in milliseconds.
+The later commit has all the other changes too, so only the difference between the rows with a floor and without is this fix's alone.
+
+| | Local log, before | After | Kafka, before | After |
+|---|---|---|---|---|
+| A read with no floor, idle | 0.46 to 0.62 | 0.91 to 1.04 | 0.59 to 0.61 | 12.0 to 14.9 |
+| A read with no floor, under a stream | 0.61 to 0.68 | 1.10 to 1.30 | 0.83 to 0.88 | 9.7 to 10.8 |
+| A read with a floor, under a stream | 0.62 to 0.74 | 0.56 to 0.79 | 0.73 to 0.99 | 0.87 to 1.06 |
+| A write, until a read shows it | 4.4 to 5.1 | 7.6 to 7.8 | 31 to 38 | 39 to 44 |
+
+On Kafka the p99 of a read with no floor went from 2.5 to 4.6 ms to 17 to 31 ms.

@@ -4,7 +4,7 @@
 A recovery reads that record again to see whether the log has been replaced, and takes damage for a replacement. `skip` refuses the position.
 docs/checker.md promises that after a fault the cluster carries on. With --control no bit is flipped.
 """
-from damage import *
+from brokers import *
 
 with Cluster("--workers", 2, "--checkpoint-interval", "300ms") as cluster:
     position = write_surely(cluster, [f"marked-source,{seq},insert,{2 * seq + 1},{2 * seq + 2},1,\n" for seq in range(100)])

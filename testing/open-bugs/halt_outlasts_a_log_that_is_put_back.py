@@ -5,7 +5,7 @@ Workers look again for objects of the store that they lacked, but never at the l
 With --control a worker is restarted, as docs/operations.md says.
 """
 # Its outcome depends on timing.
-from damage import *
+from brokers import *
 
 LIMIT_S = 40
 with Cluster("--workers", 2, "--checkpoint-interval", "300ms") as cluster:

@@ -4,7 +4,7 @@
 The local log has one copy, and every node needs each control record since the last snapshot. No backup can be taken either, since that needs a gateway.
 docs/checker.md promises that after a fault the cluster carries on. With --control no bit is flipped.
 """
-from damage import *
+from brokers import *
 
 with Cluster("--workers", 2, "--checkpoint-interval", "300ms") as cluster:
     position = write_surely(cluster, calls(0, 100))

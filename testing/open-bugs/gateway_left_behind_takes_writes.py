@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""A gateway that is left running while the rest of the cluster moves to a copy of the logs, and to new addresses, acknowledges writes that are never applied.
+
+It hears from nobody, which is also how an outage looks. That breaks promise 1. With --control the cluster moves with the same logs.
+"""
+from by_hand import *
+
+with ByHand(workers=1) as cluster:
+    cluster.coordinator(0), cluster.gateway(0), cluster.worker("worker-0", "--listen", f"127.0.0.1:{cluster.port + 10}")
+    cluster.await_running()
+    cluster.status(cluster.must_write(["switch,0,insert,1,2,1,\n"]))
+    cluster.end("coordinator-0", "worker-0")
+
+    if not IS_CONTROL:
+        cluster.log = shutil.copytree(cluster.log, cluster.folder / "new-log")
+        cluster.configure(replicas=1)
+    cluster.coordinator(1), cluster.gateway(1), cluster.worker("worker-0", "--listen", f"127.0.0.1:{cluster.port + 11}")
+    assert until(lambda: cluster.write(["switch,1,insert,3,4,1,\n"], gateway=1)[0] == 200, 60)
+    # Longer than a gateway takes to ask again.
+    time.sleep(5)
+
+    status, answer = cluster.write(["analyst,0,flag,100,,,\n"])
+    if status != 200:
+        verdict(IS_CONTROL, f"the gateway that was left behind answers {status}")
+    position = max(cluster.must_write([f"switch,{seq},insert,3,4,1,\n"], gateway=1) for seq in range(2, 5))
+    found = cluster.call(f"/v1/subscribers/100?min_cutoff={position}&wait_ms=60000", gateway=1, timeout=70)[0]
+    assert found in (200, 404)
+    verdict(found == 404, f"a flag was acknowledged at position {answer['position']}; at position {position} a read of the flagged number gets {found}")
