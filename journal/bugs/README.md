@@ -65,6 +65,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
 - [Without a permission on a consumer group, results were seconds late](kafka-acls-make-results-crawl.md)
 - [`kafka node` ended with a broker that gave up, and left the cluster a broker short](kafka-node-ends-with-its-broker.md)
+- [On a crowded machine, Kafka took three minutes to start](kafka-starves-as-it-starts.md)
 - [The watcher of a Kafka process could kill a stranger](kafka-watcher-could-kill-a-stranger.md)
 - [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)

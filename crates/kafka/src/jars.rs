@@ -8,6 +8,16 @@ use crate::{Error, at, run, sync_tree};
 
 const KAFKA_VERSION: &str = "4.4.0";
 const JAVA_VERSION_MIN: u32 = 17;
+/// Left to itself, Java spends more CPU on a node's start than Kafka does, and Kafka's short time limits then keep a
+/// crowded machine electing. So it uses only its quick compiler, sizes its pools of threads for a few cores, and does
+/// not verify the classes of these jars. A later Java that lacks one of the options does without it.
+const THRIFT: [&str; 5] = [
+    "-XX:+IgnoreUnrecognizedVMOptions",
+    "-XX:TieredStopAtLevel=1",
+    "-XX:ActiveProcessorCount=4",
+    "-XX:+UnlockDiagnosticVMOptions",
+    "-XX:-BytecodeVerificationRemote",
+];
 
 /// Where Tidewater keeps what it has fetched or built: `tidewater` under `$XDG_CACHE_HOME`, or under `~/.cache`.
 pub fn cache_folder() -> PathBuf {
@@ -51,7 +61,7 @@ impl Jars {
     /// Java with the jars on its class path. Options and a main class come next.
     pub fn java(&self) -> Command {
         let mut command = Command::new("java");
-        command.args(["-XX:-UsePerfData", "-cp"]).arg(self.0.join("*"));
+        command.args(THRIFT).args(["-XX:-UsePerfData", "-cp"]).arg(self.0.join("*"));
         command
     }
 }

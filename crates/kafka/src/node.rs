@@ -102,7 +102,7 @@ impl Node {
     /// Prepares an empty folder. Only a cluster's first controllers are `founding`: they vote without catching up.
     pub fn format(&self, jars: &Jars, founding: bool) -> Result<(), Error> {
         let mut tool = jars.java();
-        tool.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "kafka.tools.StorageTool", "format"]);
+        tool.args(["-XX:+UseSerialGC", "kafka.tools.StorageTool", "format"]);
         tool.arg(format!("--cluster-id={}", self.cluster_id())).arg("--config").arg(self.write_settings()?);
         if founding && self.role() == Role::Controller {
             let voter = |Voter { id, address }: &Voter| {
@@ -139,8 +139,8 @@ impl Node {
         fs::write(&logging, include_str!("log4j2.properties")).map_err(at(&logging))?;
         let mut java = jars.java();
         java.args(match self.role() {
-            Role::Controller => ["-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
-            Role::Broker => ["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
+            Role::Controller => &["-Xmx256m", "-XX:+UseSerialGC"][..],
+            Role::Broker => &["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
         });
         // A node that has lost one of its threads would otherwise run on, and nothing would start it again.
         java.arg("-XX:+ExitOnOutOfMemoryError");

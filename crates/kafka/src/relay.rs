@@ -72,7 +72,7 @@ impl Relay {
         let source = folder.join("Relay.java");
         fs::write(&source, include_str!("Relay.java")).map_err(at(&source))?;
         let mut java = self.jars.java();
-        java.args(["-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:+DisplayVMOutputToStderr"]);
+        java.args(["-Xmx128m", "-XX:+UseSerialGC", "-XX:+DisplayVMOutputToStderr"]);
         java.args(["-Xlog:disable".as_ref(), source.as_os_str(), settings.as_os_str()]);
         java.stderr(File::create(folder.join("relay.log")).map_err(at(folder))?);
         java.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(at("java".as_ref()))
