@@ -143,7 +143,8 @@ fn every_format_keeps_to_the_same_limits() {
     let insert = |time| ("a".to_string(), 0, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
     for (parse, body) in bodies(&[insert(CLOCK.now + 3600), insert(CLOCK.now + 3601)]) {
         assert!(parse(&body, CLOCK).is_ok());
-        assert_eq!(parse(&body, Clock { time_max: CLOCK.now + 3600, ..CLOCK }).unwrap_err().row, Some(2));
+        let limited = Clock { time_max: CLOCK.now + 3600, disputed_max: CLOCK.now + 3600, ..CLOCK };
+        assert_eq!(parse(&body, limited).unwrap_err().row, Some(2));
     }
     for (count, accepted) in [(BATCH_UPDATES_MAX, true), (BATCH_UPDATES_MAX + 1, false)] {
         for (parse, body) in bodies(&vec![insert(0); count]) {
