@@ -9,9 +9,12 @@ With builds and other clusters running beside them, most of the tests gave up. A
 
 Starting a cluster takes sixteen runs of Java. By the threads' CPU times, about half of the work was compiling and the main threads' loading of classes. Each Java also sized its pools of threads for all 32 cores.
 
-## Fix
+## What was tried
 
 Every Java runs with only its quick compiler, with threads for four cores, and without verifying classes. With those options, given through the environment, the clusters came up in 75 to 100 s on the same machine. That is one run.
+
+It is not a whole cure. That run was ended after eleven minutes, when eight of the 31 tests had passed and `brokers_and_a_controller_come_back_with_empty_or_old_disks` had failed. In two earlier runs on a
+starved machine that test gave up waiting for 1,500 batches, which needs eight a second. Whether the later fixes have lowered that rate, or only the want of CPU, has not been measured.
 
 ## Test
 
