@@ -46,7 +46,7 @@ impl LocalKafka {
         &self.brokers
     }
 
-    /// The processes that are running now.
+    /// Every node's latest process.
     pub fn members(&self) -> Vec<Member> {
         self.status.lock().members.clone()
     }

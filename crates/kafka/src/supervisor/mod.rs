@@ -63,9 +63,7 @@ impl Supervisor {
 
     fn start_missing(&mut self) -> Result<(), Error> {
         let outcome = self.nodes.start_missing();
-        let (members, mut status) = (self.nodes.members(), self.status.lock());
-        status.health.is_whole &= status.members == members;
-        status.members = members;
+        self.status.lock().note_running(self.nodes.members());
         outcome
     }
 
