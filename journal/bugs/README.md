@@ -9,7 +9,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
-- [On a crowded machine, Kafka took three minutes to start](kafka-starves-as-it-starts.md)
 - [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
@@ -66,6 +65,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
 - [Without a permission on a consumer group, results were seconds late](kafka-acls-make-results-crawl.md)
 - [`kafka node` ended with a broker that gave up, and left the cluster a broker short](kafka-node-ends-with-its-broker.md)
+- [On a crowded machine, Kafka took minutes to start, and then few writes](kafka-starves-as-it-starts.md)
 - [The watcher of a Kafka process could kill a stranger](kafka-watcher-could-kill-a-stranger.md)
 - [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
@@ -109,6 +109,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
+- [A Kafka node that was between two processes was missing from `cluster.json`](restarting-broker-is-missing-from-the-report.md)
 - [A restore reported success when it had restored nothing, or only part](restore-into-a-running-cluster.md)
 - [After a restore, superstep numbers went back](restore-takes-the-superstep-back.md)
 - [A restored cluster took no write while its store was down](restored-cluster-waits-for-its-store.md)

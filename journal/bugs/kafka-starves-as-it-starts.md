@@ -1,25 +1,45 @@
-# On a crowded machine, Kafka took three minutes to start
+# On a crowded machine, Kafka took minutes to start, and then few writes
 
 ## How it showed
 
-The fault tests start sixteen clusters at once on 32 cores. On a virtual machine whose host withheld about half of its CPU time, those took about 170 s to come up, and three tests gave up soon after 180 s.
-With builds and other clusters running beside them, most of the tests gave up. A single cluster of the build from before the keeper was no quicker to start under such load.
+The fault tests run sixteen clusters at once on 32 cores. On a virtual machine whose host withheld about half of its CPU time, those took about 170 s to come up, and three tests gave up soon after 180 s.
+Once that was mended, `brokers_and_a_controller_come_back_with_empty_or_old_disks` still gave up waiting for 1,500 batches, which needs eight a second. It got three or four.
 
 ## Cause
 
-Starting a cluster takes sixteen runs of Java. By the threads' CPU times, about half of the work was compiling and the main threads' loading of classes. Each Java also sized its pools of threads for all 32 cores.
+Starting a cluster takes sixteen runs of Java. About half of that work was compiling and loading classes, and each Java sized its pools of threads for all 32 cores.
 
-## What was tried
+The writes were slow for two more reasons. It was no regression: on one core, 7669cd4 took fewer batches than the build that failed.
 
-Every Java runs with only its quick compiler, with threads for four cores, and without verifying classes. With those options, given through the environment, the clusters came up in 75 to 100 s on the same machine. That is one run.
+- **Idle questions.** Kafka's own log of requests showed about 300 a second in a cluster with no load: 90 to list groups, 60 for metadata, and 36 from the brokers' keepers, each on a new connection.
+  They come by the clock, so on a starved machine they are served first, and the writes get what is left.
+- **Cold code.** Java interprets a method until its 200th call. A starved broker gets few requests, so it stayed slow for minutes.
 
-It is not a whole cure. That run was ended after eleven minutes, when eight of the 31 tests had passed and `brokers_and_a_controller_come_back_with_empty_or_old_disks` had failed. In two earlier runs on a
-starved machine that test gave up waiting for 1,500 batches, which needs eight a second. Whether the later fixes have lowered that rate, or only the want of CPU, has not been measured.
+## Fix
+
+- Every Java runs with only its quick compiler, with threads for four cores, and without verifying classes. Kafka's nodes compile a method at its 40th call, and ask for huge pages.
+- A producer asks around who leads only while that is in doubt: when a record is held up, or the log's end stands still. A log that grows shows that its leader is the true one.
+- A keeper with nothing to do lets the controllers hold its fetch until there is news, and the supervisor looks at a whole cluster once a second.
+- Kafka has fewer threads, its controllers write an empty record every two seconds rather than twice a second, and an idle follower fetches half as often.
+
+Clusters under the checker's load, side by side on one core each, took these many records in their first 100 s. Each figure is one run.
+
+| | First comparison | Second |
+|---|--:|--:|
+| Before, with only the options for starting | 792 | |
+| With fewer questions and threads | 1,315 | 1,383 |
+| And early compiling | 1,683 | |
+| And huge pages instead | 1,645 | |
+| And both | | 2,157 |
+
+An archive of Java's classes saved a further quarter of a start's CPU, and nothing afterwards, so it was left out. Another garbage collector, and doing without JMX, changed nothing.
 
 ## Test
 
-The fault tests, unchanged. None shows this bug on a machine with CPU to spare.
+The fault tests, unchanged, of which the one above fails without this on a machine that is short of CPU. `a_producer_asks_around_only_while_its_leader_is_in_doubt` has the producer's rule, and the tests in
+`partitions::stale_leader` show that a deposed leader is still found out.
 
 ## Cost
 
-A broker has no optimising compiler, and what that costs at a high rate was not measured. The jars are trusted to hold sound classes.
+A broker has no optimising compiler. The jars are trusted to hold sound classes. Eight nodes took about a tenth more memory with huge pages. A reader finds a new leader up to half a second later, a keeper
+notices the end of a quiet broker up to 1.5 s later, and a controller that restarts waits up to two seconds longer for its turn. Kafka still needs CPU: with much less than a core for a cluster, that test would give up again.

@@ -23,6 +23,14 @@ use crate::{Error, Jars, at, listeners, run, sync_tree};
 const DIE_WITH_PARENT: &str = r#"exec 3<&0; { read -r _ <&3 || kill -9 $$; } 2>/dev/null & exec "$@" </dev/null 3<&-"#;
 /// Goes before it, so that a node has its process while it waits to be allowed to start.
 const AWAIT_RELEASE: &str = "read -r _ || exit";
+/// Java interprets a method until its 200th call. A node that is short of CPU gets few requests, so it would go on paying
+/// several times their cost for minutes. Its code and data are also scattered enough for huge pages to save a fifth.
+const WARM_UP: [&str; 4] = [
+    "-XX:Tier0InvokeNotifyFreqLog=4",
+    "-XX:Tier3InvocationThreshold=40",
+    "-XX:Tier3MinInvocationThreshold=20",
+    "-XX:+UseTransparentHugePages",
+];
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +146,7 @@ impl Node {
         let logging = self.folder.join("log4j2.properties");
         fs::write(&logging, include_str!("log4j2.properties")).map_err(at(&logging))?;
         let mut java = jars.java();
-        java.args(match self.role() {
+        java.args(WARM_UP).args(match self.role() {
             Role::Controller => &["-Xmx256m", "-XX:+UseSerialGC"][..],
             Role::Broker => &["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
         });

@@ -27,6 +27,8 @@ use crate::{Error, at, repair};
 const DEFERENCE: Duration = Duration::from_secs(10);
 /// How long a replica may stay away, when the others cannot do without its word, before it counts as lost.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
+/// How long a broker with nothing to do lets the controllers wait for news, which costs them less than to be asked again.
+const NEWS_PATIENCE: Duration = Duration::from_millis(1500);
 const START_KEY: &str = "start";
 /// Kafka would believe these over the segments, which are all that is compared. The first says that the broker has what
 /// it had. The second says, with no checksum, how far each log is trimmed, and followers trim as far as their leader.
@@ -66,7 +68,7 @@ impl Duty for Broker {
         if post.mandate.may_format && !post.node.is_formatted() {
             post.node.format(&post.jars, false)?;
         }
-        let quorum = self.catch_up(post)?;
+        let quorum = self.catch_up(post, Duration::ZERO)?;
         if self.metadata.image.note(self.id, START_KEY) != Some(&self.token) {
             quorum.post(self.id, START_KEY, &self.token)?;
             self.metadata.catch_up(&quorum)?;
@@ -97,7 +99,8 @@ impl Duty for Broker {
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error> {
-        let quorum = self.catch_up(post)?;
+        let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none();
+        let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO })?;
         // Until the controllers count it as alive, it may not know that its leaders are gone, and go on copying.
         if !self.metadata.image.is_alive(self.id) {
             return Ok(None);
@@ -143,9 +146,9 @@ impl Broker {
         Self { id: node.id, metadata, token, vacancies: BTreeMap::new(), scrubber: None, witnessed: 0 }
     }
 
-    fn catch_up(&mut self, post: &mut Post) -> Result<Quorum, Error> {
+    fn catch_up(&mut self, post: &mut Post, patience: Duration) -> Result<Quorum, Error> {
         let quorum = post.controllers.quorum()?;
-        self.metadata.catch_up(&quorum)?;
+        self.metadata.await_news(&quorum, patience)?;
         if self.witnessed != self.metadata.image.revision {
             let testimony = Testimony::new(&post.node, self.metadata.reach, self.metadata.image.broker_count());
             post.controllers.wire.name = testimony.words();

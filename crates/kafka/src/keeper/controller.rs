@@ -187,7 +187,7 @@ impl Controller {
         let end = quorum.voters.iter().map(|voter| voter.end).max().unwrap_or(0);
         let (_, mark) =
             *self.mark.insert(self.mark.filter(|mark| mark.0 == quorum.epoch).unwrap_or((quorum.epoch, end)));
-        // Beyond the mark, so that a leader who has been deposed cannot show it. An idle one writes twice a second.
+        // Beyond the mark, so that a leader who has been deposed cannot show it. An idle one writes every two seconds.
         let current = quorum.voters.iter().filter(|voter| voter.id != node.id && voter.end > mark);
         2 * current.count() > quorum.voters.len()
     }

@@ -4,6 +4,8 @@
 
 mod image;
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::{FetchRequest, FetchSnapshotRequest, TopicName, fetch_request, fetch_snapshot_request};
 use kafka_protocol::records::RecordBatchDecoder;
@@ -34,8 +36,14 @@ impl Follower {
 
     /// Reads up to the end.
     pub fn catch_up(&mut self, quorum: &Quorum) -> Result<(), Error> {
+        self.await_news(quorum, Duration::ZERO)
+    }
+
+    /// The same, but if it is at the end already, the leader holds its answer this long unless it has a new record sooner.
+    pub fn await_news(&mut self, quorum: &Quorum, patience: Duration) -> Result<(), Error> {
         loop {
             let request = fetch(quorum.epoch, self.reach).with_cluster_id(Some(self.cluster_id.clone().into()));
+            let request = request.with_max_wait_ms(patience.as_millis() as i32);
             let answer = quorum.order(FETCH_VERSION, &request)?;
             accepted([answer.error_code])?;
             let log = answer.responses.into_iter().flat_map(|topic| topic.partitions).next().ok_or_else(garbled)?;

@@ -4,7 +4,7 @@ mod nodes;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -15,6 +15,8 @@ use crate::{Error, Jars, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, repair};
 use nodes::NodeSet;
 
 const TICK: Duration = Duration::from_millis(250);
+/// How long a cluster that is whole, and whose processes are the same, is left in peace.
+const WHOLE_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Supervisor {
     nodes: NodeSet,
@@ -38,9 +40,16 @@ impl Supervisor {
     }
 
     pub fn run(mut self) {
-        let mut has_worked = false;
+        let (mut has_worked, mut surveyed) = (false, Instant::now());
         while !self.status.lock().stopping {
-            let outcome = self.start_missing().and_then(|()| self.mend());
+            let outcome = self.start_missing().and_then(|()| {
+                let health = self.status.lock().health;
+                if health.is_whole && surveyed.elapsed() < WHOLE_PAUSE {
+                    return Ok(health);
+                }
+                surveyed = Instant::now();
+                self.mend()
+            });
             let mut status = self.status.lock();
             status.health = outcome.as_ref().copied().unwrap_or_default();
             has_worked |= status.health.is_writable;

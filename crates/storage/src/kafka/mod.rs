@@ -21,13 +21,14 @@ use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions};
 use rdkafka::consumer::ConsumerContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{ClientContext, Offset, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 use tidewater_host::{Log, LogError, LogReader};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
 use durability::DurabilityWatch;
+use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
 use producer::{Producer, UNANSWERED};
 use reader::KafkaCursor;
@@ -35,6 +36,8 @@ pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
+/// For a client that asks who leads by itself.
+const RARE_REFRESH: Duration = Duration::from_secs(10);
 
 pub(crate) struct KafkaLog {
     spec: KafkaSpec,
@@ -67,8 +70,8 @@ impl KafkaLog {
         if let Some(producer) = &*slot {
             return Ok(producer.clone());
         }
-        let producer =
-            Producer::new(&self.spec.producer_config(), &self.topic, &self.runtime).map_err(misconfigured)?;
+        let config = with_refresh(self.spec.producer_config(), RARE_REFRESH);
+        let producer = Producer::new(&config, &self.topic, &self.runtime).map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())
     }
 
@@ -101,9 +104,14 @@ impl Log for KafkaLog {
 
     async fn end(&self) -> Result<Position, LogError> {
         let (producer, topic) = (self.connect()?, self.topic.clone());
-        let ask = move || producer.client().fetch_watermarks(&topic, 0, QUESTION_LIMIT).map_err(unavailable);
-        let (_, high) = on_thread(&self.runtime, ask).await?;
-        Ok(self.note_end(high.max(0) as Position))
+        let seen = self.end_seen.load(Ordering::Relaxed);
+        let ask = move || {
+            let end = producer.client().fetch_watermarks(&topic, 0, QUESTION_LIMIT).map(|it| it.1.max(0) as Position);
+            // The first answer may be stale however far on it is.
+            producer.note_question(seen > 0 && end.as_ref().is_ok_and(|&end| end > seen));
+            end.map_err(unavailable)
+        };
+        Ok(self.note_end(on_thread(&self.runtime, ask).await?))
     }
 
     /// A leader with too few replicas in sync still answers every question.
@@ -121,7 +129,8 @@ impl Log for KafkaLog {
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
-        tail::follow(KafkaCursor::new(self.spec.consumer_config(), self.topic.clone(), position))
+        let config = with_refresh(self.spec.consumer_config(), SILENCE_LIMIT);
+        tail::follow(KafkaCursor::new(config, self.topic.clone(), position))
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
@@ -159,6 +168,12 @@ impl ClientContext for Context {
 }
 
 impl ConsumerContext for Context {}
+
+/// Has the library ask who leads this often. Every node has several clients, and the brokers must answer them all.
+fn with_refresh(mut config: ClientConfig, interval: Duration) -> ClientConfig {
+    config.set("topic.metadata.refresh.interval.ms", interval.as_millis().to_string());
+    config
+}
 
 fn admin_options() -> AdminOptions {
     AdminOptions::new().request_timeout(Some(QUESTION_LIMIT)).operation_timeout(Some(QUESTION_LIMIT))

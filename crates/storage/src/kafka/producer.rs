@@ -4,13 +4,13 @@
 //! the last is still out, so a record waits for both of those before its own. It also spins while five records are out.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use rdkafka::client::Client;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer as _};
@@ -21,12 +21,16 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
-use super::failover::{SILENCE_LIMIT, contact_all_brokers};
+use super::failover::{SILENCE_LIMIT, Suspicion, contact_all_brokers};
 use super::{Context, QUESTION_LIMIT};
 use crate::QUEUED_BYTES_MAX;
 
 /// No answer, or one that does not say where the record is.
 pub(super) const UNANSWERED: KafkaError = KafkaError::MessageProduction(RDKafkaErrorCode::MessageTimedOut);
+
+const SUSPICION_TICK: Duration = Duration::from_millis(400);
+/// Time for the library to have spoken to the other brokers, so that it may choose one of them.
+const CONTACT_TIME: Duration = Duration::from_millis(100);
 
 /// The library's producer, a task that sends batches, and a thread for the calls that block.
 pub(super) struct Producer {
@@ -51,7 +55,7 @@ impl Producer {
             library,
             topic: topic.into(),
             linger: Duration::from_secs_f64(linger_ms / 1e3),
-            has_delivered: AtomicBool::new(false),
+            suspicion: Mutex::new(Suspicion::new(Instant::now())),
         });
         let ((waiting, arrivals), (in_use, released)) = (unbounded_channel(), mpsc::channel());
         let mut task = JoinSet::new();
@@ -64,6 +68,11 @@ impl Producer {
 
     pub fn client(&self) -> &Client<impl ClientContext + use<>> {
         self.dispatcher.library.client()
+    }
+
+    /// Notes that the leader was asked where the log ends, and whether that was further on than before.
+    pub fn note_question(&self, has_grown: bool) {
+        self.dispatcher.suspicion.lock().note_question(has_grown, Instant::now());
     }
 
     /// Queues a record, unless too much is waiting already. The answer may never come.
@@ -80,8 +89,7 @@ struct Dispatcher {
     topic: String,
     /// How long the library holds a batch's first record, which is what keeps the others in the same request.
     linger: Duration,
-    /// Since the thread last looked.
-    has_delivered: AtomicBool,
+    suspicion: Mutex<Suspicion>,
 }
 
 impl Dispatcher {
@@ -108,27 +116,29 @@ impl Dispatcher {
     /// Hands a record to the library at once, and tells its writer the outcome when there is one.
     fn submit(&self, queued: QueuedRecord) -> impl Future<Output = ()> {
         let record = FutureRecord::<(), [u8]>::to(&self.topic).partition(0).payload(&queued.payload);
+        self.suspicion.lock().note_sent(Instant::now());
         let delivery = self.library.send_result(record).map_err(|(error, _)| error);
         async move {
             let outcome = async { delivery?.await.map_err(|_| UNANSWERED)?.map_err(|(error, _)| error) }.await;
             let offset = outcome.and_then(|delivered| u64::try_from(delivered.offset).map_err(|_| UNANSWERED));
-            self.has_delivered.fetch_or(offset.is_ok(), Ordering::Relaxed);
+            self.suspicion.lock().note_answered(offset.is_ok(), Instant::now());
             let QueuedRecord { reply, _room, .. } = queued;
             drop(reply.send(offset.map(|offset| offset + 1)));
         }
     }
 
-    /// Contacts every broker while nothing is delivered. It outlasts the task, since closing the library's producer
-    /// blocks.
+    /// Asks around who leads whenever that is in doubt. It outlasts the task, since closing the library's producer blocks.
     fn maintain(self: Arc<Self>, released: &mpsc::Receiver<()>) {
         // A producer cannot send until it has an id, which it asks for when metadata comes from a broker that it
         // knows. The first answer only introduces the brokers, and left alone it would ask again in half a second.
         for _ in 0..2 {
             drop(self.library.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT));
         }
-        while released.recv_timeout(SILENCE_LIMIT) == Err(RecvTimeoutError::Timeout) {
-            if !self.has_delivered.swap(false, Ordering::Relaxed) {
+        while released.recv_timeout(SUSPICION_TICK) == Err(RecvTimeoutError::Timeout) {
+            if self.suspicion.lock().is_due(Instant::now()) {
                 contact_all_brokers(self.library.client());
+                std::thread::sleep(CONTACT_TIME);
+                drop(self.library.client().fetch_metadata(Some(&self.topic), SILENCE_LIMIT));
             }
         }
     }
