@@ -10,6 +10,7 @@ mod admin;
 mod election;
 mod ending;
 mod history;
+mod inventory;
 mod jars;
 mod keeper;
 mod listeners;

@@ -1,7 +1,8 @@
 //! Reads the files in which Kafka keeps a log, trusting nothing in them.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Buf;
@@ -67,6 +68,28 @@ impl Segment {
             place += last.bytes;
         }
         self.next_start.filter(|&next| !follows(next, last.end)).map(|_| place)
+    }
+
+    /// Whether it ends where the next begins, if there is one. It is read whole only if its index does not show that.
+    pub fn meets_the_next(&self) -> bool {
+        self.next_start.is_none_or(|next| self.indexed_end() == Some(next) || self.scan(true, |_| true).is_none())
+    }
+
+    /// The offset after its last record. Kafka's index ends with the place of a batch that is near that.
+    fn indexed_end(&self) -> Option<i64> {
+        let (index, mut place) = (File::open(self.path.with_extension("index")).ok()?, [0; 4]);
+        index.read_exact_at(&mut place, index.metadata().ok()?.len().checked_sub(4)?).ok()?;
+        let (mut file, place) = (File::open(&self.path).ok()?, u32::from_be_bytes(place).into());
+        let mut bytes_left = file.metadata().ok()?.len().checked_sub(place)?;
+        file.seek(SeekFrom::Start(place)).ok()?;
+        let (mut file, mut buffer) = (BufReader::new(file), Vec::new());
+        loop {
+            let (_, batch) = read_batch(&mut file, bytes_left, &mut buffer)?;
+            bytes_left -= batch.bytes;
+            if bytes_left == 0 {
+                return Some(batch.end);
+            }
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
-use crate::{Error, at, repair};
+use crate::{Error, at, inventory, repair};
 
 /// How long a safe replica leaves the election to a better one.
 const DEFERENCE: Duration = Duration::from_secs(10);
@@ -38,7 +38,7 @@ const UNTRUSTED_FILES: [&str; 2] = [".kafka_cleanshutdown", "log-start-offset-ch
 #[derive(Serialize, Deserialize)]
 struct Outline {
     epoch: i32,
-    /// Nothing, if the disk is new.
+    /// Nothing, if the disk is new or the log has lost files.
     log: Option<History>,
 }
 
@@ -58,6 +58,8 @@ pub(super) struct Broker {
     token: String,
     /// By the key of the partition's outlines, and its epoch.
     vacancies: BTreeMap<(String, i32), Vacancy>,
+    /// Until Kafka starts, the name of each log that has been inspected, and whether it has lost files.
+    incomplete: BTreeMap<String, bool>,
     scrubber: Option<Scrubber>,
     /// The revision of the metadata that was last noted on the disk.
     witnessed: u64,
@@ -78,7 +80,15 @@ impl Duty for Broker {
             return Err(Error::NotReady("the controllers have not yet missed the last process with this id".into()));
         }
         self.discard_damage(post)?;
+        let incomplete = self.discard_incomplete(post)?;
         self.judge(post, &quorum)?;
+        // Kafka must not see such a log, or it would pass for a trimmed one from then on.
+        if let Some(name) = incomplete.filter(|_| !post.mandate.leads_anyway) {
+            return Err(Error::NotReady(format!(
+                "its copy of {name} has lost files, and there is no leader to fetch another from; \
+                 start the others, or see docs/kafka.md"
+            )));
+        }
 
         let (mut unfit, mut is_needed) = (None, false);
         for partition in self.metadata.image.held_by(self.id) {
@@ -94,6 +104,7 @@ impl Duty for Broker {
         if let Some(complaint) = unfit.filter(|_| !is_needed) {
             return Err(complaint);
         }
+        self.incomplete.clear();
         let paths = UNTRUSTED_FILES.map(|name| post.node.data().join(name));
         paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
     }
@@ -143,7 +154,8 @@ impl Broker {
         let node = &post.node;
         post.controllers.wire.name = Testimony::recall(node).words();
         let (metadata, token) = (Follower::new(node.cluster_id()), Uuid::new_v4().to_string());
-        Self { id: node.id, metadata, token, vacancies: BTreeMap::new(), scrubber: None, witnessed: 0 }
+        let (vacancies, incomplete) = Default::default();
+        Self { id: node.id, metadata, token, vacancies, incomplete, scrubber: None, witnessed: 0 }
     }
 
     fn catch_up(&mut self, post: &mut Post, patience: Duration) -> Result<Quorum, Error> {
@@ -182,19 +194,34 @@ impl Broker {
         let mut held = self.metadata.image.held_by(self.id);
         match post.damage.clone() {
             Damage::Log(name) if held.any(|it| it.name() == name && self.can_be_spared(it, 1)) => {
-                // The log goes at a stroke, since Kafka would take its remains for a log that was trimmed.
-                let (log, aside) = (post.node.data().join(name), post.node.folder.join("discarded"));
-                let discard = || unless_missing(fs::remove_dir_all(&aside));
-                discard()
-                    .and_then(|()| unless_missing(fs::rename(&log, &aside)))
-                    .and_then(|()| discard())
-                    .map_err(at(&log))?;
+                discard(post, &name, false)?;
                 post.damage = Damage::None;
                 Ok(())
             }
             Damage::Disk if held.all(|partition| self.can_be_spared(partition, 0)) => post.start_afresh(),
             _ => Ok(()),
         }
+    }
+
+    /// Discards each log that has lost files, if it has a leader to be fetched from. Names one that has none.
+    fn discard_incomplete(&mut self, post: &Post) -> Result<Option<String>, Error> {
+        let (image, mut leaderless) = (&self.metadata.image, None);
+        for partition in image.held_by(self.id).filter(|it| image.is_dense(it) && it.replicas.len() > 1) {
+            let name = partition.name();
+            let inspect = |name: &String| inventory::is_incomplete(&post.node.data().join(name));
+            if !*self.incomplete.entry(name.clone()).or_insert_with_key(inspect) {
+                continue;
+            }
+            if partition.leader < 0 {
+                leaderless = Some(name);
+                continue;
+            }
+            tracing::warn!("{}: its copy of {name} has lost files; it will fetch another", post.name());
+            // Waiting for more to be in sync could take for ever, if they have lost files too.
+            discard(post, &name, !self.can_be_spared(partition, 1))?;
+            self.incomplete.remove(&name);
+        }
+        Ok(leaderless)
     }
 
     /// Posts this broker's outline of each partition that has no leader, and compares it with the others'.
@@ -205,6 +232,9 @@ impl Broker {
             let key = outline_key(partition);
             let mut vacancy = match self.vacancies.remove(&(key.clone(), partition.epoch)) {
                 Some(vacancy) => vacancy,
+                None if self.incomplete.get(&partition.name()) == Some(&true) => {
+                    Vacancy::new(&Outline { epoch: partition.epoch, log: None })
+                }
                 None => Vacancy::new(&outline(post, image, partition)?),
             };
             if image.note(self.id, &key) == Some(&vacancy.outline) {
@@ -301,6 +331,14 @@ fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {
         Replica { id, evidence, is_eligible: partition.eligible.contains(&id) }
     };
     partition.replicas.iter().map(replica).collect()
+}
+
+/// A log goes at a stroke, since Kafka would take its remains for a log that was trimmed.
+fn discard(post: &Post, name: &str, keeps_a_copy: bool) -> Result<(), Error> {
+    let (log, aside) = (post.node.data().join(name), post.node.folder.join(format!("discarded-{name}")));
+    let delete = || unless_missing(fs::remove_dir_all(&aside));
+    delete().and_then(|()| unless_missing(fs::rename(&log, &aside))).map_err(at(&log))?;
+    if keeps_a_copy { Ok(()) } else { delete().map_err(at(&aside)) }
 }
 
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::segments;
+use crate::{inventory, segments};
 
 /// It rests after each stretch, and so reads at most 32 MiB a second.
 const STRETCH_BYTES: u64 = 4 << 20;
@@ -55,6 +55,10 @@ fn scrub(data: &Path, state: &Weak<Mutex<State>>, dropped: &Receiver<()>) -> Opt
     while rest(ROUND_PAUSE) {
         let logs = state.upgrade()?.lock().logs.clone();
         for (name, is_dense) in logs {
+            let has_lost_a_file = || is_dense && inventory::has_lost_a_file(&data.join(&name));
+            if has_lost_a_file() && rest(SECOND_LOOK_AFTER) && has_lost_a_file() {
+                state.upgrade()?.lock().damaged.insert(name.clone());
+            }
             let list = || segments::list(&data.join(&name)).unwrap_or_default();
             let mut older = list();
             let Some(last) = older.pop() else { continue };

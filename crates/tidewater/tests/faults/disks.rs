@@ -145,6 +145,26 @@ fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
     kafka.start(&BROKERS[1..]);
     kafka.await_whole();
     traffic.assert_nothing_lost();
+
+    // Nor may a log start later because it has lost its oldest file. The others would trim theirs once it led.
+    let log = kafka.disk(BROKERS[1]).join(UPDATES);
+    kafka.kill(&[BROKERS[1]]);
+    kafka.await_in_sync(BROKERS[0], 3);
+    let first = lose_first_batch(&log);
+    kafka.start(&[BROKERS[1]]);
+    kafka.await_whole();
+    assert!(fs::read(log.join(format!("{:020}.log", 0))).is_ok_and(|fetched| fetched.starts_with(&first)));
+}
+
+/// Leaves a log as if its first batch had had a file of its own, which is gone. Returns that batch.
+fn lose_first_batch(log: &Path) -> Vec<u8> {
+    let segment = log.join(format!("{:020}.log", 0));
+    let mut first = fs::read(&segment).unwrap();
+    let rest = first.split_off(12 + u32::from_be_bytes(first[8..12].try_into().unwrap()) as usize);
+    let start = u64::from_be_bytes(rest[..8].try_into().unwrap());
+    fs::write(log.join(format!("{start:020}.log")), rest).unwrap();
+    fs::remove_file(segment).unwrap();
+    first
 }
 
 /// The controllers demand TLS and a password here, which everything that mends the cluster must get past.
