@@ -8,17 +8,20 @@
 
 Tokens guard only the gateways. A node refuses to listen without mutual TLS beyond loopback, but not on it.
 
-## What was tried
+## Fix
 
-`up` [makes keys for its nodes](worker-port-bypasses-tokens.md). Nodes that are started one by one share no folder to keep those in, and a worker need not know that the gateways have
-tokens. A gateway that refused tokens without `[security]` would force the choice. That was not built.
+`up` [makes keys for its nodes](worker-port-bypasses-tokens.md), but nodes that are started one by one share no folder to keep those in. So a gateway, worker or coordinator whose settings have tokens
+refuses to start without mutual TLS. A worker that knows nothing of the tokens is covered too, since a gateway that has TLS speaks to no node without.
 
-To avoid it, give every node the `[security]` that `tidewater certificates` prints.
+A Kafka that the nodes reach with neither SASL nor a certificate of their own is the same way round the tokens, and is refused likewise, also by `up`. `insecure` turns both refusals into warnings.
 
 ## Test
 
-The script exits 1, and its control 0.
+`security::tokens_need_every_other_way_in_closed_or_insistence`, in `operations`, failed before the fix. The script exited 0 afterwards, and so did its control, which follows the advice.
+
+Two tests had tokens without mutual TLS. The gateway of `beyond_loopback_metrics_need_a_token_which_can_read_nothing_else` now has both, and the stranger in
+`with_tokens_the_nodes_admit_no_stranger_and_a_worker_can_still_be_added` leaves the tokens out of its settings, so that it still gets as far as being turned away.
 
 ## Cost
 
-None.
+Such settings used to start, and now need keys, a login or `insecure`.

@@ -12,7 +12,7 @@ Tokens guard only the gateways, and without `[security]` the nodes' handshake as
 ## Fix
 
 With tokens and no `[security]`, `up` makes an authority and a node's key in its folder, for its own user alone, and every node uses mutual TLS. The keys are kept between starts.
-Nodes that are started by hand on loopback [still need `[security]`](nodes-by-hand-bypass-tokens.md) to be given.
+Nodes that are started by hand on loopback [insist on being given `[security]`](nodes-by-hand-bypass-tokens.md).
 
 ## Test
 

@@ -135,6 +135,24 @@ pub fn refuse_exposure(security: &Security, address: SocketAddr, lacking: Option
     }
 }
 
+/// Refuses settings that have tokens and leave a way round them, even on loopback, unless the operator insists.
+pub fn refuse_bypass(settings: &Settings) -> Result<()> {
+    let lacking = match settings.cluster.log.as_deref() {
+        _ if settings.gateway.tokens.is_none() => return Ok(()),
+        _ if settings.security.authority.is_none() => {
+            "mutual TLS (the [security] that `tidewater certificates` prints)"
+        }
+        Some(LogSpec::Kafka(kafka)) if !kafka.has_login() => "a login for Kafka (see docs/kafka.md)",
+        _ => return Ok(()),
+    };
+    let danger = format!("tokens keep nobody out without {lacking}");
+    if settings.security.insecure != Some(true) {
+        return Err(fatal(anyhow::anyhow!("{danger}; set that up, or set `insecure` under [security]")));
+    }
+    tracing::warn!("{danger}");
+    Ok(())
+}
+
 fn advertised(bound: SocketAddr, advertise: Option<&str>) -> Result<Address> {
     let Some(advertise) = advertise else {
         ensure!(!bound.ip().is_unspecified(), "other nodes cannot dial {}; give --advertise", bound.ip());

@@ -127,6 +127,16 @@ impl KafkaSpec {
         !has_tls && !self.brokers.split(',').all(is_local)
     }
 
+    /// Whether clients prove who they are. If these need not, nor need anyone else.
+    pub fn has_login(&self) -> bool {
+        let certificates = ["ssl.certificate.location", "ssl.certificate.pem", "ssl.keystore.location"];
+        match self.properties.get("security.protocol").map(|it| it.to_lowercase()).as_deref() {
+            Some("sasl_ssl" | "sasl_plaintext") => true,
+            Some("ssl") => certificates.iter().any(|&key| self.properties.contains_key(key)),
+            _ => false,
+        }
+    }
+
     /// Makes the topics if they are not there, and checks that they can keep the promises.
     ///
     /// It blocks, and goes on trying for `patience` while Kafka is unavailable. Several processes may call it at once.

@@ -28,6 +28,7 @@ pub struct Arguments {
 pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
     let mut stop = std::pin::pin!(stop_requested()?);
     let settings = common.resolve(Settings { coordinator, engine, ..Settings::default() })?;
+    node::refuse_bypass(&settings)?;
     let own = &settings.coordinator;
     let is_possible = |count: u8| (1..=REPLICAS_MAX).contains(&count.into());
     if !own.replicas.is_none_or(is_possible) {

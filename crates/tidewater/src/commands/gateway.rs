@@ -32,6 +32,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let config = config(settings.gateway.clone(), settings.security.insecure == Some(true))?;
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
+    node::refuse_bypass(&settings)?;
 
     tokio::select! {
         outcome = node::await_log(&settings) => outcome?,

@@ -29,6 +29,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
     let settings = common.resolve(Settings { worker, ..Settings::default() })?;
+    node::refuse_bypass(&settings)?;
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,

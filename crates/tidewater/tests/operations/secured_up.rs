@@ -83,10 +83,11 @@ async fn with_tokens_the_nodes_admit_no_stranger_and_a_worker_can_still_be_added
     let client = premises.client(Some(&premises.token));
     extend_and_check(&client, 0).await;
 
-    // A stranger can work out every setting, but cannot read the keys.
+    // A stranger can work out every setting, but cannot read the keys, and has no use for tokens.
     let mut settings: toml::Table =
         fs::read_to_string(premises.join("cluster/tidewater.toml")).unwrap().parse().unwrap();
     settings.remove("security");
+    settings.remove("gateway");
     fs::write(premises.join("guessed.toml"), settings.to_string()).unwrap();
     let worker = |file, dir| Process::spawn(tidewater(&["worker", file, dir]).current_dir(&premises.folder));
     await_output(&worker("--config=guessed.toml", "--dir=stranger"), "only one end uses TLS");

@@ -130,6 +130,10 @@ async fn operate(
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
     let Arguments { port, workers, replicas, spares, log, .. } = arguments;
+    if let LogChoice::External(log) = &log {
+        settings.cluster.log = Some(log.clone());
+        node::refuse_bypass(&settings)?;
+    }
     let addresses = Addresses::from_port(port).await?;
     settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
