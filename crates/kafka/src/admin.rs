@@ -54,8 +54,8 @@ impl Partition {
 }
 
 impl Topology {
-    pub fn ask(broker: &str) -> Result<Self, Error> {
-        let answer = Wire::default().call(broker, 12, &MetadataRequest::default().with_topics(None), QUESTION_LIMIT)?;
+    pub fn ask(wire: &Wire, broker: &str) -> Result<Self, Error> {
+        let answer = wire.call(broker, 12, &MetadataRequest::default().with_topics(None), QUESTION_LIMIT)?;
         let partitions = answer.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|partition| Partition {
                 topic: topic.name.clone().unwrap_or_default(),
@@ -75,7 +75,7 @@ impl Topology {
 
 /// One line on which brokers are alive, and which lead and follow each partition, as `broker` sees it.
 pub fn describe_topics(broker: &str) -> Result<String, Error> {
-    let Topology { alive, partitions } = Topology::ask(broker)?;
+    let Topology { alive, partitions } = Topology::ask(&Wire::default(), broker)?;
     let describe = |it: &Partition| format!("; {} led by {}, in sync {:?}", it.name(), it.leader, it.in_sync);
     Ok(format!("alive {alive:?}{}", String::from_iter(partitions.iter().map(describe))))
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::status::{Member, Status};
 use crate::supervisor::Supervisor;
-use crate::{Error, Jars};
+use crate::{Error, Jars, Keys};
 
 /// A Kafka cluster on loopback. It restarts members that die and replaces those that lose their disks, until dropped.
 ///
@@ -32,8 +32,13 @@ pub struct LocalKafka {
 impl LocalKafka {
     /// Begins to found or resume the cluster in `folder`, which nobody else may be using. It takes eight ports.
     pub fn start(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
+        Self::start_with_keys(folder, first_port, jars, None)
+    }
+
+    /// The same. With `keys`, every port demands them. A cluster may gain or lose them from one start to the next.
+    pub fn start_with_keys(folder: &Path, first_port: u16, jars: Jars, keys: Option<Keys>) -> Result<Self, Error> {
         let status = Arc::new(Mutex::new(Status::default()));
-        let supervisor = Supervisor::new(folder, first_port, jars, status.clone())?;
+        let supervisor = Supervisor::new(folder, first_port, jars, keys, status.clone())?;
         Ok(Self {
             brokers: supervisor.brokers().join(","),
             status,

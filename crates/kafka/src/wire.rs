@@ -1,6 +1,7 @@
 //! Carries requests to Kafka's nodes, and answers on a controller's port while Kafka itself is not yet there.
 //!
-//! A listener without TLS or a login takes a bare socket. Any other is left to Kafka's own classes, in a [`Relay`].
+//! A listener without TLS or a login takes a bare socket, and one with Tidewater's own [`Keys`] needs no more than TLS.
+//! Any other is left to Kafka's own classes, in a [`Relay`].
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream, ToSocketAddrs};
@@ -13,12 +14,17 @@ use bytes::Bytes;
 use kafka_protocol::messages::{DescribeQuorumRequest, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use parking_lot::Mutex;
+use tidewater_transport::Tls;
 
+use crate::keys::Connections;
 use crate::relay::Relay;
-use crate::{Error, Jars, Node, listeners};
+use crate::{Error, Jars, Keys, Node, listeners};
 
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const CALLER_LIMIT: Duration = Duration::from_millis(200);
+/// Java is slow to shake hands, so each of these callers has a thread of its own.
+const SECURED_CALLER_LIMIT: Duration = Duration::from_secs(3);
+const SECURED_CALLERS_MAX: usize = 256;
 const QUESTION_BYTES_MAX: u32 = 1024;
 const QUESTIONS_KEPT_MAX: usize = 1024;
 
@@ -26,6 +32,7 @@ const QUESTIONS_KEPT_MAX: usize = 1024;
 #[derive(Clone, Default)]
 pub(crate) struct Wire {
     relay: Option<Arc<Mutex<Relay>>>,
+    secured: Option<Arc<Connections>>,
     /// How the client names itself in each request.
     pub name: String,
 }
@@ -35,7 +42,12 @@ impl Wire {
     pub fn of(node: &Node, jars: &Jars) -> Self {
         let is_plain = listeners::are_controllers_plain(&node.properties());
         let relay = (!is_plain).then(|| Arc::new(Mutex::new(Relay::new(node.clone(), jars.clone()))));
-        Self { relay, name: String::new() }
+        Self { relay, ..Self::default() }
+    }
+
+    /// The way to any node of a local cluster, which may have keys.
+    pub fn secured(keys: Option<&Keys>) -> Self {
+        Self { secured: keys.map(|keys| Arc::new(Connections::new(keys.tls.clone()))), ..Self::default() }
     }
 
     pub fn call<R: Request>(
@@ -52,9 +64,10 @@ impl Wire {
         header.encode(&mut body, R::header_version(version)).map_err(|error| failed(&error))?;
         request.encode(&mut body, version).map_err(|error| failed(&error))?;
 
-        let answer = match &self.relay {
-            Some(relay) => relay.lock().call(address, &body, limit)?,
-            None => exchange(address, &body, limit).map_err(|error| error.to_string()),
+        let answer = match (&self.relay, &self.secured) {
+            (Some(relay), _) => relay.lock().call(address, &body, limit)?,
+            (None, Some(secured)) => secured.exchange(address, &body, limit).map_err(|error| error.to_string()),
+            (None, None) => exchange(address, &body, limit).map_err(|error| error.to_string()),
         };
         let mut answer = Bytes::from(answer.map_err(|error| failed(&error))?);
         ResponseHeader::decode(&mut answer, R::Response::header_version(version)).map_err(|error| failed(&error))?;
@@ -71,23 +84,24 @@ impl Wire {
         }
         let listener = TcpListener::bind(&address).map_err(|cause| failed(&cause))?;
         listener.set_nonblocking(true).map_err(|cause| failed(&cause))?;
-        let desk = Arc::<Desk>::default();
+        let tls = self.secured.as_ref().map(|secured| secured.tls.clone());
+        let desk = Arc::new(Desk { answer, tls, ..Desk::default() });
         let shared = desk.clone();
         let thread = std::thread::spawn(move || {
             while !shared.is_closed.load(Ordering::Relaxed) {
                 match listener.accept() {
-                    Ok((caller, _)) => drop(shared.reply(caller, &answer)),
+                    Ok((caller, _)) => drop(shared.receive(caller)),
                     Err(_) => std::thread::sleep(ACCEPT_INTERVAL),
                 }
             }
         });
-        Ok(StandIn::Plain(desk, Some(thread)))
+        Ok(StandIn::Direct(desk, Some(thread)))
     }
 }
 
 /// Holds a controller's port until it is dropped.
 pub(crate) enum StandIn {
-    Plain(Arc<Desk>, Option<JoinHandle<()>>),
+    Direct(Arc<Desk>, Option<JoinHandle<()>>),
     Relayed(Arc<Mutex<Relay>>),
 }
 
@@ -95,7 +109,7 @@ impl StandIn {
     /// The names of the clients that have asked since the last call.
     pub fn callers(&self) -> Result<Vec<String>, Error> {
         let requests = match self {
-            Self::Plain(desk, _) => std::mem::take(&mut *desk.requests.lock()),
+            Self::Direct(desk, _) => std::mem::take(&mut *desk.requests.lock()),
             Self::Relayed(relay) => relay.lock().requests()?,
         };
         let name = |request: Vec<u8>| RequestHeader::decode(&mut Bytes::from(request), 1).ok()?.client_id;
@@ -106,7 +120,7 @@ impl StandIn {
 impl Drop for StandIn {
     fn drop(&mut self) {
         match self {
-            Self::Plain(desk, thread) => {
+            Self::Direct(desk, thread) => {
                 desk.is_closed.store(true, Ordering::Relaxed);
                 drop(thread.take().map(JoinHandle::join));
             }
@@ -115,29 +129,51 @@ impl Drop for StandIn {
     }
 }
 
-fn exchange(address: &str, request: &[u8], limit: Duration) -> io::Result<Vec<u8>> {
+pub(crate) fn connect(address: &str, limit: Duration) -> io::Result<TcpStream> {
     let socket = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
-    let mut stream = TcpStream::connect_timeout(&socket, limit)?;
+    let stream = TcpStream::connect_timeout(&socket, limit)?;
     stream.set_read_timeout(Some(limit))?;
     stream.set_write_timeout(Some(limit))?;
+    Ok(stream)
+}
+
+fn exchange(address: &str, request: &[u8], limit: Duration) -> io::Result<Vec<u8>> {
+    let mut stream = connect(address, limit)?;
     write_frame(&mut stream, request)?;
     read_frame(&mut stream, u32::MAX)
 }
 
-/// What a plain stand-in's thread shares with its owner.
+/// What the threads of a stand-in in this process share with its owner.
 #[derive(Default)]
 pub(crate) struct Desk {
+    answer: Vec<u8>,
+    tls: Option<Tls>,
     is_closed: AtomicBool,
     requests: Mutex<Vec<Vec<u8>>>,
 }
 
 impl Desk {
-    fn reply(&self, mut caller: TcpStream, answer: &[u8]) -> io::Result<()> {
+    fn receive(self: &Arc<Self>, caller: TcpStream) -> io::Result<()> {
         caller.set_nonblocking(false)?;
-        caller.set_read_timeout(Some(CALLER_LIMIT))?;
+        let Some(tls) = self.tls.clone() else {
+            caller.set_read_timeout(Some(CALLER_LIMIT))?;
+            return self.reply(caller);
+        };
+        caller.set_read_timeout(Some(SECURED_CALLER_LIMIT))?;
+        caller.set_nodelay(true)?;
+        if Arc::strong_count(self) < SECURED_CALLERS_MAX {
+            let desk = self.clone();
+            std::thread::Builder::new().spawn(move || desk.reply(tls.accept_blocking(caller)?))?;
+        }
+        Ok(())
+    }
+
+    fn reply(&self, mut caller: impl Read + Write) -> io::Result<()> {
         let request = read_frame(&mut caller, QUESTION_BYTES_MAX)?;
-        if request.len() >= 8 && request[..2] == DescribeQuorumRequest::KEY.to_be_bytes() {
-            write_frame(&mut caller, &[&request[4..8], answer].concat())?;
+        let is_question = request.len() >= 8 && request[..2] == DescribeQuorumRequest::KEY.to_be_bytes();
+        if is_question && !self.is_closed.load(Ordering::Relaxed) {
+            write_frame(&mut caller, &[&request[4..8], &self.answer].concat())?;
+            caller.flush()?;
             let mut requests = self.requests.lock();
             requests.truncate(QUESTIONS_KEPT_MAX);
             requests.push(request);

@@ -3,14 +3,16 @@
 //! A certificate proves that its holder is *a node of this cluster*, not which one or where. Workers come and go on
 //! addresses that nobody knows in advance, and all of them are trusted alike.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{
+    self, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::error::Failure;
@@ -69,6 +71,29 @@ impl Tls {
         // Sessions are remembered by name, and all peers have the same one.
         client.resumption = rustls::client::Resumption::disabled();
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    /// Shakes hands as a client, on a socket that blocks.
+    pub fn connect_blocking(&self, mut socket: std::net::TcpStream) -> io::Result<impl Read + Write + use<>> {
+        let name = ServerName::try_from(NODE_NAME).expect("the name is valid");
+        let mut session = ClientConnection::new(self.connector.config().clone(), name).map_err(io::Error::other)?;
+        session.complete_io(&mut socket)?;
+        if session.is_handshaking() {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            Ok(StreamOwned::new(session, socket))
+        }
+    }
+
+    /// Shakes hands as a server, on a socket that blocks.
+    pub fn accept_blocking(&self, mut socket: std::net::TcpStream) -> io::Result<impl Read + Write + use<>> {
+        let mut session = ServerConnection::new(self.acceptor.config().clone()).map_err(io::Error::other)?;
+        session.complete_io(&mut socket)?;
+        if session.is_handshaking() {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            Ok(StreamOwned::new(session, socket))
+        }
     }
 
     pub(crate) async fn connect(&self, socket: TcpStream) -> Result<TlsStream<TcpStream>, Failure> {

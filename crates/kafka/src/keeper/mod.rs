@@ -64,7 +64,11 @@ struct Shared {
 impl Keeper {
     /// Fails if the disk is empty and may not be formatted.
     pub fn start(node: Node, jars: Jars, mandate: Mandate) -> Result<Self, Error> {
-        let (shared, wire) = (Arc::<Shared>::default(), Wire::of(&node, &jars));
+        Self::start_over(Wire::of(&node, &jars), node, jars, mandate)
+    }
+
+    pub(crate) fn start_over(wire: Wire, node: Node, jars: Jars, mandate: Mandate) -> Result<Self, Error> {
+        let shared = Arc::<Shared>::default();
         let controllers = Controllers::new(wire, node.controllers.clone());
         let mut post =
             Post { node, jars, mandate, controllers, shared: shared.clone(), damage: Damage::None, is_afresh: false };

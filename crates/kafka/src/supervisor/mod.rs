@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::admin::{Controllers, Partition, Topology};
 use crate::status::{Health, Status};
 use crate::wire::Wire;
-use crate::{Error, Jars, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, repair};
+use crate::{Error, Jars, Keys, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, repair};
 use nodes::NodeSet;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -29,9 +29,16 @@ pub(crate) struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(folder: &Path, first_port: u16, jars: Jars, status: Arc<Mutex<Status>>) -> Result<Self, Error> {
-        let nodes = NodeSet::open(folder, first_port, jars)?;
-        let controllers = Controllers::new(Wire::default(), nodes.voters());
+    pub fn new(
+        folder: &Path,
+        first_port: u16,
+        jars: Jars,
+        keys: Option<Keys>,
+        status: Arc<Mutex<Status>>,
+    ) -> Result<Self, Error> {
+        let wire = Wire::secured(keys.as_ref());
+        let nodes = NodeSet::open(folder, first_port, jars, keys)?;
+        let controllers = Controllers::new(wire, nodes.voters());
         Ok(Self { nodes, status, controllers, declared: Vec::new(), unregistered: Vec::new() })
     }
 
@@ -90,7 +97,7 @@ impl Supervisor {
             self.declared.clone_from(&lost);
         }
         let brokers = self.brokers();
-        let mut views = brokers.iter().filter_map(|broker| Topology::ask(broker).ok());
+        let mut views = brokers.iter().filter_map(|broker| Topology::ask(&self.controllers.wire, broker).ok());
         let topology = views.next().ok_or_else(|| Error::NotReady("no broker answers".into()))?;
         let is_lost = |id| lost.contains(&id);
         let moved = repair::move_replicas(&quorum, &topology, is_lost)?;

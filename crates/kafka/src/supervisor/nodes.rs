@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::membership::{MemberRecord, Membership, first_stamp, next_stamp};
-use crate::{Error, Jars, Keeper, Mandate, Member, Node, REPLICAS_SYNCED_MIN, Role, Voter, at};
+use crate::wire::Wire;
+use crate::{Error, Jars, Keeper, Keys, Mandate, Member, Node, REPLICAS_SYNCED_MIN, Role, Voter, at};
 
 const HOST: &str = "127.0.0.1";
 /// A copy of a disk that is older than this is recognised as one.
@@ -17,6 +18,7 @@ const PORT_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct NodeSet {
     folder: PathBuf,
     jars: Jars,
+    keys: Option<Keys>,
     membership: Membership,
     /// One for each of the membership's records.
     keepers: Vec<Option<Keeper>>,
@@ -24,11 +26,11 @@ pub(super) struct NodeSet {
 }
 
 impl NodeSet {
-    pub fn open(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
+    pub fn open(folder: &Path, first_port: u16, jars: Jars, keys: Option<Keys>) -> Result<Self, Error> {
         let folder = fs::create_dir_all(folder).and_then(|()| folder.canonicalize()).map_err(at(folder))?;
         let membership = Membership::load(&folder.join("ledger.json"), first_port)?;
         let keepers = membership.records().iter().map(|_| None).collect();
-        let mut nodes = Self { folder, jars, membership, keepers, stamped: Instant::now() };
+        let mut nodes = Self { folder, jars, keys, membership, keepers, stamped: Instant::now() };
         for (index, record) in nodes.membership.records().iter().enumerate() {
             if !nodes.membership_path().exists() && nodes.disk(record).exists() {
                 return Err(Error::Unsafe(format!("{} is missing", nodes.membership_path().display())));
@@ -79,7 +81,8 @@ impl NodeSet {
             for index in 0..self.keepers.len() {
                 if self.keepers[index].is_none() && self.membership.records()[index].stamp > 0 {
                     let mandate = Mandate { trusts_settings: true, ..Mandate::default() };
-                    let started = Keeper::start(self.node(index), self.jars.clone(), mandate);
+                    let wire = Wire::secured(self.keys.as_ref());
+                    let started = Keeper::start_over(wire, self.node(index), self.jars.clone(), mandate);
                     self.keepers[index] = started.inspect_err(|error| tracing::warn!("starting Kafka: {error}")).ok();
                 }
             }
@@ -173,7 +176,7 @@ impl NodeSet {
             host: HOST.into(),
             port: self.membership.first_port() + index as u16,
             folder: self.member_folder(record, record.generation),
-            settings: Vec::new(),
+            settings: self.keys.as_ref().map(|keys| keys.settings.clone()).unwrap_or_default(),
         }
     }
 

@@ -1,9 +1,9 @@
 //! `tidewater kafka`: a Kafka cluster on several machines, one node at a time, with the settings that `up` uses.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use tidewater_kafka::{Error, Jars, Keeper, Mandate, Node, Voter};
 
 use crate::fatal::fatal;
@@ -28,7 +28,7 @@ pub struct NodeArguments {
     /// Its id. One that is listed in --controllers is a controller, and any other a broker
     #[arg(long, value_parser = clap::value_parser!(i32).range(0..))]
     id: i32,
-    /// The name or address at which it listens and is reached. Beyond loopback, --set up TLS and a login
+    /// The name or address at which it listens and is reached. Beyond loopback, set up TLS and a login with --settings
     #[arg(long)]
     host: String,
     /// Its port
@@ -55,7 +55,10 @@ pub struct NodeArguments {
     /// When several disks are lost: trust this one without comparing it, though acknowledged records may be lost
     #[arg(long)]
     lead_anyway: bool,
-    /// Override one of Kafka's settings
+    /// A file that overrides Kafka's settings, with one KEY=VALUE on each line. Passwords belong here
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
+    /// Override one more. Every account on the machine can see it in the list of processes
     #[arg(long, value_name = "KEY=VALUE", value_parser = setting)]
     set: Vec<String>,
     /// Listen beyond loopback without TLS and a login. Whoever can reach it can read and change the graph
@@ -70,6 +73,15 @@ fn setting(text: &str) -> Result<String, &'static str> {
     if is_sound { Ok(text.into()) } else { Err("a setting is written KEY=VALUE, on one line") }
 }
 
+/// A bad line is named by its number alone, since it may hold a password.
+fn read_settings(file: &Path) -> Result<Vec<String>> {
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    lines
+        .map(|(line, number)| setting(line).map_err(|why| anyhow!("line {number} of {}: {why}", file.display())))
+        .collect()
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Jars => Jars::fetch().map(|jars| println!("{}", jars.folder().display())).map_err(Into::into),
@@ -78,9 +90,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { id, host, port, controllers, dir, cluster, jars, new, replaces, lead_anyway, set, insecure } =
-        arguments;
-    let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings: set };
+    let NodeArguments {
+        id,
+        host,
+        port,
+        controllers,
+        dir,
+        cluster,
+        jars,
+        new,
+        replaces,
+        lead_anyway,
+        settings,
+        set,
+        insecure,
+    } = arguments;
+    let is_secret =
+        |key: &&str| ["password", "jaas.config", "keystore.key", "secret"].iter().any(|it| key.ends_with(it));
+    for key in set.iter().filter_map(|it| it.split('=').next()).filter(is_secret) {
+        tracing::warn!("every account on this machine can read {key} in the list of processes; move it to --settings");
+    }
+    let settings =
+        [settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default(), set].concat();
+    let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings };
     if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
         bail!("a broker cannot replace itself; give it an --id that has never been used");
     }

@@ -9,7 +9,7 @@ use tidewater_client::{Client, Credentials, Error, Wanted};
 use tidewater_harness::{PATIENCE, Process};
 
 use crate::roles::{Site, await_output};
-use crate::tidewater;
+use crate::{assert_refused, tidewater};
 
 /// Answers every request with this status and these headers, until the tests end. Returns its URL.
 fn serve(head: String) -> String {
@@ -68,6 +68,23 @@ fn a_badly_written_property_is_named_by_its_line_alone() {
         let output = process.output();
         assert!(output.contains("line 2 of login") && !output.contains("hunter2"), "{output}");
     }
+}
+
+#[test]
+fn a_node_of_kafka_takes_its_secrets_from_a_file_and_repeats_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = |settings: &str| {
+        fs::write(folder.path().join("login"), format!("# Kafka\n\n{settings}")).unwrap();
+        let mut command = tidewater(&["kafka", "node", "--id=2", "--host=127.0.0.1", "--controllers=1@127.0.0.1:2"]);
+        command.args(["--dir=kafka", "--settings=login"]).current_dir(&folder);
+        command
+    };
+    assert_refused(&mut node("listeners=PLAINTEXT://:1"), "--insecure");
+    let mut process = Process::spawn(node("ssl.key.password: hunter2=").arg("--set=ssl.keystore.password=hunter2"));
+    assert!(!process.wait().success());
+    let output = process.output();
+    assert!(output.contains("line 3 of login") && output.contains("move it to --settings"), "{output}");
+    assert!(!output.contains("hunter2"), "{output}");
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! `tidewater up`.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 
-use tidewater_client::Wanted;
-use tidewater_harness::{Cluster, Node, Ports, wait_for};
+use tidewater_client::{Client, Credentials, Wanted};
+use tidewater_harness::{Cluster, Node, PATIENCE, Ports, wait_for};
 
 use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater, write};
 
@@ -178,6 +179,26 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     // With no checkpoint, everything must come from Kafka.
     std::fs::remove_dir_all(cluster.dir().join("data/store")).unwrap();
     std::fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
-    cluster.resume(&options);
+
+    // From now on it has tokens, so all that mending must get past the TLS that keeps strangers out.
+    let (tokens, settings) = (cluster.dir().join("tokens"), cluster.dir().join("secure.toml"));
+    let issued = tidewater(&["token", "Ada", "--role=admin", "--tokens"]).arg(&tokens).output().unwrap();
+    std::fs::write(&settings, format!("[gateway]\ntokens = {tokens:?}")).unwrap();
+    cluster.resume(&[&options[..], &["--config", settings.to_str().unwrap()]].concat());
+    let credentials = Credentials { token: Some(String::from_utf8(issued.stdout).unwrap()), authorities: None };
+    let client = Client::with_credentials(cluster.gateways(), &credentials).unwrap().with_patience(PATIENCE);
     extend_and_check(&client, 2).await;
+
+    let first_port: u16 = cluster.gateways()[0].rsplit(':').next().unwrap().parse().unwrap();
+    (first_port + 10..first_port + 18).for_each(assert_answers_no_stranger);
+}
+
+/// Asks which versions of the protocol it speaks, which Kafka tells anyone whom it admits.
+fn assert_answers_no_stranger(port: u16) {
+    let mut stream = wait_for("Kafka to listen", || TcpStream::connect(("127.0.0.1", port)).ok());
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    drop(stream.write_all(&[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 255, 255]));
+    let mut first = [0];
+    let is_answered = stream.read(&mut first).is_ok_and(|count| count > 0);
+    assert!(!is_answered || first == [21], "port {port} gave something other than an alert of TLS");
 }

@@ -9,7 +9,7 @@ use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
 use super::folder::Folder;
-use super::kafka;
+use super::{kafka, security};
 use crate::node;
 use crate::settings::Written;
 
@@ -41,11 +41,13 @@ impl FromStr for LogChoice {
 }
 
 impl LogChoice {
-    /// Makes the log ready for use, and says where nodes find it. A Kafka that it starts is left in `started`.
+    /// Makes the log ready for use, and says where nodes find it. A Kafka that it starts is left in `started`,
+    /// and admits only the nodes if the cluster `has_tokens`.
     pub async fn provide(
         self,
         folder: &Folder,
         port: u16,
+        has_tokens: bool,
         started: &mut Option<LocalKafka>,
     ) -> Result<Written<LogSpec>> {
         let log: Written<LogSpec> = match self {
@@ -61,8 +63,10 @@ impl LogChoice {
                 // A machine that cannot run Kafka should leave the folder free for another log.
                 let jars = spawn_blocking(Jars::fetch).await??;
                 folder.insist_on_log("kafka")?;
-                let kafka = started.insert(kafka::start(folder, port, jars).await?);
-                Written::of(format!("kafka://{}", kafka.brokers()))?
+                let (keys, login) = has_tokens.then(|| security::for_kafka(folder)).transpose()?.unzip();
+                let kafka = started.insert(kafka::start(folder, port, jars, keys).await?);
+                let login = login.map(|file| format!("?properties={}", file.display())).unwrap_or_default();
+                Written::of(format!("kafka://{}{login}", kafka.brokers()))?
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
         };

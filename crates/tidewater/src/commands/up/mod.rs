@@ -135,7 +135,7 @@ async fn operate(
         node::refuse_bypass(&settings)?;
     }
     let addresses = Addresses::from_port(port).await?;
-    settings.cluster.log = Some(log.provide(folder, port, kafka).await?);
+    settings.cluster.log = Some(log.provide(folder, port, settings.gateway.tokens.is_some(), kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
     let host = node::host(&settings, None)?;
     let control = Control::connect(&host).await?;

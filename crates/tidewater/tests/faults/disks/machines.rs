@@ -22,7 +22,6 @@ pub const BROKERS: [u16; 4] = [11, 12, 13, 14];
 
 pub struct Machines {
     running: BTreeMap<u16, Process>,
-    settings: Vec<String>,
     folder: TempDir,
     ports: Ports,
     _cores: CoreShare,
@@ -31,8 +30,8 @@ pub struct Machines {
 impl Machines {
     pub fn found(settings: fn(&Path) -> Vec<String>) -> Self {
         let (cores, folder) = (CoreShare::take(), tempfile::tempdir().unwrap());
-        let settings = settings(folder.path());
-        let mut machines = Self { running: BTreeMap::new(), settings, folder, ports: Ports::reserve(), _cores: cores };
+        fs::write(folder.path().join("settings"), settings(folder.path()).join("\n")).unwrap();
+        let mut machines = Self { running: BTreeMap::new(), folder, ports: Ports::reserve(), _cores: cores };
         machines.start(&CONTROLLERS);
         machines.start(&BROKERS);
         machines.await_votes(&CONTROLLERS);
@@ -63,7 +62,7 @@ impl Machines {
         let mut command = Command::new(BINARY);
         command.args(["kafka", "node", "--new", "--host=127.0.0.1", "--controllers", &controllers]).args(options);
         command.args([format!("--id={id}"), format!("--port={}", self.ports.at(machine))]);
-        command.arg("--dir").arg(self.disk(machine)).args(self.settings.iter().map(|it| format!("--set={it}")));
+        command.arg("--dir").arg(self.disk(machine)).arg("--settings").arg(self.folder.path().join("settings"));
         assert!(self.running.insert(machine, Process::spawn(&mut command)).is_none());
     }
 
