@@ -16,7 +16,7 @@ It then stops, and offers a new `--source` or a command that accepts the loss. I
 
 A writer that also closes the `:read` mark leaves just what an earlier feed would, but it owns the mark. The feed was then refused, and advised a handover, after which it passed over those records without a word.
 It now stops with status 78, names the token and the ids that it has used, and offers a new `--source` unless that token was the topic's feed. Only an operator can know that, since a feed's token is a writer's like any other.
-Writers that share a token, or have none, cannot be told apart at all, and for them closing the mark is the documented way to skip history.
+Writers that share a token, or have none, are [kept off in another way](writer-with-a-feeds-token-closes-its-ids.md).
 
 ## Test
 

@@ -45,6 +45,9 @@ pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";
 
+/// By which a request says that it comes from a feed of calls. No other may use the sources that a feed has claimed.
+pub const FEED_HEADER: &str = "tidewater-feed";
+
 /// The media type of Tidewater's own encodings: a batch of updates, a chunk of a bulk import, or the log.
 pub const BINARY: &str = "application/vnd.tidewater";
 

@@ -75,6 +75,11 @@ impl Client {
         Self { session: self.session.with_patience(patience) }
     }
 
+    /// A clone that may write and close the sources of a feed of calls. An id that it uses there is lost to that feed.
+    pub fn for_feed(&self) -> Self {
+        Self { session: self.session.for_feed() }
+    }
+
     /// The cluster that this client keeps to, once any gateway has answered.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.session.cluster()

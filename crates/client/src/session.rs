@@ -11,7 +11,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Lookup, Stamped, Wanted};
+use tidewater_api::{FEED_HEADER, Lookup, Stamped, Wanted};
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 
 use crate::gateways::{Condition, Failure, Gateway, Gateways};
@@ -28,20 +28,30 @@ pub struct Session {
     gateways: Arc<Gateways>,
     patience: Duration,
     latest_seen: Arc<AtomicU64>,
+    is_feed: bool,
 }
 
 impl Session {
     pub fn new(gateways: Gateways) -> Self {
-        Self { gateways: Arc::new(gateways), patience: Duration::from_secs(60), latest_seen: Arc::default() }
+        Self {
+            gateways: Arc::new(gateways),
+            patience: Duration::from_secs(60),
+            latest_seen: Arc::default(),
+            is_feed: false,
+        }
     }
 
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
     }
 
+    pub fn for_feed(&self) -> Self {
+        Self { is_feed: true, ..self.clone() }
+    }
+
     /// A session that has seen no superstep, and is held to this cluster, or to whichever answers first.
     pub fn for_cluster(&self, cluster: Option<ClusterId>) -> Self {
-        Self::new(self.gateways.for_cluster(cluster)).with_patience(self.patience)
+        Self { patience: self.patience, is_feed: self.is_feed, ..Self::new(self.gateways.for_cluster(cluster)) }
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -113,7 +123,8 @@ impl Session {
     ) -> Result<T, Error> {
         let body = &body;
         self.persist(limit, |gateway| async move {
-            gateway.fetch(gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone())).await
+            let request = gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone());
+            gateway.fetch(if self.is_feed { request.header(FEED_HEADER, "1") } else { request }).await
         })
         .await
     }

@@ -48,7 +48,7 @@ impl CallFeed {
         measure_lag(Topic::new(&self.kafka, &self.topic)?, figures);
         loop {
             // A client keeps to one cluster, so nothing that was read for the old one is settled in the new.
-            match self.feed(&client.anew(), figures).await {
+            match self.feed(&client.anew().for_feed(), figures).await {
                 Err(Error::Cluster(error @ tidewater_client::Error::OtherCluster { .. })) => {
                     tracing::warn!("{error}. The feed will read again whatever it lacks");
                 }

@@ -9,6 +9,8 @@
 //! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that was read, noted before its id is used |
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
+//!
+//! Once the first partition has its `:read` mark, the cluster lets nothing but a feed use any of these.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};

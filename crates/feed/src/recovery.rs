@@ -42,7 +42,7 @@ impl Recovered {
 /// Tries every letter in a topic once, with a mapping that need not be their feed's.
 pub async fn recover(kafka: &Kafka, topic: &str, mapping: &Mapping, client: &Client) -> Result<Recovered, Error> {
     tracing::info!("trying the letters in {topic}");
-    Recovery::open(kafka, topic, mapping, client, None)?.catch_up().await
+    Recovery::open(kafka, topic, mapping, &client.for_feed(), None)?.catch_up().await
 }
 
 enum Arrival {

@@ -3,6 +3,7 @@
 //! This is a pure function of the log, and part of every checkpoint. It refuses nothing, since whatever is logged has
 //! been acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
 
+mod feeds;
 mod imports;
 mod seen;
 mod skipped_marks;
@@ -237,6 +238,9 @@ impl Sources {
 
     /// A source that is over its budget may still repeat itself and fill its gaps, so a retry is never refused.
     pub(crate) fn judge(&self, intent: &Intent, budgets: SourceBudgets) -> Verdict {
+        if let Some(source) = intent.fed_source(|sign| self.entries.contains_key(sign)) {
+            return Verdict::Fed(source.clone());
+        }
         let (sources_max, gaps_max) = intent.token_budgets(budgets);
         let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), sources_max);
         if let Some(refusal @ (Verdict::Foreign(_) | Verdict::TooManySources { .. })) = ownership {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
 
 use super::SourceBudgets;
+use super::feeds::signs_of_a_feed;
 
 const RATIONED_SOURCES: u64 = 1_000;
 
@@ -17,6 +18,7 @@ pub struct Intent {
     /// In order, and no two touch.
     runs: BTreeMap<Source, Vec<RangeInclusive<u64>>>,
     is_rationed: bool,
+    keeps_off_feeds: bool,
 }
 
 /// What the leader says to an [`Intent`].
@@ -35,6 +37,8 @@ pub enum Verdict {
     TooManyGaps { source: Source, gaps: u64 },
     /// The token's sources together have passed its budget, and the write would open more gaps.
     TooManyGapsInAll { gaps: u64 },
+    /// This one is a feed's, and the writer is no feed.
+    Fed(Source),
 }
 
 impl Intent {
@@ -45,13 +49,13 @@ impl Intent {
             by_source.entry(source).or_default().push(seqs);
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
-        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false }
+        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false, keeps_off_feeds: false }
     }
 
     /// Of something that only a source's owner may do, and that opens no gap.
     pub fn without_ids(token: Option<&str>, sources: impl IntoIterator<Item = Source>) -> Self {
         let runs = sources.into_iter().map(|source| (source, Vec::new()));
-        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false }
+        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false, keeps_off_feeds: false }
     }
 
     /// Holds it to the least budgets, because the leader is short of memory for ids.
@@ -62,6 +66,21 @@ impl Intent {
     /// Whether it is held to the least budgets.
     pub fn is_rationed(&self) -> bool {
         self.is_rationed
+    }
+
+    /// Bars it from the sources of feeds, because its writer is not one.
+    pub fn keep_off_feeds(&mut self) {
+        self.keeps_off_feeds = true;
+    }
+
+    /// Whether it is barred from the sources of feeds, and has one that is named like them.
+    pub fn may_meet_a_feed(&self) -> bool {
+        self.fed_source(|_| true).is_some()
+    }
+
+    /// A source that it is barred from, given which sources exist.
+    pub(super) fn fed_source(&self, exists: impl Fn(&Source) -> bool) -> Option<&Source> {
+        self.runs.keys().find(|source| self.keeps_off_feeds && signs_of_a_feed(source).any(|sign| exists(&sign)))
     }
 
     /// The most sources and gaps that its token may have.

@@ -15,6 +15,7 @@ use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use tidewater_api::FEED_HEADER;
 use tokio::sync::SetOnce;
 
 use self::audit::AuditLog;
@@ -83,6 +84,8 @@ pub struct Caller {
     pub name: Option<Arc<str>>,
     pub address: IpAddr,
     pub account: Arc<Account>,
+    /// Whether it says that it is a feed of calls. That keeps out mistakes, and only a token keeps out malice.
+    pub is_feed: bool,
     role: Role,
     revoked: Option<Arc<SetOnce<()>>>,
 }
@@ -90,11 +93,11 @@ pub struct Caller {
 impl Caller {
     /// Where a gateway has no tokens, whoever can connect may do anything.
     fn without_token(address: IpAddr, account: Arc<Account>) -> Self {
-        Self { name: None, address, account, role: Role::Admin, revoked: None }
+        Self { name: None, address, account, is_feed: false, role: Role::Admin, revoked: None }
     }
 
     fn with_token(address: IpAddr, account: Arc<Account>, Grant { name, role, revoked }: Grant) -> Self {
-        Self { name: Some(name), address, account, role, revoked: Some(revoked) }
+        Self { name: Some(name), address, account, is_feed: false, role, revoked: Some(revoked) }
     }
 
     /// Whether it may do all that an analyst may, and no more.
@@ -141,7 +144,7 @@ pub async fn require(
         caller.ensure_role(needed).inspect_err(|why| count(caller.name.clone(), why.status))?;
         Ok::<_, Refusal>(caller)
     };
-    let caller = authorise()?;
+    let caller = Caller { is_feed: request.headers().contains_key(FEED_HEADER), ..authorise()? };
     request.extensions_mut().insert(caller.clone());
     let answer = async {
         let response = security.audit.around(&caller, needed, request, next).await?;

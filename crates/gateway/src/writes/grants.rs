@@ -98,10 +98,17 @@ impl SourceGrants {
         self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
         let outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
+        let declared = || reader.control().read(|state| state.declared.cutoff).max(horizon);
         if outcome == LocalCheck::Allowed {
+            // A feed may claim a source at any time, and no figure reports that.
+            if intent.may_meet_a_feed()
+                && let verdict @ Verdict::Fed(_) = judge(caller, intent, reader, declared(), budgets).await?
+            {
+                explain(caller, intent, verdict, budgets)?;
+            }
             return Ok(None);
         }
-        let declared = reader.control().read(|state| state.declared.cutoff).max(horizon);
+        let declared = declared();
         let known = if outcome == LocalCheck::AskLeader {
             Some(judge(caller, intent, reader, declared, budgets).await?)
         } else {
@@ -185,6 +192,14 @@ fn explain(caller: &Caller, intent: &Intent, verdict: Verdict, budgets: SourceBu
         Verdict::Granted { handovers } => return Ok(handovers),
         Verdict::Unclaimed(_) => return Err(Refusal::unavailable("a source has just been handed over; try again")),
         Verdict::Foreign(source) => return Err(foreign(caller, &source)),
+        Verdict::Fed(source) if caller.is_analyst() => return Err(foreign(caller, &source)),
+        Verdict::Fed(source) => {
+            let detail = format!(
+                "the source {source} belongs to a feed, which would drop the calls whose ids were used here; use another \
+                 name. To have a feed pass over records, close the partition's `:read` mark with `tidewater sources close`"
+            );
+            return Err(Refusal::new(StatusCode::FORBIDDEN, detail));
+        }
         Verdict::TooManySources { .. } | Verdict::TooManyGapsInAll { .. } if intent.is_rationed() => {
             let (sources, gaps) = intent.token_budgets(budgets);
             return Err(Refusal::busy(format!(

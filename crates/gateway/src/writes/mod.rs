@@ -169,6 +169,9 @@ impl Writes {
         if demand.inserts == 0 && self.cluster.latest().is_some_and(|latest| are_ids_over_share(&latest.value)) {
             intent.ration();
         }
+        if !caller.is_feed {
+            intent.keep_off_feeds();
+        }
         let is_placed = is_first_import && self.is_placing_imports();
         let reservation = self.reserve_room(demand, sketch, is_placed).await?;
         self.admission().admit(kind, Instant::now())?;

@@ -160,6 +160,35 @@ async fn a_write_that_waited_through_a_handover_is_not_logged() {
 }
 
 #[tokio::test]
+async fn a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one() {
+    let (site, open) = (Site::start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    let source = |name: &str| Source::new(name).unwrap();
+    let call = |name| Batch::numbered(source(name), 0, [insert(1, 2, 1, 0)]);
+    for other in [site.client(Role::Writer), open.client()] {
+        let feed = other.for_feed();
+        for gateway in other.for_each_gateway() {
+            gateway.close(source("kafka:calls:0"), 0).await.unwrap();
+        }
+        let claimed = feed.close(source("kafka:calls:0:read"), 0).await.unwrap();
+        for gateway in other.for_each_gateway() {
+            gateway.status(Wanted::including(claimed)).await.unwrap();
+            for name in ["kafka:calls", "kafka:calls:0", "kafka:calls:7", "kafka:calls:0:read", "kafka:calls:1:lost"] {
+                for outcome in [gateway.close(source(name), 9).await, gateway.write(&call(name)).await] {
+                    let refusal = outcome.unwrap_err().to_string();
+                    assert!(refusal.contains("belongs to a feed"), "{refusal}");
+                }
+            }
+        }
+        other.write(&call("kafka:unfed:0")).await.unwrap();
+        let position = feed.write(&call("kafka:calls:0")).await.unwrap();
+        assert_eq!(other.status(Wanted::including(position)).await.unwrap().value.edges, 1);
+        assert!(other.sources(None, position).await.unwrap().iter().all(|it| it.repeats == 0));
+    }
+    run(&open, &["sources", "close", "kafka:calls:0", "--below", "9"]).unwrap_err();
+    run(&open, &["sources", "close", "kafka:calls:0:read", "--below", "9"]).unwrap();
+}
+
+#[tokio::test]
 async fn only_its_own_token_ends_an_import_and_orders_are_bounded() {
     let site = Site::start(&["--workers", "1"]).await;
     let order = async |role, path: &str, body: Value| site.post(role, path, "application/json", body.to_string()).await;

@@ -55,7 +55,7 @@ async fn on_another_record_than_it_read_at_an_offset(kafka: &Kafka) {
     kafka.create("regrown", PARTITIONS).await;
     let cluster = start(&["--workers", "1"]).await;
     let feed = |group| kafka.feed(&cluster, &format!("calls --topic regrown {MAPPING} --group {group}"));
-    let (client, mark) = (cluster.client(), Source::new("kafka:regrown:0:last").unwrap());
+    let (client, mark) = (cluster.client().for_feed(), Source::new("kafka:regrown:0:last").unwrap());
     let known = async || client.sources(Some(mark.clone()), 0).await.unwrap().pop().and_then(|it| it.lowest_open);
     for (group, last) in [("first", 9), ("second", 19)] {
         kafka.send("regrown", "none", calls(0..30)).await;
@@ -89,7 +89,7 @@ async fn on_a_partition_that_grew_again_around_markers(kafka: &Kafka) {
     let feed = |name, group| {
         kafka.feed(&cluster, &format!("calls --topic marked {MAPPING} --source {name} --group marked-{group}"))
     };
-    let (client, mark) = (cluster.client(), |name| Source::new(format!("kafka:{name}")).unwrap());
+    let (client, mark) = (cluster.client().for_feed(), |name| Source::new(format!("kafka:{name}")).unwrap());
     let known = async |name| client.sources(Some(mark(name)), 0).await.unwrap().pop().and_then(|it| it.lowest_open);
 
     transact(3).await;

@@ -1,0 +1,31 @@
+# A writer with a feed's token, or with none, could use up the feed's ids
+
+## How it showed
+
+It was found by reading. In the test below, with the fix taken out, a plain client closed ids of a topic that a feed had claimed, and was acknowledged. A feed takes closed ids for records that it
+has applied. A script that closes the gaps of all its token's sources, as the refusal for too many gaps advises, would so give up every dead letter.
+
+## Cause
+
+Only ownership kept writers apart, and it knows nothing but a token's name.
+
+## Fix
+
+A feed says that it is one, in the header `Tidewater-Feed`. Once a topic's first partition has its `:read` mark, every other write, closing or import under that topic's sources gets 403, in partitions
+that are yet to be added too. `tidewater sources close` sends the header for a `:read` mark alone, since that is how an operator has a feed pass over records.
+
+Refusing every name that begins with `kafka:` would have needed no question to the leader, but the contract lets any writer use them.
+
+## What was tried
+
+Two things are left. Whoever has the feed's token can send the header, and no cluster could tell that from the feed. And a write that is on its way as a topic's very first feed starts is judged before the
+mark exists, and can be logged after the feed has looked for used ids. `write_on_its_way_takes_a_new_feeds_ids` shows that, and it was not mended. No check in a gateway can mend it, as
+[with handovers](write-on-its-way-passes-a-handover.md). The leader would have to pass over such a write once a feed has announced itself, and the gateway to ask it again after each append.
+
+## Test
+
+`admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the fix.
+
+## Cost
+
+Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery. Feeds must be upgraded before gateways. Requests and responses between nodes have a new version.
