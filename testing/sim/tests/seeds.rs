@@ -360,6 +360,11 @@ fn a_feed_whose_replica_is_being_dropped_tells_nothing_twice() {
 }
 
 #[test]
+fn a_feed_misses_nothing_on_a_gateway_that_has_not_read_a_change_of_replicas() {
+    passes(Scenario::CutOffFeed, 10, &["crossings told"]);
+}
+
+#[test]
 fn an_idle_replica_passes_the_number_of_one_that_is_lost() {
     passes(Scenario::PassedNumber, 20, &[]);
 }

@@ -413,6 +413,12 @@ pub const BUGS: &[Bug] = &[
         replace: "|| !state.numbering.tells_cutoff_of(self.told) && self.told == 0",
     },
     Bug {
+        name: "A feed reads an epoch whose claim its gateway has not read",
+        file: "crates/engine/src/reader/feed.rs",
+        find: "self.reader.0.control.read(ControlState::epoch_number)",
+        replace: "self.reader.0.control.read(ControlState::epoch_number) + 99",
+    },
+    Bug {
         name: "A pin is taken from below the floor",
         file: "crates/engine/src/reader/selector.rs",
         find: "&& least.is_met_by(stamp)",

@@ -142,6 +142,9 @@ impl Feed {
         let wanted = if self.trail.is_some() { wanted } else { Wanted { min_superstep: self.told, ..wanted } };
         let reached = self.reader.0.host.runtime.within(wanted.wait, self.view().reached(own, wanted));
         let replica = reached.await.ok_or(ReadError::NotYet)?;
+        if !self.has_read_claim_of(&replica) {
+            return Ok(Step::Failed);
+        }
         let layout = Arc::clone(replica.layout());
         let step =
             if self.trail.is_some() {
@@ -181,7 +184,7 @@ impl Feed {
         let later = Wanted { min_superstep: self.told.saturating_add(1), min_cutoff: 0, wait: LAG_MAX };
         self.view().need(self.told);
         let reached = self.reader.0.host.runtime.within(later.wait, self.view().reached(number, later));
-        let replica = reached.await.ok_or(ReadError::Unavailable)?;
+        let replica = reached.await.filter(|it| self.has_read_claim_of(it)).ok_or(ReadError::Unavailable)?;
         // In a lull a frozen replica does not lag, and a search there would hold up the attempts on the others.
         let epoch = &replica.layout().epoch;
         let pulses =
@@ -234,6 +237,12 @@ impl Feed {
         let run =
             Crossings { after: self.told, through: stamp.superstep, ends: vec![stamp], crossings: crossings.collect() };
         Ok((run, Arc::clone(replica.layout())))
+    }
+
+    /// A reader that is cut off from the control log still hears of new epochs from their workers. But the rule by which
+    /// numbers tell cutoffs, or the programs, may have changed before those began, so it must wait for the log.
+    fn has_read_claim_of(&self, replica: &ReplicaView) -> bool {
+        replica.layout().epoch.number <= self.reader.0.control.read(ControlState::epoch_number)
     }
 
     /// Whether the client was told of results that every serving replica has too: not of other programs', and not of a

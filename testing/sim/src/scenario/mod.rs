@@ -217,6 +217,8 @@ pub enum Scenario {
     LostWaitingWrite,
     /// A feed that is resumed while its replica is being dropped tells nothing twice
     OrphanedFeed,
+    /// A feed misses nothing on a gateway that has not read how the number of replicas changed
+    CutOffFeed,
 }
 
 impl Scenario {
@@ -244,6 +246,7 @@ impl Scenario {
             Self::LaggingReplica => replicas::lagging_replica(load).await,
             Self::SwitchingFeed => replicas::switching_feed(load).await,
             Self::OrphanedFeed => feeds::orphaned_feed(load).await,
+            Self::CutOffFeed => feeds::cut_off_feed(load).await,
             Self::TrailingFeed => feeds::trailing_feed(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
@@ -338,7 +341,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
-            Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed => rng.usize(1..=3),
+            Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::ReturningMachine | Self::ShortReplica => 6,
             Self::PatchyStore => 10,
@@ -364,7 +367,7 @@ impl Scenario {
         };
         let mut setup = Setup::draw(rng, workers, shape);
         let settings = &mut setup.settings;
-        if matches!(self, Self::TrailingFeed | Self::ResumedFeed | Self::OrphanedFeed) {
+        if matches!(self, Self::TrailingFeed | Self::ResumedFeed | Self::OrphanedFeed | Self::CutOffFeed) {
             // Some programs have no column that a feed could watch.
             settings.programs = vec!["pagerank:rounds=2".into()];
         }
@@ -389,7 +392,7 @@ impl Scenario {
             }
             Self::LostWaitingWrite => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
-            Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed => setup.replicas = 2,
+            Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)
             }

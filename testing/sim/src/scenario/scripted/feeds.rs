@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
-use tidewater_engine::{Feed, Wanted};
+use tidewater_engine::{ControlState, Feed, Wanted};
 
 use super::replicas::{FEED_LATENESS_MAX, keep_writing};
 use super::{A_WHILE, warm_up};
@@ -108,6 +108,50 @@ pub(crate) async fn orphaned_feed(load: &Load) -> Verdict {
     };
     // Without the log, the new epoch cannot replace the old one's results.
     Fault::between(left, Parties::UPDATES, Effect::Hold).during(cluster, world.within(A_WHILE, resuming)).await;
+    recovery(load).await
+}
+
+/// A gateway is cut off from the control log while the cluster goes down to one replica and up again, after which numbers
+/// tell cutoffs from another origin. A client comes to it with a place in a replica that it has not heard from.
+pub(crate) async fn cut_off_feed(load: &Load) -> Verdict {
+    let (cluster, world, other) = (&load.cluster, &load.cluster.world, GATEWAYS[1]);
+    load.stream.lock().has_imports = false;
+    world.sleep(A_WHILE / 4).await;
+    recovery(load).await?;
+    drop(follower::open(cluster, GATEWAY).await.expect("there has been an export"));
+    let resuming = async {
+        for count in [1, 2] {
+            change_replicas(cluster, count);
+            let is_changed = |control: ControlState| {
+                control.replicas.len() == count && (0..count).all(|replica| control.is_in_step(replica))
+            };
+            while !is_changed(cluster.control()) {
+                progress(load, other).await?;
+                world.sleep(A_WHILE / 4).await;
+            }
+        }
+        let pin = cluster.reader(other).await.pin_of(1, Wanted { wait: A_WHILE, ..Wanted::default() }).await;
+        require!("answered", pin.is_ok(), "replica 1 gave no pin");
+        let place = pin.map(|pin| pin.stamp()).unwrap_or_default();
+        cluster.history.feed.lock().iter_mut().for_each(|followed| followed.skip_to(place.superstep));
+        // By the old origin, the client's cutoff seems to be at most twice what it is.
+        while progress(load, other).await?.stamp.cutoff <= 2 * place.cutoff {}
+        let mut feed = follower::open(cluster, GATEWAY).await.expect("it was open before");
+        let until = world.now() + FEED_LATENESS_MAX;
+        while world.now() < until {
+            _ = follower::advance(cluster, &mut feed).await;
+            world.sleep(PAUSE).await;
+        }
+        Ok(feed)
+    };
+    let cut = Fault::between(Parties::nodes([GATEWAY]), Parties::CONTROL, Effect::Hold);
+    let mut feed = cut.during(cluster, resuming).await?;
+    progress(load, GATEWAY).await?;
+    let deadline = world.now() + A_WHILE;
+    while follower::advance(cluster, &mut feed).await.is_err() {
+        require!("progress", world.now() < deadline, "a feed stays at {}, though the log is back", feed.told());
+        world.sleep(PAUSE).await;
+    }
     recovery(load).await
 }
 
