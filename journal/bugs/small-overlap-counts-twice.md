@@ -2,22 +2,31 @@
 
 ## How it showed
 
-`small_overlap_counts_twice` imports two files of about 10,000 rows, of which the second begins with the last 30 of the first. Both imports exit 0 with no warning, and those 30 calls count twice.
-With 100 shared rows the second is refused. [The guide](../../docs/imports.md) lists this and the other overlaps that escape.
+`small_overlap_counts_twice` imports two files of about 10,000 rows, of which the second begins with the last 30 of the first. Both imports exited 0 with no warning, and those 30 calls counted twice.
+With 100 shared rows the second was refused.
 
 ## Cause
 
-A row has no id but its place in its file, and files are compared by samples. Two equal rows may be different calls, so a few shared rows prove nothing.
+A row has no id but its place in its file, and files are compared by samples. Two equal rows may be different calls, so an overlap was believed only if it had all four samples of an end, which span 64 rows.
+
+## Fix
+
+Where a row is says more than that it is equal. Exports that overlap by any number of rows have the one's last row near the other's beginning, which chance almost never brings about. The samples have always
+held each file's very first and very last row. So a file is now refused if a known file's last row is among its first 64 new rows, or a known file's first row among its last 64. The script exits 0.
 
 ## What was tried
 
-Nothing beyond [the fix for wide overlaps](edited-file-counts-twice.md). [The alternatives](../files-and-imports.md#knowing-a-file) were weighed and not built. An id made from a row's content would drop
-real calls that are equal. Keeping more rows of each end would find shorter overlaps, at the price of a new format and of wrong refusals, and would leave those in the middle.
+Rows from the middle of a known file still count twice if they are few, as `rows_from_the_middle_count_twice` shows. [The guide](../../docs/imports.md) lists all that escapes.
+
+No importer can be right about those. Two files with an equal row are the same bytes whether that is one call exported twice or two calls in the same second, so it can only guess or refuse.
+To refuse every equal row it would have to remember every row, and would turn away sound files: [three synthetic days with one constant time](../files-and-imports.md#knowing-a-file) share about 4% of theirs.
+Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
 
 ## Test
 
-Only the script shows it.
+`exports_that_overlap_where_they_meet_are_refused_however_few_rows_they_share` tries every overlap from 1 to 64 rows, at either end, reordered, and in a file that has grown. It failed without the fix.
+`a_new_file_goes_in_even_if_a_few_rows_are_equal` had a file with the known one's last ten rows near its beginning, which is this bug. It now has the ten before the last.
 
 ## Cost
 
-Exports must be cut so that no call is in two of them, or one file must only grow.
+A file that really has a second, equal call at that very place needs `--anyway`. No format changed.

@@ -132,6 +132,13 @@ impl KnownFiles {
                     other.describe()
                 );
             }
+            if let Some(place) = samples.and_then(|samples| findings.seam(known_rows..version.rows, samples)) {
+                bail!(
+                    "{place}: this row is also at one end of {}. The two exports seem to overlap there, so those calls \
+                     would count twice. {REMEDY}",
+                    other.describe()
+                );
+            }
         }
         let mut known = file.describe();
         let Some(source) = continued else {

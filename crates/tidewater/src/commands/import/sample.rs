@@ -9,9 +9,10 @@ use tidewater_model::{Edge, FileSamples, FileVersion, KnownFile, RowSample};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-/// Each end of a file is sampled over this many rows. An overlap of fewer may be chance, and is let through.
+/// Each end of a file is sampled over this many rows. An overlap of fewer is found only where two files meet.
 const END_ROWS: usize = 64;
 const END_STEP: usize = (END_ROWS - 1) / (RowSample::AT_EACH_END - 1);
+const _: () = assert!(END_STEP * (RowSample::AT_EACH_END - 1) == END_ROWS - 1, "the very last row is sampled");
 
 /// The hash of a file's calls so far.
 #[derive(Default)]
@@ -162,6 +163,19 @@ impl<'a> Search<'a> {
 impl Findings {
     pub fn begins_with(&self, version: &FileVersion) -> bool {
         self.versions.contains(version)
+    }
+
+    /// Where the file's `rows` run into another file: its last row near their beginning, or its first near their end.
+    ///
+    /// One equal row proves nothing anywhere else. Here it is what two exports that overlap by any number of rows have.
+    pub fn seam(&self, rows: std::ops::Range<u64>, other: &FileSamples) -> Option<Place> {
+        let head = rows.start..rows.end.min(rows.start + END_ROWS as u64);
+        let tail = rows.start.max(rows.end.saturating_sub(END_ROWS as u64))..rows.end;
+        let find = |hash: Option<&u64>, within: &std::ops::Range<u64>| {
+            self.rows.get(hash?).filter(|(row, _)| within.contains(row)).map(|&(_, place)| place)
+        };
+        let seam = |sample: &RowSample| find(sample.last.last(), &head).or_else(|| find(sample.first.first(), &tail));
+        seam(&other.calls).or_else(|| seam(&other.lines))
     }
 
     /// One of the file's `rows` that another file has too, if they share too many for that to be chance.

@@ -132,10 +132,31 @@ fn a_file_that_shares_many_rows_in_any_other_way_is_refused_unless_that_is_overr
 }
 
 #[test]
+fn exports_that_overlap_where_they_meet_are_refused_however_few_rows_they_share() {
+    let (known, day) = (calls(1_000..2_000), calls(9_000..9_100));
+    let memory = after(&known);
+    for shared in 1..=64 {
+        let (later, earlier) = (calls(2_000 - shared..3_000), calls(0..1_000 + shared));
+        // Calls of the same second may come in another order.
+        let reordered = calls((2_000 - shared..2_000).rev().chain(2_000..3_000));
+        for text in [&later, &earlier, &reordered] {
+            assert!(memory.clone().import(&[text], "").unwrap_err().contains("count twice"), "{shared}");
+        }
+        assert!(Memory::default().import(&[&later, &known], "").is_err(), "{shared}");
+        let mut memory = memory.clone();
+        assert_eq!(memory.import(&[&day], ""), Ok(100));
+        assert!(memory.import(&[&calls((9_000..9_100).chain(2_000 - shared..3_000))], "").is_err(), "{shared}");
+    }
+    let overlapping = calls(1_999..3_000);
+    assert_eq!(memory.clone().import(&[&overlapping], "--anyway"), Ok(1_001));
+    assert_eq!(memory.clone().import(&[&calls(0..1_000), &calls(2_000..3_000)], ""), Ok(2_000));
+}
+
+#[test]
 fn a_new_file_goes_in_even_if_a_few_rows_are_equal() {
     let memory = after(&calls(0..5_000));
     let scattered = calls((10..5_000).step_by(25).chain(5_000..10_000));
-    for text in [calls(5_000..10_000), calls((0..10).chain(4_990..10_000)), scattered, calls([1])] {
+    for text in [calls(5_000..10_000), calls((0..10).chain(4_989..4_999).chain(5_000..10_000)), scattered, calls([1])] {
         assert_eq!(memory.clone().import(&[&text], ""), Ok(text.lines().count() as u64 - 1));
     }
 }

@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
-"""An export that begins a few rows before the last one ended has those rows applied twice, with exit 0 and no warning.
+"""A few rows from the middle of an imported file, which come again in another, are applied twice, with exit 0 and no warning.
 
-Files are compared by samples, which find a shared end only from 64 rows. With --control the overlap has 100 rows, and is refused.
+The cluster keeps only samples of a file, and equal rows may be different calls. With --control the rows are the first file's last,
+with which the second begins, and it is refused.
 """
 from cluster import *
 
-shared = 100 if "--control" in sys.argv else 30
+first = 9_970 if "--control" in sys.argv else 5_000
 rows = [f"{n},{n + 50_000},1,{1_700_000_000 + n}\n" for n in range(1, 20_001)]
 with Cluster("--workers", 1) as cluster:
     codes = []
-    for name, part in [("monday.csv", rows[:10_000]), ("tuesday.csv", rows[10_000 - shared:])]:
+    for name, part in [("monday.csv", rows[:10_000]), ("tuesday.csv", rows[first:first + 30] + rows[10_000:])]:
         (cluster.folder / name).write_text("src,dst,weight,time\n" + "".join(part))
         codes.append(cluster.run("import", cluster.folder / name, "--url", cluster.url).returncode)
     assert codes[0] == 0 and cluster.freshness()
