@@ -2,6 +2,7 @@
 
 mod admin;
 mod alerts;
+mod distinct;
 mod evidence;
 mod health;
 mod inquiries;

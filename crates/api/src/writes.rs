@@ -113,5 +113,6 @@ pub struct ImportedFiles {
     pub based_on: u64,
     /// Up to 400, by their sources.
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::distinct::keys")]
     pub files: BTreeMap<Source, KnownFile>,
 }

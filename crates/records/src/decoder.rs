@@ -1,8 +1,8 @@
 //! From one record of CSV or JSON to a call.
 
-use serde_json::Value as Json;
 use tidewater_model::{Edge, Time};
 
+use crate::json::Object;
 use crate::mapping::Value;
 use crate::{Error, Flaw, Mapping, csv};
 
@@ -70,16 +70,13 @@ impl Decoder {
     }
 
     fn json_call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
-        let object = serde_json::from_slice(record).ok().filter(Json::is_object);
-        let object = object.ok_or(Flaw::Unreadable("a JSON object"))?;
-        let find =
-            |name: &str| object.get(name).or_else(|| name.split('.').try_fold(&object, |outer, key| outer.get(key)));
-        // Numbers become text too, so that they mean what they would in CSV.
-        let texts = self.mapping.names().map(|name| match name.and_then(find) {
-            None | Some(Json::Null) => String::new(),
-            Some(Json::String(text)) => text.clone(),
-            Some(other) => other.to_string(),
-        });
+        let object = Object::parse(record)?;
+        let mut texts = <[String; 4]>::default();
+        for (text, name) in texts.iter_mut().zip(self.mapping.names()) {
+            if let Some(name) = name {
+                *text = object.text(name)?;
+            }
+        }
         self.mapping.call(texts.each_ref().map(|text| Value::text(text.as_bytes())), own_time)
     }
 }

@@ -14,6 +14,8 @@ pub enum Flaw {
     Columns { found: usize, expected: usize },
     #[error("it has no `{0}`")]
     Missing(String),
+    #[error("it has more than one `{0}`")]
+    Repeated(String),
     #[error("`{field}` is not {expected}")]
     Invalid { field: String, expected: &'static str },
     #[error("its time is too far ahead of the cluster's clock")]
@@ -24,7 +26,7 @@ impl Flaw {
     /// The field at fault, unless the record could not be divided into fields.
     pub fn field(&self) -> Option<&str> {
         match self {
-            Self::Missing(field) | Self::Invalid { field, .. } => Some(field),
+            Self::Missing(field) | Self::Repeated(field) | Self::Invalid { field, .. } => Some(field),
             _ => None,
         }
     }
@@ -40,7 +42,7 @@ pub enum Error {
     Parquet(#[from] parquet::errors::ParquetError),
     #[error("there is no column `{name}` among {:.500}; name the right one with --{option}", columns.join(", "))]
     NoColumn { name: String, option: &'static str, columns: Vec<String> },
-    #[error("more than one column is called `{0}`")]
+    #[error("more than one column is called `{0}`, in upper or lower case; rename all but one")]
     AmbiguousColumn(String),
     #[error("the column `{0}` must hold numbers, text or timestamps")]
     ColumnType(String),

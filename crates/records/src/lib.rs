@@ -18,6 +18,7 @@ mod csv;
 mod decoder;
 mod error;
 mod file;
+mod json;
 mod lines;
 mod list;
 mod mapping;

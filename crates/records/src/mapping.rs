@@ -82,14 +82,13 @@ impl Mapping {
         [Some(&self.src), Some(&self.dst), weight, Some(self.time.as_deref().unwrap_or("time"))]
     }
 
-    /// Where each field is among these columns. Upper and lower case are the same, unless a name matches exactly.
+    /// Where each field is among these columns. Upper and lower case are the same.
     pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; 4], Error> {
         let is_needed = [true, true, self.weight != Weight::Usual, self.time.is_some() || !has_own_times];
         let mut indexes = [None; 4];
         for (field, option) in ["src", "dst", "weight", "time"].into_iter().enumerate() {
             let Some(name) = self.names()[field] else { continue };
-            let is_exact = columns.iter().any(|column| column == name);
-            let matches = |column: &String| if is_exact { column == name } else { column.eq_ignore_ascii_case(name) };
+            let matches = |column: &String| column.eq_ignore_ascii_case(name);
             indexes[field] = columns.iter().position(matches);
             if indexes[field] != columns.iter().rposition(matches) {
                 return Err(Error::AmbiguousColumn(name.into()));

@@ -205,6 +205,40 @@ fn a_flaw_is_named_without_quoting_the_record() {
 }
 
 #[test]
+fn a_field_that_a_record_has_twice_is_not_guessed() {
+    let nested = json(Mapping { src: "from.number".into(), ..Mapping::default() });
+    for (record, field) in [
+        (r#"{"from": {"number": 1}, "dst": 2, "dst": 3}"#, "dst"),
+        (r#"{"from": {"number": 1}, "dst": 2, "\u0064st": 3}"#, "dst"),
+        (r#"{"from": {"number": 1}, "dst": 2, "weight": 5, "weight": null}"#, "weight"),
+        (r#"{"time": 8, "from": {"number": 1}, "dst": 2, "time": 9}"#, "time"),
+        (r#"{"from": {"number": 1, "number": 3}, "dst": 2}"#, "from.number"),
+        (r#"{"from": {"number": 1}, "from": {"number": 3}, "dst": 2}"#, "from.number"),
+        (r#"{"from": {"number": 1}, "from.number": 3, "dst": 2}"#, "from.number"),
+    ] {
+        let flaw = nested.call(record.as_bytes(), Some(7)).expect_err(record);
+        assert_eq!(flaw.to_string(), format!("it has more than one `{field}`"));
+        assert_eq!(flaw.field(), Some(field));
+    }
+    for record in [
+        r#"{"from": {"number": 1, "cell": 4, "cell": 5}, "dst": 2, "note": 1, "note": {"dst": 3}}"#,
+        r#"{"from": "mast", "from.number": 1, "dst": 2}"#,
+    ] {
+        assert_eq!(nested.call(record.as_bytes(), Some(7)), Ok(Edge { src: 1, dst: 2, weight: 1, time: 7 }));
+    }
+}
+
+#[test]
+fn columns_that_differ_only_in_case_are_refused_until_one_is_renamed() {
+    for header in ["src,dst,SRC,time", "SRC,dst,src,time", "Src,dst,SRC,time", "src,dst,Time,time"] {
+        let error = rows(format!("{header}\n1,2,3,7\n")).expect_err(header).to_string();
+        assert!(error.contains("more than one column") && error.contains("rename"), "{error}");
+    }
+    let renamed = rows("src,dst,note,time,NOTE\n1,2,3,7,4\n").unwrap();
+    assert_eq!(renamed[0].call, Ok(Edge { src: 1, dst: 2, weight: 1, time: 7 }));
+}
+
+#[test]
 fn times_are_read_as_switches_and_databases_write_them_and_never_guessed() {
     const NINE_THIRTY: u32 = 1_772_357_400;
     let read = |pattern: Option<&str>, text: &str| {

@@ -153,3 +153,22 @@ fn every_format_keeps_to_the_same_limits() {
     }
     assert!(binary::parse(&Record::Advance(Time::MAX).encode(), CLOCK).is_err());
 }
+
+#[test]
+fn no_body_with_a_field_twice_is_taken() {
+    let update = r#"{"source": "a", "seq": 1, "op": "flag", "src": 1}"#;
+    assert!(json::parse(format!(r#"{{"updates": [{update}]}}"#).as_bytes(), CLOCK).is_ok());
+    for body in [
+        format!(r#"{{"updates": [{update}], "updates": []}}"#),
+        format!(r#"{{"updates": [{}]}}"#, update.replace('}', r#", "src": 3}"#)),
+    ] {
+        assert!(json::parse(body.as_bytes(), CLOCK).is_err(), "{body}");
+    }
+    let files = |second: &str| {
+        let file = r#"{"name": "calls.csv", "versions": []}"#;
+        let body = format!(r#"{{"based_on": 0, "files": {{"a": {file}, "{second}": {file}}}}}"#);
+        serde_json::from_str::<tidewater_api::ImportedFiles>(&body)
+    };
+    assert_eq!(files("b").unwrap().files.len(), 2);
+    assert!(files("a").unwrap_err().to_string().contains("duplicate field `a`"));
+}
