@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_harness::wait_for;
+use tidewater_model::hash::checksum;
 
 use super::*;
 
@@ -40,8 +41,16 @@ fn spoil(cluster: &Cluster, name: &str, old: &[u8], new: &[u8]) {
     node.thaw();
 }
 
+fn row(score: u16) -> Vec<u8> {
+    [&FLAGGED.to_le_bytes()[..], &1000_u16.to_le_bytes(), &score.to_le_bytes(), &[1]].concat()
+}
+
+/// Among replicas, a row is followed by the seal of the score that was written there.
+fn sealed_row(score: u16, written: u16) -> Vec<u8> {
+    [&row(score)[..], &checksum(FLAGGED, &row(written)).to_le_bytes()[..4]].concat()
+}
+
 fn spoil_score(cluster: &Cluster, name: &str) {
-    let row = |score: u16| [&FLAGGED.to_le_bytes()[..], &1000_u16.to_le_bytes(), &score.to_le_bytes(), &[1]].concat();
     spoil(cluster, name, &row(1000), &row(7));
 }
 
@@ -91,9 +100,25 @@ async fn assert_both_fail(cluster: &Cluster, harm: impl Fn(), words: [&str; 2]) 
 async fn a_wrong_score_is_found_in_either_replica() {
     let cluster = start_with_a_flag(&["--workers", "1", "--replicas", "2"]).await;
     for replica in 0..2 {
-        let harm = || spoil_score(&cluster, &format!("worker-{replica}"));
+        // With a seal to match, as if a bug had written it. Nothing but `verify` can then find it.
+        let harm = || spoil(&cluster, &format!("worker-{replica}"), &sealed_row(1000, 1000), &sealed_row(7, 7));
         assert_both_fail(&cluster, harm, ["is WRONG", &format!("wrong in replica {replica}")]).await;
     }
+}
+
+#[tokio::test]
+async fn among_replicas_a_score_that_is_spoilt_in_memory_is_never_served() {
+    let cluster = start_with_a_flag(&["--workers", "1", "--replicas", "2"]).await;
+    let workers = ["worker-0", "worker-1"];
+    // Both, since a read may go to either. A slow machine may cause a recovery first, and then it is done again.
+    eventually("a worker to notice", async || {
+        for name in workers {
+            spoil(&cluster, name, &sealed_row(1000, 1000), &sealed_row(7, 1000));
+        }
+        assert_eq!(cluster.client().subscriber(FLAGGED, Wanted::LATEST).await.unwrap().value.unwrap().score, 1000);
+        workers.iter().any(|name| cluster.log(name).contains("has changed in memory"))
+    })
+    .await;
 }
 
 #[tokio::test]
