@@ -14,13 +14,13 @@ A handover also changes the revision of the operators' orders in the control log
 handover is acknowledged only after 1.1 s. On a new revision a gateway drops its grants, and takes only verdicts that are as of the update log's end (`gateway/src/writes/handovers.rs`).
 That covers updates as well as closings. The script now gets 503 for the closing, and all 1,000 calls apply.
 
-A write that has been admitted may still wait for seconds, for the audit log or the store. So a gateway checks its lease again just before it appends, and answers 503 if the orders have changed.
-One that it is already appending [can still be logged after the handover](write-on-its-way-passes-a-handover.md).
+A write that has been admitted may still wait for seconds, for the audit log or the store. So a gateway checked its lease again just before it appended, and answered 503 if the orders had changed.
+That left the writes which it was already appending, and [their cure](write-on-its-way-passes-a-handover.md) moved the check to after the append.
 
 ## Test
 
 `admission::an_old_owner_is_refused_once_a_handover_is_acknowledged_though_no_superstep_shows_it`. Without the fix both the write and the closing were acknowledged.
-`admission::a_write_that_waited_through_a_handover_is_not_logged` holds a write at the audit log. Without the second check it was acknowledged.
+`admission::a_write_that_waited_through_a_handover_has_no_effect` holds a write at the audit log. Without the second check it was acknowledged.
 
 ## Cost
 

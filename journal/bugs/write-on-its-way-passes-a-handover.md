@@ -7,20 +7,31 @@ that it was told after the handover. All were acknowledged, and 99 applied. If t
 
 ## Cause
 
-Ownership is judged before the append, and any time can pass between the two. A record names no token, so the leader applies it like any other.
+Ownership is judged before the append, and any time can pass between the two. A record named no token, so the leader applied it like any other.
 
-## What was tried
+## Fix
 
-The gateway now [checks again just before it appends](old-owner-writes-after-a-handover.md). That ends the waits for the audit log and the store, but the script still exits 1. No check in a gateway can mend it,
-since the gateway can stall after its last one, and a handover cannot wait for gateways of which the cluster keeps no list.
+No check in a gateway can mend it, since the gateway can stall after its last one, and a handover cannot wait for gateways of which the cluster keeps no list. So the log's order decides.
 
-A cure must work in the log's order, and was not built. Batches, chunks and closings would carry the position as of which they were granted, and the leader and the reference would pass over one whose source
-was handed over since. A handover would be announced before it is logged, so that a gateway knows when it must ask the leader before it acknowledges. That changes the formats of records and checkpoints.
+- Each write that is logged names its token.
+- A handover is logged and announced as before, and when every earlier lease has run out it logs a second record, `ShutOut`. From there on the leader passes over a record of any earlier owner that uses
+  the source (`engine/src/sources/heirs.rs`). The reference has the same rule in code of its own, and `verify` takes the handovers from a checkpoint if the log is trimmed.
+- A write that is passed over must never be acknowledged. So the gateway's second check of its lease now comes after the append, and not before. A write whose append has returned within a lease on the
+  same orders is before any `ShutOut` that could concern it. Any other gets 503.
+- A handover's position is noted in the control log before the orders change, since the update log's end, from which gateways judged, may be out of date.
+
+A handover that stops between its two records leaves the source with the new owner and nobody shut out, as before, and is sent again. Records could have named the position as of which they were granted,
+in place of the token. But a gateway that was wrong about that position would then have had the new owner's writes passed over. By name, an owner is never shut out.
 
 ## Test
 
-The script, which is expected to fail.
+`admission::a_write_that_is_logged_after_a_handover_leaves_the_new_owner_its_ids` appends an old owner's batch and closing after a handover, and runs `verify`.
+`a_write_counts_unless_its_token_was_shut_out_earlier_in_the_log` has handovers that overlap, repeat and return. `admission::a_write_that_waited_through_a_handover_has_no_effect` takes a write through a gateway.
+All three failed with the leader's check taken out. The script exits 0.
 
 ## Cost
 
-Until then, stop the old owner and let it have its answers before a handover, or have the new owner leave a wide gap above the highest id.
+With tokens, each record is longer by its token's name. A handover logs one more record, and the leader keeps a name for each source that has been handed over. Checkpoints have version 6.
+Update records keep version 2, and old ones are read as before. An older build ignores the name, and halts at the first `ShutOut`, before any record that it would wrongly apply.
+A write that is on its way during any order, such as `retire`, gets 503 as before, but may now have been applied, which a retry makes harmless.
+The check of the lease has moved, and a gateway still renews it at most once a second. But a write with a token whose append outlasts the lease now waits for that renewal, which is a round trip to the control log.

@@ -19,7 +19,7 @@ impl ExportedLog {
 
     /// The record to send for this entry, and the chunk to send after it. An outage is never taken for a loss.
     pub async fn frames(&self, entry: Entry, store: &dyn Store) -> Result<(Bytes, Option<Bytes>), StoreError> {
-        let omission = match self.skips.decode(&entry) {
+        let omission = match self.skips.decode(&entry).map(|attributed| attributed.record) {
             Ok(Record::Omitted(omission)) => omission,
             // A superstep has read something else there, however foreign this looks.
             Err(error) if entry.position <= self.declared => {

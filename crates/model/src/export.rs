@@ -7,7 +7,7 @@
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::format::FormatError;
-use crate::{Edge, Record};
+use crate::{Attributed, Edge, Record};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -21,6 +21,8 @@ pub fn frame_length(bytes: &[u8]) -> Option<[u8; LENGTH_BYTES]> {
 pub struct LogEntry {
     /// What it says.
     pub record: Record,
+    /// The name of the token that it is [attributed](Attributed) to.
+    pub token: Option<String>,
     /// The record as it was logged.
     pub bytes: Bytes,
     /// The object that it names, if it is a bulk chunk.
@@ -42,7 +44,7 @@ impl LogEntry {
 pub struct Decoder {
     unread: BytesMut,
     /// A record that has been read, and waits for its chunk.
-    begun: Option<(Record, Bytes)>,
+    begun: Option<(Attributed, Bytes)>,
 }
 
 impl Decoder {
@@ -62,19 +64,19 @@ impl Decoder {
 
     /// The next position, if all of it has come.
     pub fn entry(&mut self) -> Result<Option<LogEntry>, FormatError> {
-        let (record, bytes) = match self.begun.take() {
+        let (Attributed { record, token }, bytes) = match self.begun.take() {
             Some(begun) => begun,
             None => match self.frame() {
-                Some(bytes) => (Record::decode(&bytes)?, bytes),
+                Some(bytes) => (Attributed::decode(&bytes)?, bytes),
                 None => return Ok(None),
             },
         };
-        let Record::Bulk(_) = record else { return Ok(Some(LogEntry { record, bytes, object: None })) };
+        let Record::Bulk(_) = record else { return Ok(Some(LogEntry { record, token, bytes, object: None })) };
         let Some(object) = self.frame() else {
-            self.begun = Some((record, bytes));
+            self.begun = Some((Attributed { record, token }, bytes));
             return Ok(None);
         };
-        Ok(Some(LogEntry { record, bytes, object: Some(object) }))
+        Ok(Some(LogEntry { record, token, bytes, object: Some(object) }))
     }
 }
 

@@ -16,7 +16,7 @@ mod window;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use import::{FileSamples, FileVersion, Import, KnownFile, RowSample};
 pub use omission::Omission;
-pub use record::{BulkChunk, Record};
+pub use record::{Attributed, BulkChunk, Record};
 pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
 pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Update, Weights};
 pub use window::Window;

@@ -43,10 +43,67 @@ pub enum Record {
     Restored,
 }
 
+/// A record, and the name of the token whose write it is, if the gateway used tokens.
+///
+/// The name follows the record in the same envelope. The record has no effect at all if that token has been
+/// [shut out](SourceChange::ShutOut) of one of its [sources](Record::sources).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Attributed {
+    pub record: Record,
+    pub token: Option<String>,
+}
+
+impl Attributed {
+    /// Reads and checks a logged record. A position with no bytes at all reads as a record that changes nothing.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        if bytes.is_empty() {
+            return Ok(Record::Advance(0).into());
+        }
+        let malformed = || FormatError::Malformed(RECORD.name);
+        let payload = RECORD.open(bytes)?;
+        let rest = &mut &*payload;
+        let record = match take(rest).map_err(|_| malformed())? {
+            Record::Batch(batch) if !batch.is_well_formed() => return Err(malformed()),
+            Record::Bulk(chunk) if chunk.seqs().is_none() => return Err(malformed()),
+            record => record,
+        };
+        let token = if rest.is_empty() { None } else { Some(take(rest).map_err(|_| malformed())?) };
+        Ok(Self { record, token })
+    }
+}
+
+impl From<Record> for Attributed {
+    fn from(record: Record) -> Self {
+        Self { record, token: None }
+    }
+}
+
 impl Record {
     /// The record as it is logged.
     pub fn encode(&self) -> Bytes {
         RECORD.encode(self)
+    }
+
+    /// The same, [attributed](Attributed) to the token of this name.
+    pub fn encode_for(&self, token: Option<&str>) -> Bytes {
+        token.map_or_else(|| self.encode(), |token| RECORD.encode(&(self, token)))
+    }
+
+    /// The sources that its writer must own. Some may come more than once.
+    pub fn sources(&self) -> Vec<&Source> {
+        match self {
+            Self::Batch(batch) => batch.runs().map(|(source, ..)| source).collect(),
+            Self::Bulk(BulkChunk { source, .. })
+            | Self::Source(
+                SourceChange::Close { source, .. }
+                | SourceChange::CloseRuns { source, .. }
+                | SourceChange::Reserve { source, .. },
+            ) => vec![source],
+            Self::Source(SourceChange::BeginImport(import)) => import.sources.iter().collect(),
+            Self::Source(SourceChange::Files { files, .. }) => files.iter().map(|(source, _)| source).collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// How many updates it brings.
@@ -67,16 +124,9 @@ impl Record {
         }
     }
 
-    /// Reads and checks a logged record. A position with no bytes at all reads as a record that changes nothing.
+    /// Reads and checks a record, whoever wrote it. To apply the log, use [`Attributed::decode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        if bytes.is_empty() {
-            return Ok(Self::Advance(0));
-        }
-        match RECORD.decode(bytes)? {
-            Self::Batch(batch) if !batch.is_well_formed() => Err(FormatError::Malformed(RECORD.name)),
-            Self::Bulk(chunk) if chunk.seqs().is_none() => Err(FormatError::Malformed(RECORD.name)),
-            record => Ok(record),
-        }
+        Attributed::decode(bytes).map(|attributed| attributed.record)
     }
 }
 
@@ -288,6 +338,19 @@ mod tests {
             payloads[2],
             [3, 7, 4, 1, 1, b'f', 1, b'n', 1, 5, 6, 7, 1, 1, 10, 1, 11, 1, 12, 1, 20, 1, 21, 1, 22]
         );
+    }
+
+    #[test]
+    fn a_token_follows_its_record_and_a_shutting_out_keeps_its_layout() {
+        let record = Record::Source(SourceChange::ShutOut { source: Source::new("s").unwrap(), handed_over: 7 });
+        for (token, payload) in [(None, &[3, 8, 1, b's', 7][..]), (Some("t"), &[3, 8, 1, b's', 7, 1, b't'])] {
+            let bytes = record.encode_for(token);
+            assert_eq!(RECORD.open(&bytes).unwrap(), payload);
+            assert_eq!(
+                Attributed::decode(&bytes),
+                Ok(Attributed { record: record.clone(), token: token.map(Into::into) })
+            );
+        }
     }
 
     #[test]

@@ -14,7 +14,8 @@ const _: () = assert!((RESERVED_IDS_MAX as u64) < RESERVATION_BLOCK);
 
 /// A record about sources.
 ///
-/// Owners and budgets decide only what gateways take. An update that is in the log applies, whoever sent it.
+/// Owners and budgets decide only what gateways take. An update that is in the log applies, whoever sent it, unless
+/// that token has been [shut out](Self::ShutOut).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum SourceChange {
@@ -38,6 +39,9 @@ pub enum SourceChange {
     /// Says which files some sources stand for. It does nothing at all if another such record has had an effect after
     /// the position `based_on`, so two importers cannot both continue a file, or both bring the same rows.
     Files { based_on: Position, files: Vec<(Source, KnownFile)> },
+    /// Completes the source's handover at this position. From here on, a record that is [attributed](crate::Attributed)
+    /// to a token has no effect if it uses the source, unless that handover or a later one was to that token.
+    ShutOut { source: Source, handed_over: Position },
 }
 
 /// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a

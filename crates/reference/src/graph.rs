@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Mark, Position, Record, Source, Time, VertexId};
+use tidewater_model::{Change, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
 
 use crate::Snapshot;
 use crate::fraud::hash;
@@ -79,6 +79,23 @@ impl Graph {
         self.position = position;
         self.advance(time);
         seen.into_iter().for_each(|(source, run)| self.ids.close(source, *run.start(), *run.end()));
+    }
+
+    /// Takes note of a handover in the part of the log that was [skipped](Self::skip_to).
+    pub fn note_handover(&mut self, source: &Source, position: Position, token: &str, is_completed: bool) {
+        self.ids.apply(position, &SourceChange::HandOver { source: source.clone(), token: token.into() });
+        if is_completed {
+            self.ids.apply(position, &SourceChange::ShutOut { source: source.clone(), handed_over: position });
+        }
+    }
+
+    /// [Applies](Self::apply) a record that may be attributed to a token, unless that has been shut out.
+    pub fn apply_for(&mut self, token: Option<&str>, record: &Record, chunk_edges: &[Edge]) {
+        if token.is_some_and(|token| self.ids.is_shut_out(token, record)) {
+            self.position += 1;
+        } else {
+            self.apply(record, chunk_edges);
+        }
     }
 
     /// Applies the log's next record. `chunk_edges` is what a [`Record::Bulk`] names, and empty for other records.

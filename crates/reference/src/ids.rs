@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_model::hash::Map;
-use tidewater_model::{Position, Source, SourceChange, reserved_ids};
+use tidewater_model::{Position, Record, Source, SourceChange, reserved_ids};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids {
@@ -19,6 +19,10 @@ struct Numbers {
     /// What reservations passed over, and closed runs: the last id of each range, by its first. No two overlap.
     passed_over: BTreeMap<u64, u64>,
     above_highest: u64,
+    /// The token of every handover, by its position.
+    heirs: BTreeMap<Position, String>,
+    /// The last of them that has been completed.
+    completed: Option<Position>,
 }
 
 impl Ids {
@@ -27,6 +31,25 @@ impl Ids {
         let is_new = self.sources.entry(source.clone()).or_default().insert(seq);
         self.repeats += u64::from(!is_new);
         is_new
+    }
+
+    /// Whether a token has lost a source whose ids this record would take.
+    pub(crate) fn is_shut_out(&self, token: &str, record: &Record) -> bool {
+        let has_lost = |source| {
+            self.sources.get(source).is_some_and(|Numbers { heirs, completed, .. }| {
+                completed.is_some_and(|since| !heirs.range(since..).any(|(_, heir)| heir == token))
+            })
+        };
+        match record {
+            Record::Batch(batch) => batch.updates.iter().any(|it| has_lost(&batch.sources[usize::from(it.source)])),
+            Record::Bulk(chunk) => has_lost(&chunk.source),
+            Record::Source(
+                SourceChange::Close { source, .. }
+                | SourceChange::CloseRuns { source, .. }
+                | SourceChange::Reserve { source, .. },
+            ) => has_lost(source),
+            _ => false,
+        }
     }
 
     pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
@@ -50,7 +73,16 @@ impl Ids {
                 }
                 numbers.insert(ids.end);
             }
-            SourceChange::Claim { .. } | SourceChange::HandOver { .. } => {}
+            SourceChange::HandOver { source, token } => {
+                self.sources.entry(source.clone()).or_default().heirs.insert(position, token.clone());
+            }
+            SourceChange::ShutOut { source, handed_over } => {
+                let numbers = self.sources.entry(source.clone()).or_default();
+                if numbers.heirs.contains_key(handed_over) {
+                    numbers.completed = numbers.completed.max(Some(*handed_over));
+                }
+            }
+            SourceChange::Claim { .. } => {}
             SourceChange::BeginImport(_) | SourceChange::EndImport { .. } | SourceChange::Files { .. } => {}
         }
     }

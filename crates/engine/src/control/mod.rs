@@ -178,6 +178,11 @@ impl Control {
         self.propose(&ControlRecord::Marker).await
     }
 
+    /// Logs that the update log has reached this position, and reads up to that.
+    pub async fn note_acknowledged(&self, position: Position) -> Result<(), ControlError> {
+        self.propose(&ControlRecord::Acknowledged(position)).await
+    }
+
     /// Whether this epoch has ended, as of the log's true end.
     pub(crate) async fn has_superseded(&self, epoch: &Epoch) -> Result<bool, ControlError> {
         self.catch_up().await?;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use tidewater_host::Entry;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_model::{Attributed, Omission, Position, Record};
 
 use super::ControlState;
 
@@ -22,13 +22,13 @@ impl Skips {
     }
 
     /// What the cluster applies at this entry's position.
-    pub fn decode(&self, Entry { position, payload }: &Entry) -> Result<Record, FormatError> {
+    pub fn decode(&self, Entry { position, payload }: &Entry) -> Result<Attributed, FormatError> {
         if let Some(omission) = self.records.get(position) {
-            return Ok(Record::Omitted(omission.clone()));
+            return Ok(Record::Omitted(omission.clone()).into());
         }
-        match Record::decode(payload) {
+        match Attributed::decode(payload) {
             Err(error @ FormatError::Foreign(_)) if self.strays.iter().any(|stretch| stretch.contains(position)) => {
-                Ok(Record::Omitted(Omission { is_accepted: true, ..Omission::of_record(&error) }))
+                Ok(Record::Omitted(Omission { is_accepted: true, ..Omission::of_record(&error) }).into())
             }
             outcome => outcome,
         }

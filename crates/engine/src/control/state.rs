@@ -212,7 +212,7 @@ pub struct ControlState {
     /// The highest superstep that any serving replica has completed.
     pub(crate) completed: Option<Completion>,
     /// The update log is known to have reached this far, if that is beyond the declared cutoff.
-    pub(crate) acknowledged: Position,
+    pub acknowledged: Position,
     pub(crate) numbering: Numbering,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,

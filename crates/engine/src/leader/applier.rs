@@ -238,8 +238,8 @@ impl LogApplier {
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
-        while let Some(logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
-            self.sequencer.reach(logged.position, logged.checksum);
+        while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
+            self.sequencer.enter(&mut logged);
             if logged.position == self.inherited.cutoff && self.sequencer.log_checksum() != self.inherited.log_checksum
             {
                 return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
@@ -357,6 +357,58 @@ mod tests {
                 applier.gather().await;
             }
         })
+    }
+
+    /// Whether each of these records takes a new id, with its token's name.
+    fn effects(records: &[(Option<&str>, Record)]) -> Vec<bool> {
+        let (cluster, control) = (MemoryCluster::default(), ControlState::default());
+        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+        cluster.block_on(async {
+            let mut applier = LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX);
+            let seen = |applier: &LogApplier| Vec::from_iter(applier.sequencer().seen().map(|(_, seqs)| seqs));
+            let mut effects = Vec::new();
+            for (token, record) in records {
+                let before = seen(&applier);
+                host.updates.append(record.encode_for(*token)).await.unwrap();
+                applier.await_record().await.unwrap();
+                applier.begin(false, u64::from(u32::MAX));
+                applier.wave(&mut SendBuffers::default()).unwrap();
+                effects.push(seen(&applier) != before);
+            }
+            effects
+        })
+    }
+
+    #[test]
+    fn a_write_counts_unless_its_token_was_shut_out_earlier_in_the_log() {
+        let source = || Source::new("import").unwrap();
+        let hand_over =
+            |token: &str| (None, Record::Source(SourceChange::HandOver { source: source(), token: token.into() }));
+        let shut_out = |handed_over| (None, Record::Source(SourceChange::ShutOut { source: source(), handed_over }));
+        let flag = |seq| Record::Batch(tidewater_model::Batch::numbered(source(), seq, [Change::Flag(1)]));
+        let closing = Record::Source(SourceChange::Close { source: source(), below: 99 });
+        let (records, expected): (Vec<_>, Vec<_>) = [
+            (hand_over("b"), false),
+            ((Some("a"), flag(0)), true),
+            (hand_over("c"), false),
+            (shut_out(1), false),
+            ((Some("a"), flag(1)), false),
+            ((Some("a"), chunk(1)), false),
+            ((Some("a"), closing), false),
+            ((Some("b"), flag(1)), true),
+            ((Some("c"), chunk(2)), true),
+            (shut_out(3), false),
+            // The first handover's gateway has sent this twice.
+            (shut_out(1), false),
+            ((Some("b"), flag(3)), false),
+            ((None, flag(3)), true),
+            (hand_over("a"), false),
+            ((Some("a"), flag(4)), true),
+            ((Some("c"), flag(5)), true),
+        ]
+        .into_iter()
+        .unzip();
+        assert_eq!(effects(&records), expected);
     }
 
     #[test]

@@ -121,8 +121,8 @@ impl Preview {
             let is_worth_placing = self.wait.rows() >= settings.limits.placed_rows_min;
             return wave(Purpose::EndPreview { is_worth_placing }, chunks, Vec::new());
         }
-        while let Some(logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.count()) {
-            self.sequencer.reach(logged.position, logged.checksum);
+        while let Some(mut logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.count()) {
+            self.sequencer.enter(&mut logged);
             if let Some(import) = self.sequencer.import_of(&logged.record) {
                 let rows = self.sequencer.count_effective(&logged.record, settings.window);
                 self.wait.note(Some(import.began), rows, self.host.runtime.now());

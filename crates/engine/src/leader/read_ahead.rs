@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tidewater_host::{Entry, Host, LogReader};
 use tidewater_model::hash::checksum;
-use tidewater_model::{BulkChunk, Omission, Position, Record, Update};
+use tidewater_model::{Attributed, BulkChunk, Omission, Position, Record, Update};
 
 use super::Sequencer;
 use crate::error::EpochError;
@@ -22,6 +22,8 @@ pub(super) struct Logged {
     pub position: Position,
     pub checksum: u64,
     pub record: Record,
+    /// The name of its writer's token.
+    pub token: Option<String>,
     /// What it takes of the memory.
     pub bytes: u64,
 }
@@ -122,7 +124,7 @@ struct Decoder {
 }
 
 impl Decoder {
-    fn decode(&self, entry: &Entry) -> Result<Record, EpochError> {
+    fn decode(&self, entry: &Entry) -> Result<Attributed, EpochError> {
         let position = entry.position;
         self.skips.decode(entry).map_err(|error| match position <= self.declared {
             // An earlier epoch could read it.
@@ -167,9 +169,9 @@ async fn fill(
         if entry.position != position {
             return Err(EpochError::LogChanged(format!("position {position} is missing")));
         }
-        let record = decoder.decode(&entry)?;
-        let bytes = decoded_bytes(&record, entry.payload.len());
-        let logged = Logged { position, checksum: checksum(0, &entry.payload), record, bytes };
+        let Attributed { record, token } = decoder.decode(&entry)?;
+        let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
+        let logged = Logged { position, checksum: checksum(0, &entry.payload), record, token, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
             queue.bytes += bytes;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
 
+use super::read_ahead::Logged;
 use crate::sources::{OpenImport, Sources};
 use crate::{Landmark, Limits};
 
@@ -108,6 +109,12 @@ impl Sequencer {
         self.sources.seen()
     }
 
+    /// The handovers that still decide whose records count, in order for each source: its name, the position, the token,
+    /// and whether the earlier owners have been shut out.
+    pub fn handovers(&self) -> impl Iterator<Item = (&Source, Position, &str, bool)> {
+        self.sources.handovers()
+    }
+
     /// The time from which the window is counted.
     pub fn stream_time(&self) -> Time {
         self.stream_time
@@ -127,6 +134,14 @@ impl Sequencer {
     pub fn reach(&mut self, position: Position, checksum: u64) {
         (self.position, self.last_checksum) = (position, checksum);
         self.log_checksum = mix_all([self.log_checksum, position, checksum]);
+    }
+
+    /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources.
+    pub(super) fn enter(&mut self, logged: &mut Logged) {
+        self.reach(logged.position, logged.checksum);
+        if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record)) {
+            logged.record = Record::Advance(0);
+        }
     }
 
     /// The open import that the next record is part of.

@@ -1,9 +1,10 @@
 //! What the log has said of each source: the ids that it has used, and the token that owns it.
 //!
-//! This is a pure function of the log, and part of every checkpoint. It refuses nothing, since whatever is logged has
-//! been acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
+//! This is a pure function of the log, and part of every checkpoint. It refuses nothing that may have been
+//! acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
 
 mod feeds;
+mod heirs;
 mod imports;
 mod seen;
 mod skipped_marks;
@@ -16,8 +17,9 @@ use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Source, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
 
+use self::heirs::Heirs;
 pub(crate) use self::imports::{Imports, OpenImport};
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
@@ -111,6 +113,7 @@ pub(crate) struct Sources {
     #[serde(skip)]
     skipped_marks: SkippedMarks,
     imports: Imports,
+    heirs: Heirs,
 }
 
 /// What one token has.
@@ -132,6 +135,17 @@ impl Sources {
         self.entries.iter().flat_map(|(source, entry)| {
             entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source, first..=last))
         })
+    }
+
+    /// The handovers that still decide whose records count: the source, the position, the token, and whether the earlier
+    /// owners have been shut out.
+    pub(crate) fn handovers(&self) -> impl Iterator<Item = (&Source, Position, &str, bool)> {
+        self.heirs.handovers()
+    }
+
+    /// Whether a record of this token's would have no effect if it came next.
+    pub(crate) fn is_shut_out(&self, token: &str, record: &Record) -> bool {
+        self.heirs.is_shut_out(token, record)
     }
 
     /// Takes note of the ids of some updates. Returns the numbers that are not new, in order.
@@ -179,7 +193,9 @@ impl Sources {
             SourceChange::HandOver { source, token } => {
                 self.give(&source, Some(&token));
                 self.handovers += 1;
+                self.heirs.hand_over(source, position, token);
             }
+            SourceChange::ShutOut { source, handed_over } => self.heirs.shut_out(&source, handed_over),
             SourceChange::BeginImport(import) => {
                 // Every source that is remembered in any way must count against its token's budget.
                 import.sources.iter().for_each(|source| self.give(source, None));

@@ -121,7 +121,8 @@ pub(super) async fn change_source(
 
 /// Give a source to a token
 ///
-/// The new owner may write it at once. Every gateway refuses what the old one sends after this has answered.
+/// Once this has answered, nothing more of the old owner's is applied, not even a write that is on its way. So the new
+/// owner may then go on above the source's highest id.
 #[utoipa::path(post, path = "/v1/admin/hand-over", tag = "Administration", request_body = HandOver,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
@@ -145,7 +146,8 @@ pub async fn hand_over(
     let record = Record::Source(SourceChange::HandOver { source: source.clone(), token: token.clone() });
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
-    let position = admitted.append().await?;
-    announce_handover(cluster.reader(LEADER_LIMIT).await?.control()).await?;
+    let handed_over = admitted.append().await?;
+    announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), handed_over).await?;
+    let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     Ok(Json(Acknowledgement { position }))
 }

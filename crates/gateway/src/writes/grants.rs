@@ -76,12 +76,12 @@ impl SourceGrants {
         self.handovers.horizon(reader.control(), log).await.map(Some)
     }
 
-    /// Refuses a write that was granted as of this horizon, if a handover may have been acknowledged since.
+    /// Fails for a write that was granted as of this horizon and has been logged, if its token may have been shut out first.
     pub async fn ensure_still(&self, horizon: Position, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
         if self.handovers.horizon(reader.control(), log).await? == horizon {
             return Ok(());
         }
-        Err(Refusal::unavailable("a source may have been handed over while this write waited; try again"))
+        Err(Refusal::unavailable("a source may have been handed over while this write was on its way; try again"))
     }
 
     /// Refuses a write unless its sender owns its sources, or can claim them, and it passes no budget. Returns the

@@ -3,6 +3,10 @@
 //! Supersteps report handovers, but they may stand still, or not reach a gateway. So a handover also counts as a change
 //! of the operators' orders, in the control log. A gateway relies on its grants only for a short *lease* after it has
 //! read that log to its true end, and a handover is acknowledged only when every earlier lease has run out.
+//!
+//! A write may still be on its way then. So a handover ends with a record that shuts the old owner out, after which its
+//! writes have no effect. That comes too late for any write whose append returns within a lease on the same orders, and
+//! no other is acknowledged.
 
 use std::time::{Duration, Instant};
 
@@ -38,8 +42,9 @@ impl Handovers {
             if lease.ends.is_none_or(|ends| ends <= asked) {
                 let ends = Some(Instant::now() + LEASE);
                 control.catch_up().await.map_err(Refusal::unavailable)?;
-                let revision = control.read(|state| state.orders.revision);
-                let horizon = if revision == lease.revision { lease.horizon } else { log.end().await? };
+                // A log's end may be out of date, but a handover's position is noted before the orders change.
+                let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged));
+                let horizon = if revision == lease.revision { lease.horizon } else { log.end().await?.max(noted) };
                 *lease = Lease { ends, revision, horizon };
             }
             Ok(lease.horizon)
@@ -48,11 +53,11 @@ impl Handovers {
     }
 }
 
-/// Returns once every gateway heeds the handovers that are in the update log.
-pub async fn announce(control: &Control) -> Result<(), Refusal> {
+/// Returns once every gateway heeds the handover at this position.
+pub async fn announce(control: &Control, position: Position) -> Result<(), Refusal> {
     in_time(async {
-        // Otherwise an earlier change of the orders could be taken for this one.
-        control.catch_up().await.map_err(Refusal::unavailable)?;
+        // This also catches up, or an earlier change of the orders could be taken for this one.
+        control.note_acknowledged(position).await.map_err(Refusal::unavailable)?;
         control.change_orders(|_| ()).await.map_err(Refusal::unavailable)
     })
     .await?;

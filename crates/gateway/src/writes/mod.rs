@@ -56,7 +56,7 @@ pub struct Write {
 
 impl Write {
     pub fn new(record: &Record, intent: Intent) -> Self {
-        let encoded = record.encode();
+        let encoded = record.encode_for(intent.token());
         // Ids that count upwards open no gap, so each source's first run is free.
         let gaps = intent.sources().map(|(_, runs)| runs.saturating_sub(1)).sum();
         Self {
@@ -96,13 +96,9 @@ pub struct Admitted<'a> {
 }
 
 impl Admitted<'_> {
-    /// Logs it. It is durable when this returns.
+    /// Logs it. It is durable when this returns, and no handover has shut its writer out before it.
     pub async fn append(self) -> Result<Position, Refusal> {
         let Self { writes, kind, record, updates, reservation, horizon } = self;
-        if let Some(horizon) = horizon {
-            let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
-            writes.grants.ensure_still(horizon, reader, log).await?;
-        }
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.update_log().await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -111,6 +107,11 @@ impl Admitted<'_> {
         writes.timeline.acknowledged(position, updates, began);
         writes.admission().acknowledged(kind, position, updates, bytes as u64, Instant::now());
         writes.metrics.note_append(updates, began.elapsed());
+        // Only now, since any time may pass between a check and the append.
+        if let Some(horizon) = horizon {
+            let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
+            writes.grants.ensure_still(horizon, reader, log).await?;
+        }
         Ok(position)
     }
 }
@@ -216,6 +217,14 @@ impl Writes {
         let reservation = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
         caller.account.spend(Allowance::UpdateLog, ORDER_BYTES)?;
         Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, updates: 0, reservation, horizon: None })
+    }
+
+    /// Logs the second record of an order that has been admitted. No budget may leave that half done.
+    pub async fn complete_order(&self, record: &Record) -> Result<Position, Refusal> {
+        let record = record.encode();
+        Admitted { writes: self, kind: Kind::Import, record, updates: 0, reservation: None, horizon: None }
+            .append()
+            .await
     }
 
     /// Ends an import for the token that owns its sources.

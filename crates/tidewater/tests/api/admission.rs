@@ -10,7 +10,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tidewater_client::Credentials;
 use tidewater_gateway::{Role, issue_token};
-use tidewater_model::{BulkChunk, Record};
+use tidewater_model::{BulkChunk, Record, SourceChange};
 
 use super::*;
 
@@ -141,7 +141,7 @@ async fn an_old_owner_is_refused_once_a_handover_is_acknowledged_though_no_super
 
 /// A batch with a flag waits for the audit log after it has been admitted, and that waits for the file's lock.
 #[tokio::test]
-async fn a_write_that_waited_through_a_handover_is_not_logged() {
+async fn a_write_that_waited_through_a_handover_has_no_effect() {
     let site = Site::start(&["--workers", "1"]).await;
     let switch = Source::new("switch").unwrap();
     let writer = site.client(Role::Writer).for_each_gateway().next().unwrap();
@@ -157,6 +157,28 @@ async fn a_write_that_waited_through_a_handover_is_not_logged() {
     });
     assert!(written.is_err(), "{written:?}");
     assert_eq!(admin.sources(Some(switch), 0).await.unwrap()[0].highest, Some(0));
+}
+
+/// A gateway that stalls in its append logs the very bytes that it would have, only later.
+#[tokio::test]
+async fn a_write_that_is_logged_after_a_handover_leaves_the_new_owner_its_ids() {
+    let site = Site::start(&["--workers", "1"]).await;
+    let (switch, admin) = (Source::new("switch").unwrap(), site.client(Role::Admin));
+    let call = |seq, src| Batch::numbered(switch.clone(), seq, [insert(src, 9, 1, 0)]);
+    let first = site.client(Role::Writer).write(&call(0, 1)).await.unwrap();
+    let logged = admin.log_after(first - 1, first).await.unwrap().next_entry().await.unwrap().unwrap();
+    admin.hand_over(switch.clone(), "admin").await.unwrap();
+
+    let closing = Record::Source(SourceChange::Close { source: switch.clone(), below: 99 });
+    for late in [Record::Batch(call(1, 2)), closing] {
+        super::halts::log(&site.cluster, "updates").append(late.encode_for(logged.token.as_deref())).await.unwrap();
+    }
+    site.await_position(admin.write(&call(1, 3)).await.unwrap()).await;
+    for (id, is_there) in [(1, true), (2, false), (3, true)] {
+        let found = site.get(Role::Admin, &format!("/v1/subscribers/{id}?min_superstep=0")).await;
+        assert_eq!(found.status(), if is_there { 200 } else { 404 }, "{id}");
+    }
+    run(&site.cluster, &["verify", "--token", site.token(Role::Admin)]).unwrap();
 }
 
 #[tokio::test]

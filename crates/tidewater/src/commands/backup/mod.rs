@@ -133,7 +133,7 @@ impl Draft<'_> {
         for position in after + 1..=cutoff {
             let broken =
                 "cannot read the log; if `tidewater status` names a damaged record, --up-to saves those before it";
-            let LogEntry { record, mut bytes, object } = log.next_entry().await.context(broken)?.context(broken)?;
+            let LogEntry { record, mut bytes, object, .. } = log.next_entry().await.context(broken)?.context(broken)?;
             match (record, object) {
                 (Record::Omitted(omission), _) => {
                     let Omission { reason, may_lose_updates, is_accepted } = &omission;

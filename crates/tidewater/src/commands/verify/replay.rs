@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error, Log};
 use tidewater_engine::{Checkpoint, Held};
+use tidewater_model::export::LogEntry;
 use tidewater_model::{Edge, Position, Record, Time};
 use tidewater_reference::{Graph, Snapshot};
 use tokio::sync::mpsc;
@@ -62,6 +63,9 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         let sequencer = checkpoint.sequencer(&objects[&checkpoint.sequencer_name()])?;
         let mut graph = Graph::new(window);
         graph.skip_to(checkpoint.cutoff, sequencer.stream_time(), sequencer.seen());
+        for (source, position, token, is_completed) in sequencer.handovers() {
+            graph.note_handover(source, position, token, is_completed);
+        }
         checkpoint.changes(&objects, window, |change| graph.change(change))?;
         Ok(graph)
     })
@@ -70,23 +74,25 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
 
 /// Applies the records after `position`. Returns the graph, and those of them that were skipped.
 async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
-    let (sender, mut receiver) = mpsc::channel::<Vec<(Record, Vec<Edge>)>>(2);
+    let (sender, mut receiver) = mpsc::channel::<Vec<(Option<String>, Record, Vec<Edge>)>>(2);
     let snapshot = spawn_blocking(move || {
         while let Some(records) = receiver.blocking_recv() {
-            records.iter().for_each(|(record, chunk_edges)| graph.apply(record, chunk_edges));
+            records.iter().for_each(|(token, record, edges)| graph.apply_for(token.as_deref(), record, edges));
         }
         graph.snapshot()
     });
     let (mut records, mut skipped) = (Vec::new(), Vec::new());
     let mut updates = 0;
-    while let Some((record, chunk_edges)) = log.next_record().await.context("cannot read the log")? {
+    while let Some(entry) = log.next_entry().await.context("cannot read the log")? {
+        let chunk_edges = entry.edges().context("cannot read the log")?;
+        let LogEntry { record, token, .. } = entry;
         position += 1;
         if let Record::Omitted(omission) = &record {
             ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
             skipped.push(position);
         }
         updates += record.updates().max(1);
-        records.push((record, chunk_edges));
+        records.push((token, record, chunk_edges));
         if updates >= UPDATES_PER_HANDOVER {
             sender.send(std::mem::take(&mut records)).await?;
             updates = 0;
