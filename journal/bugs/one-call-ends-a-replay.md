@@ -25,6 +25,9 @@ So it passed the script and left the bug. No wait can be right. Up to the live c
 same moments, and history may be replayed at any speed. Whatever takes the call in one takes it in the other. The guard also let any sender of history hold up
 every live call, for nothing: once both are applied, the graph is the same in either order, since the dropped calls had left the window by then. I took it out.
 
+The rule that [mended wrong clocks at a start](clock-is-wrong-at-the-start.md) does not carry over. It refuses a present that has leapt from the last one known, and here the present has not moved.
+To refuse every leap of stream time until an operator confirms it would pass the script. It would also refuse the first live call after every import of history, and any history with a gap in it, and both must be taken.
+
 Only a declaration that a replay is under way could tell the two apart, and the requests that show the bug make none.
 
 What changed is that the rest of the replay is [told that its calls are late](late-calls-are-dropped-without-a-word.md). That is no fix.

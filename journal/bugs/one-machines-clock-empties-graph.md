@@ -21,7 +21,7 @@ Refusing every write whenever two machines differ would let one wrong clock stop
 - A gateway that has no such time takes what is safe whichever clock is right: inserts up to the usual lead beyond stream time, or beyond the earliest of two clocks
   that differ. Other inserts get 503 and not 422, so a feed does not give them up.
 
-A clock that every voter shares was [mended later](shared-clock-empties-graph.md), unless it is [wrong when the gateway starts](clock-is-wrong-at-the-start.md).
+A clock that every voter shares was [mended later](shared-clock-empties-graph.md), and so was one that is [wrong when the gateway starts](clock-is-wrong-at-the-start.md).
 
 The first version of this fix also believed a machine that was up first after a power cut, once the coordinator had begun an epoch with it alone. Now a gateway that has seen
 several machines asks the coordinator how many workers there should be, and believes one machine only if none is missing. A gateway that starts after the epoch has shrunk, or in a

@@ -30,4 +30,5 @@ of `reader::clocks` cover leaps backwards, short leaps and the word of stream ti
 
 A clock that is rightly set by more than a tenth of the window looks the same, as after a host has paused a virtual machine for so long. Unless another gateway
 has moved stream time on, inserts without a time, and those far ahead of stream time, then get 503 until the gateway is restarted. The refusal says so.
+Since [the fix for a wrong clock at the start](clock-is-wrong-at-the-start.md), the way out is `tidewater confirm-time`.
 A shorter leap is followed, and can take up to a tenth off the window.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """With workers on two machines, a gateway that starts while one clock is behind refuses punctual calls until that clock is mended.
 
-It cannot tell which clock is right, so it goes by the earlier one, or by stream time, and answers 503. Nothing is lost. If the wrong
+The two have never agreed, so it cannot tell which is right. It goes by the earlier one, or by stream time, and answers 503.
+Nothing is lost. If the wrong
 clock is ahead, or the stream is live, only inserts without a time and bulk imports are refused. With --control both clocks are right.
 """
 from wrong_clock import *

@@ -34,9 +34,3 @@ class Machines(ByHand):
         replies = []
         until(lambda: replies.append(self.write(rows)) or replies[-1][0] not in (0, 503), limit_s, 0.3)
         return replies[-1]
-
-    def punctual_calls(self, first):
-        """The number of edges after a hundred more."""
-        status, answer = self.send([f"switch,{seq},insert,{seq},{seq + 1},1,{int(time.time())}\n" for seq in range(first, first + 100)], 120)
-        assert status == 200, (status, answer)
-        return until(lambda: self.status(answer["position"]), 120)["edges"]

@@ -125,3 +125,10 @@ impl Recomputation {
         self.incremental_digest != self.full_run_digest || !self.copies_agree
     }
 }
+
+/// The time that an operator has confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConfirmedTime {
+    /// What the cluster's clocks said, in Unix seconds.
+    pub present: u32,
+}

@@ -15,7 +15,8 @@ mod timeline;
 mod writes;
 
 pub use admin::{
-    Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped,
+    ConfirmedTime, Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement,
+    Skip, Skipped,
 };
 pub use alerts::{Alert, AlertEvent, AlertPlace, InvalidAlertPlace, Subscription};
 pub use evidence::{Evidence, Member};

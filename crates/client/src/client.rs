@@ -11,11 +11,11 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Acknowledgement, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, Contacts, Explanation,
-    Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning, ImportEnd, ImportedFiles,
-    LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
-    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
-    Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    Acknowledgement, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime, Contacts,
+    Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning, ImportEnd,
+    ImportedFiles, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch, Reasons,
+    Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
+    SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
@@ -206,6 +206,11 @@ impl Client {
     /// Has a replica served again although its results have differed from another's.
     pub async fn trust(&self, replica: usize) -> Result<Trust, Error> {
         self.session.post_json("/v1/admin/trust", &Trust { replica }, ANSWER_LIMIT).await
+    }
+
+    /// Says that the cluster's clocks are right, however far they are from the last time that it knew.
+    pub async fn confirm_time(&self) -> Result<ConfirmedTime, Error> {
+        self.session.post_json("/v1/admin/confirm-time", &(), ANSWER_LIMIT).await
     }
 
     /// Has the cluster compute everything from scratch, and returns digests of its results before and after.

@@ -146,6 +146,8 @@ pub(crate) struct Pulse {
     pub incarnation: u64,
     /// What its clock says, since 1970.
     pub unix_time: Duration,
+    /// How long its machine had then been up.
+    pub uptime: Duration,
     /// Whether it takes part in the newest epoch that it knows, or else why not.
     pub at_work: Result<(), String>,
 }

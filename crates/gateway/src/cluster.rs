@@ -190,5 +190,8 @@ impl Cluster {
 }
 
 fn no_clock() -> Refusal {
-    Refusal::unavailable("the cluster has not started, or this gateway cannot reach two clocks that agree on the time")
+    Refusal::unavailable(
+        "the cluster has not started, or this gateway cannot reach two clocks that agree on the time, or theirs is far \
+         from the last that the cluster knew. If it is right, run `tidewater confirm-time`",
+    )
 }

@@ -20,6 +20,7 @@ mod shadows;
 mod skips;
 mod state;
 mod switches;
+mod time_note;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub use self::shadows::{Promotion, Served, Trial, TrialError};
 pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
+pub use self::time_note::TimeNote;
 use crate::fenced_log::{Fence, with_fenced_log};
 use crate::restored_log::{Prefix, with_whole_log};
 use crate::tasks::{RETRY_PAUSE, Task};

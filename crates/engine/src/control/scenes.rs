@@ -174,6 +174,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             worker_statuses: [("w".into(), WorkerStatus::Sick(Sickness::NoStore))].into(),
         },
         ControlRecord::Orders(orders),
+        ControlRecord::Time(TimeNote { revision: 1, time: 14, boots: vec![-15], is_of_one_machine: true }),
         ControlRecord::Retention(Retention::default().after(Duration::ZERO, 5, Duration::from_secs(60)).unwrap()),
         ControlRecord::Halt { epoch: scene.epoch(2), halt },
         ControlRecord::Skip { position: 9, accepts_loss: true, log_end: 11 },

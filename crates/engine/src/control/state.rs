@@ -17,7 +17,7 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lineage::PastClaim;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, Trial, compression,
+    SwitchOff, TimeNote, Trial, compression,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
 
@@ -50,6 +50,8 @@ pub enum ControlRecord {
     Retention(Retention),
     /// What the active coordinator knows of the workers. It is for operators: only waits rest on it.
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
+    /// What a gateway knows of the time. The first record of a revision wins.
+    Time(TimeNote),
     /// The active coordinator's configuration.
     Configure { term: u64, configuration: Box<Configuration> },
     /// A leader has completed a superstep at the meeting with this cutoff.
@@ -242,6 +244,7 @@ pub struct ControlState {
     pub orders: Orders,
     /// How far the update log may be trimmed.
     pub retention: Retention,
+    pub(crate) time_note: Option<TimeNote>,
     /// The workers that are not at work, or not well.
     pub worker_statuses: WorkerStatuses,
 }
@@ -395,6 +398,9 @@ impl ControlState {
             }
             ControlRecord::Retention(retention) if retention.revision() == self.retention.revision() + 1 => {
                 self.retention = retention;
+            }
+            ControlRecord::Time(note) if note.revision == TimeNote::revision_after(self.time_note.as_ref()) => {
+                self.time_note = Some(note);
             }
             ControlRecord::WorkerStatuses { term, worker_statuses } if term == self.term => {
                 self.worker_statuses = worker_statuses

@@ -2,11 +2,19 @@
 //!
 //! Only workers are known to be on different machines. A gateway and a coordinator may share one with each other or
 //! with a worker, so their clocks can confirm a time, or put it in doubt, but never outvote a worker's.
+//!
+//! A new gateway has nothing of its own to hold one machine's clock against, so it goes by the [`TimeNote`] that the
+//! gateways before it have left in the control log.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_model::{Time, clock_lead_max};
+
+use crate::TimeNote;
 
 /// Two readings that are closer than this agree.
 const TOLERANCE_MS: u64 = 1000;
@@ -14,6 +22,10 @@ const TOLERANCE_MS: u64 = 1000;
 const WRONG_MS: u64 = 3000;
 /// With this many clocks, the median lies between two right ones whatever the other says.
 const QUORUM: usize = 3;
+/// A note has the boots of so many machines at most.
+const NOTED_BOOTS_MAX: usize = 8;
+/// However short the window, an idle cluster renews its note no more often than this.
+const NOTE_LIFE_MIN_MS: i64 = 600_000;
 
 /// Whose clock was read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +63,10 @@ impl Reading {
         Self(milliseconds(unix_time) - milliseconds(now))
     }
 
+    fn of_time(time: Time, now: Duration) -> Self {
+        Self::new(Duration::from_secs(time.into()), now)
+    }
+
     fn time(self, now: Duration) -> Time {
         ((self.0 + milliseconds(now)) / 1000).clamp(0, Time::MAX.into()) as Time
     }
@@ -79,6 +95,10 @@ pub(super) struct Clocks {
     precedent: Option<Precedent>,
     /// Without a window there is none, and a wrong time harms nothing else.
     stream: Option<Stream>,
+    /// For each worker that has been read, its clock's time less its own machine's uptime.
+    boots: BTreeMap<Node, Reading>,
+    /// The control log's note, and what a clock would read that had stopped when that was made.
+    note: Option<(TimeNote, Reading)>,
 }
 
 /// What the graph says of the time.
@@ -90,10 +110,15 @@ struct Stream {
 }
 
 impl Stream {
+    /// How far clocks may leap and still be followed.
+    fn step_ms(self) -> i64 {
+        (100 * i64::from(self.window)).max(WRONG_MS as i64)
+    }
+
     /// Whether clocks have gone too far from an `old` time to be followed. All of them may be one machine's, and a
     /// clock that was set looks just like the pause of a virtual machine. Only the stream can bear such a leap out.
     fn forbids_leap(self, old: Reading, new: Reading) -> bool {
-        let step_ms = (100 * i64::from(self.window)).max(WRONG_MS as i64);
+        let step_ms = self.step_ms();
         let is_borne_out = |stream: Reading| if new > old { new.0 - stream.0 } else { stream.0 - new.0 } <= step_ms;
         (new.0 - old.0).abs() > step_ms && !self.reached.is_some_and(is_borne_out)
     }
@@ -122,6 +147,7 @@ impl Clocks {
         let has_jumped = self.has_jumped(own);
         self.readings.retain(|node, _| !has_jumped && members.contains(node));
         self.readings.extend(others.into_iter().chain([(Node::Own, own)]));
+        self.boots.retain(|node, _| self.readings.contains_key(node));
         self.members = members;
         if self.machine_count() > 1 {
             (self.has_had_machines, self.workers_wanted) = (true, None);
@@ -141,8 +167,44 @@ impl Clocks {
 
     /// It counts from the next poll, too.
     pub(super) fn note_stream(&mut self, window: Time, stream_time: Option<Time>, now: Duration) {
-        let reached = stream_time.map(|time| Reading::new(Duration::from_secs(time.into()), now));
+        let reached = stream_time.map(|time| Reading::of_time(time, now));
         self.stream = Some(Stream { window, reached });
+    }
+
+    /// To be called just before the poll that they belong to is taken in.
+    pub(super) fn note_boots(&mut self, boots: impl IntoIterator<Item = (Node, Reading)>) {
+        self.boots.extend(boots);
+    }
+
+    /// Takes in the control log's note. It counts from the next poll.
+    pub(super) fn recall(&mut self, note: Option<TimeNote>, now: Duration) {
+        self.note = note.map(|note| {
+            let stopped = Reading::of_time(note.time, now);
+            (note, stopped)
+        });
+    }
+
+    /// A note of what the clocks agree on, whether or not they are believed.
+    pub(super) fn draft_note(&self, now: Duration) -> Option<TimeNote> {
+        let verdict = self.verdict()?;
+        let boots = self.boots_by_machine(verdict).into_values().take(NOTED_BOOTS_MAX);
+        Some(TimeNote {
+            revision: TimeNote::revision_after(self.note.as_ref().map(|(note, _)| note)),
+            time: verdict.time(now),
+            boots: boots.map(|boots| boots[0].0).collect(),
+            is_of_one_machine: self.has_one_machine(),
+        })
+    }
+
+    /// The same if they are believed, and a new gateway that had only one of the machines might not believe that.
+    pub(super) fn due_note(&self, now: Duration) -> Option<TimeNote> {
+        let (stream, agreed) = (self.stream?, self.agreed.filter(|&agreed| Some(agreed) == self.verdict())?);
+        let is_current = |(note, last_known): (&TimeNote, Reading)| {
+            let has_boots = || self.boots_by_machine(agreed).values().all(|it| it.iter().any(|it| is_noted(note, *it)));
+            agreed.0 - last_known.0 <= (stream.step_ms() / 4).max(NOTE_LIFE_MIN_MS)
+                && if self.machine_count() < QUORUM { has_boots() } else { !self.undisturbed().is_empty() }
+        };
+        if self.memory().is_some_and(is_current) { None } else { self.draft_note(now) }
     }
 
     /// `None` while there is no telling which clocks are right.
@@ -175,8 +237,9 @@ impl Clocks {
         let Some((earliest, latest)) = readings.clone().min().zip(readings.max()) else { return 0 };
         // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that.
         let by_clocks = if earliest.0.abs_diff(latest.0) >= WRONG_MS { earliest.time(now) } else { 0 };
+        let known = self.memory().map_or(0, |(note, _)| note.time).max(stream_time);
         // Stream time may be a little ahead, and senders must not be able to walk it on without end.
-        by_clocks.max(stream_time.min(latest.time(now)))
+        by_clocks.max(known.min(latest.time(now)))
     }
 
     pub(super) fn wrong(&self) -> Vec<WrongClock> {
@@ -204,8 +267,48 @@ impl Clocks {
         self.precedent.filter(|precedent| !precedent.is_of_one_machine || self.has_one_machine())
     }
 
+    /// The note, if it counts as a precedent would, and the latest time that it or the stream has shown.
+    fn memory(&self) -> Option<(&TimeNote, Reading)> {
+        let (note, stopped) = self.note.as_ref().filter(|(it, _)| !it.is_of_one_machine || self.has_one_machine())?;
+        Some((note, self.stream?.reached.unwrap_or(*stopped).max(*stopped)))
+    }
+
+    /// The readings, in order, of the workers whose clocks have run on undisturbed since the note.
+    fn undisturbed(&self) -> Vec<Reading> {
+        let Some((note, _)) = self.memory() else { return Vec::new() };
+        let nodes = self.boots.iter().filter(|(_, boot)| is_noted(note, **boot));
+        let mut readings = Vec::from_iter(nodes.filter_map(|(node, _)| self.readings.get(node).copied()));
+        readings.sort_unstable();
+        readings
+    }
+
+    /// Workers that only pose as several machines, as those of `up` do, still have one clock.
+    fn share_a_boot(&self) -> bool {
+        self.boots.values().min().zip(self.boots.values().max()).is_some_and(|(first, last)| first.agrees_with(*last))
+    }
+
+    /// The boots of the workers whose clocks agree with a time.
+    fn boots_by_machine(&self, time: Reading) -> BTreeMap<&str, Vec<Reading>> {
+        let mut machines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (node, &boot) in &self.boots {
+            if let Some(machine) = node.machine()
+                && self.readings.get(node).is_some_and(|reading| reading.agrees_with(time))
+            {
+                machines.entry(machine).or_default().push(boot);
+            }
+        }
+        machines
+    }
+
     fn is_leap(&self, new: Reading) -> bool {
-        self.stream.zip(self.precedent()).is_some_and(|(stream, old)| stream.forbids_leap(old.reading, new))
+        let Some(stream) = self.stream else { return false };
+        let is_doubtful = match self.precedent() {
+            Some(old) => stream.forbids_leap(old.reading, new),
+            // Across a boot, one machine's wrong clock looks just like a long outage. A new cluster has to believe it.
+            None => (self.has_one_machine() || self.share_a_boot()) && self.memory().is_some(),
+        };
+        let is_near = |known: Reading| (new.0 - known.0).abs() <= stream.step_ms();
+        is_doubtful && !self.undisturbed().into_iter().chain(self.memory().map(|(_, known)| known)).any(is_near)
     }
 
     /// What the latest readings agree on.
@@ -228,7 +331,13 @@ impl Clocks {
             // After a pause no clock bears it out, unless that was paused too.
             let is_borne_out = |old: &Reading| self.readings.values().any(|reading| reading.agrees_with(*old));
             let is_refuted = |old: &Reading| self.stream.is_some_and(|stream| stream.refutes(*old));
-            return precedent.map(|old| old.reading).filter(|old| is_borne_out(old) && !is_refuted(old));
+            let recalled = || {
+                let undisturbed = self.undisturbed();
+                let (earliest, latest) = (*undisturbed.first()?, *undisturbed.last()?);
+                earliest.agrees_with(latest).then_some(earliest)
+            };
+            let old = precedent.map(|old| old.reading).or_else(recalled);
+            return old.filter(|old| is_borne_out(old) && !is_refuted(old));
         };
         if self.is_leap(reading) {
             return None;
@@ -263,169 +372,12 @@ impl Clocks {
     }
 }
 
+fn is_noted(note: &TimeNote, boot: Reading) -> bool {
+    note.boots.iter().any(|&noted| boot.agrees_with(Reading(noted)))
+}
+
 /// The middle of two or more readings, which are in order, if they are all this close.
 fn median_within(readings: &[Reading], spread_ms: u64) -> Option<Reading> {
     let [earliest, .., latest] = readings else { return None };
     (earliest.0.abs_diff(latest.0) < spread_ms).then(|| readings[(readings.len() - 1) / 2])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TRUTH: Time = 1_700_000_000;
-    const YEAR: i64 = 365 * 86_400;
-
-    fn off_by(seconds: i64) -> Reading {
-        Reading((i64::from(TRUTH) + seconds) * 1000)
-    }
-
-    fn worker(machine: &str, name: &str) -> Node {
-        Node::Worker { machine: machine.into(), name: name.into() }
-    }
-
-    fn coordinator() -> Node {
-        Node::Coordinator("c".into())
-    }
-
-    /// A poll in which every member answers.
-    fn poll(clocks: &mut Clocks, own: i64, others: impl IntoIterator<Item = (Node, i64)>) {
-        let readings = BTreeMap::from_iter(others.into_iter().map(|(node, error)| (node, off_by(error))));
-        clocks.note(off_by(own), readings.clone(), readings.into_keys().collect());
-    }
-
-    fn clocks(own: i64, others: impl IntoIterator<Item = (Node, i64)>) -> Clocks {
-        let mut clocks = Clocks::default();
-        poll(&mut clocks, own, others);
-        clocks
-    }
-
-    /// The coordinator is on `ash`.
-    fn two_machines(ash: i64, birch: i64) -> [(Node, i64); 3] {
-        [(coordinator(), ash), (worker("ash", "1"), ash), (worker("birch", "2"), birch)]
-    }
-
-    #[test]
-    fn in_the_smallest_cluster_any_one_clock_that_is_set_is_passed_over_and_named() {
-        for error in [-YEAR, -5, 5, YEAR] {
-            for (liar, name) in ["this gateway", "coordinator c", "w"].into_iter().enumerate() {
-                let [own, second, third] = std::array::from_fn(|node| if node == liar { error } else { 0 });
-                let others = [(coordinator(), second), (worker("m", "w"), third)];
-                // At the start, the two that agree may be one machine.
-                assert_eq!(clocks(own, others.clone()).present(off_by(own), Duration::ZERO), None);
-                let mut clocks = clocks(0, [(coordinator(), 0), (worker("m", "w"), 0)]);
-                poll(&mut clocks, own, others);
-                assert_eq!(clocks.present(off_by(own), Duration::from_secs(7)), Some(TRUTH + 7));
-                assert_eq!(clocks.wrong(), [WrongClock { node: name.into(), ahead_seconds: error }]);
-            }
-        }
-    }
-
-    #[test]
-    fn one_clock_or_two_that_differ_tell_nothing() {
-        let present = |others: &[(Node, i64)]| clocks(0, others.to_vec()).present(off_by(0), Duration::ZERO);
-        assert_eq!(present(&[]), None);
-        assert_eq!(present(&[(coordinator(), 0)]), None);
-        assert_eq!(present(&[(worker("m", "w"), -YEAR)]), None);
-        assert_eq!(present(&[(worker("m", "w"), 0)]), Some(TRUTH));
-    }
-
-    #[test]
-    fn a_machine_has_one_vote_however_many_nodes_it_runs() {
-        let crowd = ["1", "2", "3"].map(|name| (worker("wrong", name), YEAR));
-        let rest = [(coordinator(), YEAR), (worker("a", "4"), 0), (worker("b", "5"), 0)];
-        assert_eq!(clocks(YEAR, crowd.into_iter().chain(rest)).present(off_by(YEAR), Duration::ZERO), Some(TRUTH));
-    }
-
-    #[test]
-    fn of_two_machines_the_one_whose_clock_is_set_is_passed_over() {
-        for (ash, birch) in [(YEAR, 0), (-YEAR, 0), (0, YEAR), (0, -YEAR)] {
-            let mut clocks = clocks(0, two_machines(0, 0));
-            poll(&mut clocks, ash, two_machines(ash, birch));
-            assert_eq!(clocks.present(off_by(ash), Duration::ZERO), Some(TRUTH));
-        }
-    }
-
-    #[test]
-    fn the_loss_of_one_of_two_machines_does_not_lose_the_time() {
-        let (mut clocks, [coordinator, ash, _]) = (clocks(0, two_machines(0, 0)), two_machines(0, 0));
-        poll(&mut clocks, 0, [coordinator, ash]);
-        assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
-    }
-
-    #[test]
-    fn two_machines_that_differ_from_the_start_allow_only_what_is_safe_whichever_is_right() {
-        let ahead = clocks(YEAR, two_machines(YEAR, 0));
-        assert_eq!(ahead.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
-        assert_eq!(ahead.surely_reached(0, Duration::ZERO), TRUTH);
-        let behind = clocks(-YEAR, two_machines(-YEAR, 0));
-        assert_eq!(behind.surely_reached(TRUTH - 9, Duration::ZERO), TRUTH - 9);
-        assert_eq!(behind.surely_reached(TRUTH + 9, Duration::ZERO), TRUTH);
-        let adrift = clocks(20, two_machines(20, 0));
-        assert_eq!(adrift.rough_present(off_by(20), Duration::ZERO, 1800), Some(TRUTH));
-    }
-
-    #[test]
-    fn a_machine_that_is_up_first_decides_nothing_for_those_that_follow() {
-        let (mut clocks, [coordinator, ash, birch]) = (Clocks::default(), two_machines(YEAR, 0));
-        let members = [&coordinator, &ash, &birch].map(|(node, _)| node.clone());
-        clocks.note(off_by(YEAR), [&coordinator, &ash].map(|(node, _)| (node.clone(), off_by(YEAR))), members.into());
-        assert_eq!(clocks.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
-        assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
-        clocks.note_workers_wanted(2);
-        poll(&mut clocks, YEAR, [coordinator.clone(), ash.clone()]);
-        assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
-        clocks.note_workers_wanted(1);
-        poll(&mut clocks, YEAR, [coordinator, ash]);
-        assert!(clocks.present(off_by(YEAR), Duration::ZERO).is_some());
-        poll(&mut clocks, YEAR, two_machines(YEAR, 0));
-        assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
-    }
-
-    const WEEK: Time = 7 * 86_400;
-
-    /// A poll of a cluster with a window of a week, whose stream time is off the truth by so many seconds.
-    fn poll_beside_stream(clocks: &mut Clocks, stream: i64, ash: i64, birch: i64) {
-        clocks.note_stream(WEEK, Some((i64::from(TRUTH) + stream) as Time), Duration::ZERO);
-        poll(clocks, ash, two_machines(ash, birch));
-    }
-
-    #[test]
-    fn clocks_that_leap_together_are_followed_only_a_little_way_or_where_the_stream_is() {
-        for leap in [YEAR, -YEAR] {
-            let mut clocks = clocks(0, two_machines(0, 0));
-            poll_beside_stream(&mut clocks, -9, leap, leap);
-            assert_eq!(clocks.rough_present(off_by(leap), Duration::ZERO, 1800), None);
-            assert_eq!(clocks.surely_reached(TRUTH - 9, Duration::ZERO), if leap > 0 { TRUTH } else { TRUTH - 9 });
-            poll_beside_stream(&mut clocks, -9, 0, 0);
-            assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
-            poll_beside_stream(&mut clocks, leap, leap, leap);
-            assert_eq!(clocks.present(off_by(leap), Duration::ZERO), Some(off_by(leap).time(Duration::ZERO)));
-        }
-        let (mut clocks, step) = (clocks(0, two_machines(0, 0)), WEEK / 10);
-        poll_beside_stream(&mut clocks, -YEAR, step.into(), step.into());
-        assert_eq!(clocks.present(off_by(step.into()), Duration::ZERO), Some(TRUTH + step));
-    }
-
-    #[test]
-    fn a_machine_that_was_paused_doubts_the_other_until_the_stream_shows_that_to_be_right() {
-        let mut clocks = clocks(-7200, two_machines(-7200, -7200));
-        assert_eq!(clocks.rival_present(Duration::ZERO), None);
-        poll_beside_stream(&mut clocks, -7200, -7200, 0);
-        assert_eq!(clocks.rival_present(Duration::ZERO), Some(TRUTH));
-        poll_beside_stream(&mut clocks, 0, -7200, 0);
-        assert_eq!(clocks.rough_present(off_by(-7200), Duration::ZERO, 1800), None);
-        assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
-    }
-
-    #[test]
-    fn after_a_suspension_only_new_readings_count() {
-        let members = BTreeSet::from([coordinator(), worker("m", "w")]);
-        let mut clocks = clocks(0, members.iter().map(|node| (node.clone(), 0)));
-        assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
-        clocks.note(off_by(600), [], members.clone());
-        assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
-        poll(&mut clocks, 600, members.into_iter().map(|node| (node, 600)));
-        assert_eq!(clocks.present(off_by(600), Duration::ZERO), Some(TRUTH + 600));
-    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidewater_host::Host;
 use tidewater_model::{Time, clock_lead_max};
@@ -16,7 +16,7 @@ use crate::calls::ask;
 use crate::protocol::{to_coordinator, to_worker};
 use crate::tasks::RETRY_PAUSE;
 use crate::watched::Watched;
-use crate::{Control, Member};
+use crate::{Control, ControlError, ControlRecord, Member};
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// A reading is behind by as long as its answer took, so a slower one is of no use.
@@ -96,12 +96,48 @@ impl ClusterClock {
         self.advance.lock().due(stream_time, limit, self.host.runtime.now())
     }
 
+    /// Logs that the time which the clocks agree on is right. `None` if they do not agree.
+    pub(super) async fn confirm(&self) -> Result<Option<Time>, ControlError> {
+        loop {
+            self.recall_note();
+            let Some(note) = self.clocks.with(|clocks| clocks.draft_note(self.host.runtime.uptime())) else {
+                return Ok(None);
+            };
+            self.control.propose(&ControlRecord::Time(note.clone())).await?;
+            if self.control.read(|state| state.time_note.as_ref() == Some(&note)) {
+                return Ok(Some(note.time));
+            }
+        }
+    }
+
     pub(super) async fn keep_reading(self: Arc<Self>, stream_time: impl Fn() -> Option<Time>) {
         self.control.epoch_after(0).await;
+        join(self.keep_polling(stream_time), self.keep_noting()).await;
+    }
+
+    fn recall_note(&self) {
+        let note = self.control.read(|state| state.time_note.clone());
+        self.clocks.update(|clocks| clocks.recall(note, self.host.runtime.uptime()));
+    }
+
+    /// It ends if the control log fails, and the gateway ends on that too.
+    async fn keep_noting(&self) {
+        loop {
+            let note = self.clocks.until(|clocks| clocks.due_note(self.host.runtime.uptime())).await;
+            if self.control.propose(&ControlRecord::Time(note)).await.is_err() {
+                return;
+            }
+            self.recall_note();
+            self.host.runtime.sleep(READING_INTERVAL).await;
+        }
+    }
+
+    async fn keep_polling(&self, stream_time: impl Fn() -> Option<Time>) {
         for poll in 0.. {
             if let Some(window) = self.control.read(|state| state.cluster_settings()?.window) {
                 let stream_time = stream_time();
                 self.clocks.update(|clocks| clocks.note_stream(window, stream_time, self.host.runtime.uptime()));
+                self.recall_note();
             }
             self.read_some_clocks(poll).await;
             if self.clocks.with(|clocks| clocks.has_shrunk()) {
@@ -130,17 +166,29 @@ impl ClusterClock {
         // Spread over the ranks, those of one poll are unlikely to share a machine.
         let stride = workers.len().div_ceil(WORKERS_PER_POLL).max(1);
         let asked = workers.iter().skip(poll % stride).step_by(stride);
-        let asked = asked.map(|member| {
-            let asking = ask(&self.host, &member.address, &to_worker::Probe {}, READING_LIMIT);
-            self.read_clock(worker(member), async { Some(asking.await?.unix_time) })
-        });
+        let asked = asked.map(|member| self.read_worker(worker(member), member));
         let coordinator = coordinator.iter().map(|(node, address)| {
             self.read_clock(node.clone(), ask(&self.host, address, &to_coordinator::UnixTime {}, READING_LIMIT))
         });
         let before = self.own_reading();
         let (readings, last) = futures::join!(join_all(asked), join_all(coordinator));
-        let readings = readings.into_iter().chain(last).flatten();
-        self.clocks.update(|clocks| clocks.note(before, readings, members));
+        let (readings, boots): (Vec<_>, Vec<_>) = readings.into_iter().flatten().unzip();
+        self.clocks.update(|clocks| {
+            clocks.note_boots(boots);
+            clocks.note(before, readings.into_iter().chain(last.into_iter().flatten()), members);
+        });
+    }
+
+    /// Its clock, and when by that its machine booted.
+    async fn read_worker(&self, node: Node, member: &Member) -> Option<((Node, Reading), (Node, Reading))> {
+        let mut boot = None;
+        let asking = async {
+            let pulse = ask(&self.host, &member.address, &to_worker::Probe {}, READING_LIMIT).await?;
+            boot = Some(Reading::new(pulse.unix_time, pulse.uptime));
+            Some(pulse.unix_time)
+        };
+        let reading = self.read_clock(node.clone(), asking).await?;
+        Some((reading, (node, boot?)))
     }
 
     async fn read_clock(&self, node: Node, asking: impl Future<Output = Option<Duration>>) -> Option<(Node, Reading)> {

@@ -369,6 +369,11 @@ impl Reader {
         self.0.clock.agreed_time()
     }
 
+    /// Takes an operator's word that the clocks are right, for every gateway. Returns their time, if they agree on one.
+    pub async fn confirm_time(&self) -> Result<Option<Time>, ControlError> {
+        self.0.clock.confirm().await
+    }
+
     /// Which of the workers, the active coordinator and this node differ from it.
     pub fn wrong_clocks(&self) -> Vec<WrongClock> {
         self.0.clock.wrong_clocks()

@@ -60,6 +60,7 @@ impl WorkerService {
             ToWorker::Probe { reply } => reply.with(Pulse {
                 incarnation: config.member.incarnation,
                 unix_time: host.runtime.unix_time(),
+                uptime: host.runtime.uptime(),
                 at_work: status.is_at_work(),
             }),
             ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),

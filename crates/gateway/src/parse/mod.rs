@@ -89,8 +89,9 @@ pub enum Fault {
     #[error("`time` is {time}, over {lead_max} s ahead of the cluster's clock ({now}); check the sender's clock")]
     Future { time: Time, now: Time, lead_max: Time },
     #[error(
-        "the machines' clocks do not agree, or too few can be read, so an insert needs a `time` of at most {time_max}; \
-         check the clocks, and that the workers run. If all the clocks have leapt and are right, restart this gateway"
+        "the machines' clocks do not agree, with each other or with the last time that the cluster knew, or too few can \
+         be read, so an insert needs a `time` of at most {time_max}; check the clocks, and that the workers run. If the \
+         clocks are right, as after a long stop, run `tidewater confirm-time`"
     )]
     ClocksInDoubt { time_max: Time },
     #[error(transparent)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use tidewater_api::{MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
+use tidewater_api::{ConfirmedTime, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
 use tidewater_engine::{self as engine, Control, ControlError, ControlState, ReadError};
 use tidewater_model::Omission;
 
@@ -90,6 +90,20 @@ pub async fn migration(
     let MigrationCap { bytes_per_s } = body.json(&headers).await?;
     security.audit().record(&caller, vec![Action::CapMigration { bytes_per_s }]).await?;
     change_orders(&cluster, |orders| orders.migration_bytes_per_s = bytes_per_s).await
+}
+
+/// Confirm that the clocks are right
+///
+/// A cluster with a window doubts clocks that are far from the last time that it knew, as those of a lone machine are
+/// after a long stop. If they are wrong after all, the next insert moves the window for good.
+#[utoipa::path(post, path = "/v1/admin/confirm-time", tag = "Administration",
+    responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
+)]
+pub async fn confirm_time(State(cluster): State<Arc<Cluster>>) -> Result<Json<ConfirmedTime>, Refusal> {
+    let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
+               and start the workers";
+    let present = in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
+    Ok(Json(ConfirmedTime { present: present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))? }))
 }
 
 /// Switch a program off, or on again

@@ -100,6 +100,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(sources::hand_over))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
+        .routes(routes!(admin::confirm_time))
         .routes(routes!(admin::program))
         .routes(routes!(admin::recompute))
         .routes(routes!(shadows::show))

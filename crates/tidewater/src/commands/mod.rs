@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod certificates;
 mod completions;
+mod confirm_time;
 mod coordinator;
 mod demo;
 mod evidence;
@@ -92,6 +93,10 @@ pub enum Command {
     /// Nothing says which of two is right, so check it with `tidewater verify` at once. The other stays halted, with its
     /// own checkpoints, until one of its workers is restarted. It then starts from this one's.
     Trust(trust::Arguments),
+    /// Say that a cluster's clocks are right, so that it takes calls again after a long stop
+    ///
+    /// Check the date on the workers' machines first. If it is ahead, the next call empties a windowed graph for good.
+    ConfirmTime(confirm_time::Arguments),
     /// Switch one of a cluster's programs off, or on again after it has failed
     #[command(subcommand)]
     Program(program::Arguments),
@@ -147,6 +152,7 @@ impl Command {
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Shadow(arguments) => block_on(shadow::run(arguments)),
             Self::Trust(arguments) => block_on(trust::run(arguments)),
+            Self::ConfirmTime(arguments) => block_on(confirm_time::run(arguments)),
             Self::Program(arguments) => block_on(program::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

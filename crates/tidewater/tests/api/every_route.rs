@@ -144,6 +144,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "POST /v1/admin/shadow/promote"
         | "POST /v1/admin/shadow/compare"
         | "POST /v1/admin/trust"
+        | "POST /v1/admin/confirm-time"
         | "POST /v1/admin/program"
         | "POST /v1/admin/migration"
         | "POST /v1/admin/recompute" => vec![query("")],

@@ -5,9 +5,13 @@ use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_client::Wanted;
+use tidewater_engine::ControlRecord;
 use tidewater_harness::{PATIENCE, Process};
+use tidewater_host::Log;
+use tidewater_storage::FolderLog;
 
 use crate::roles::Site;
+use crate::tidewater;
 
 const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/blackbox/blackbox/wrong_clock.c");
 const YEAR: u64 = 365 * 86_400;
@@ -133,9 +137,11 @@ async fn a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_
         assert!(!is_taken(&site, seq, None).await);
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    assert!(site.client().confirm_time().await.unwrap_err().to_string().contains("no one time to confirm"));
 
     drop(short_of_one);
     let _content = coordinator("--workers=1");
+    until(async || site.client().confirm_time().await.is_ok()).await;
     until(async || is_taken(&site, 40, None).await).await;
 }
 
@@ -156,10 +162,13 @@ async fn a_clock_that_every_node_shares_is_not_followed_when_it_is_set_far_ahead
     until(async || is_taken(&site, 5, None).await).await;
     until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 3).await;
 
-    // If the new time is the right one, a restart says so.
+    // These machines have one boot, so not even a new gateway believes them, until an operator says that they are right.
+    await_note(&site).await;
     fs::write(&switch, "").unwrap();
     drop(gateway);
     let _gateway = node(&["gateway"]);
+    assert!(!is_taken(&site, 6, Some(YEAR)).await);
+    until(async || site.client().confirm_time().await.is_ok()).await;
     until(async || is_taken(&site, 6, Some(YEAR)).await).await;
 }
 
@@ -175,4 +184,58 @@ async fn a_call_that_is_punctual_by_the_other_of_two_machines_is_not_refused_for
     fs::write(site.folder.path().join("set"), "").unwrap();
     until(async || !site.client().status(Wanted::LATEST).await.unwrap().value.wrong_clocks.is_empty()).await;
     assert!(!is_taken(&site, 1, Some(PAUSE)).await);
+}
+
+/// Waits until a gateway has left a note of the time in the control log.
+async fn await_note(site: &Site) {
+    let log = FolderLog::open(&site.folder.path().join("log/control"), &tokio::runtime::Handle::current()).unwrap();
+    let mut reader = log.read_after(0);
+    let noted = async {
+        while !matches!(ControlRecord::decode(&reader.next().await.unwrap().payload), Ok(ControlRecord::Time(_))) {}
+    };
+    tokio::time::timeout(PATIENCE, noted).await.unwrap();
+}
+
+/// Starts one machine, and its gateway only once the epoch has no other.
+async fn boot_alone(site: &Site, ahead: u64) -> [Process; 3] {
+    let coordinator = start(site, &["coordinator", "--workers=1", "--window=7d"], ahead);
+    let (ash, onlooker) = (worker(site, "ash", ahead), start(site, &["gateway"], ahead));
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 1).await;
+    drop(onlooker);
+    [coordinator, ash, start(site, &["gateway"], ahead)]
+}
+
+#[tokio::test]
+async fn a_machine_that_starts_alone_far_from_the_last_known_time_is_believed_only_on_an_operators_word() {
+    let site = Site::new("");
+    let first_run = boot_alone(&site, 0).await;
+    until(async || is_taken(&site, 1, None).await).await;
+    await_note(&site).await;
+    drop(first_run);
+
+    let wrong = boot_alone(&site, YEAR).await;
+    assert!(!is_taken(&site, 2, None).await && !is_taken(&site, 3, Some(YEAR)).await);
+    drop(wrong);
+    let mended = boot_alone(&site, 0).await;
+    until(async || is_taken(&site, 4, None).await).await;
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 2).await;
+    drop(mended);
+
+    let _a_year_later = boot_alone(&site, YEAR).await;
+    let url = format!("http://127.0.0.1:{}", site.ports.at(0));
+    until(async || tidewater(&["confirm-time", "--url", &url]).output().unwrap().status.success()).await;
+    until(async || is_taken(&site, 5, None).await).await;
+}
+
+#[tokio::test]
+async fn a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_both_had_said() {
+    let site = Site::new("");
+    let nodes = (coordinator(&site, 0), ["ash", "birch"].map(|machine| worker(&site, machine, 0)));
+    let gateway = gateway_with_a_present(&site, || start(&site, &["gateway"], 0)).await;
+    await_note(&site).await;
+    drop((nodes, gateway));
+
+    let _ash = boot_alone(&site, YEAR).await;
+    assert!(!is_taken(&site, 1, None).await && !is_taken(&site, 2, Some(YEAR)).await);
+    until(async || is_taken(&site, 3, Some(0)).await).await;
 }

@@ -1,0 +1,231 @@
+//! Clocks that are wrong at the start, or are set later on.
+
+use super::*;
+
+const TRUTH: Time = 1_700_000_000;
+const YEAR: i64 = 365 * 86_400;
+
+fn off_by(seconds: i64) -> Reading {
+    Reading((i64::from(TRUTH) + seconds) * 1000)
+}
+
+fn worker(machine: &str, name: &str) -> Node {
+    Node::Worker { machine: machine.into(), name: name.into() }
+}
+
+fn coordinator() -> Node {
+    Node::Coordinator("c".into())
+}
+
+/// A poll in which every member answers.
+fn poll(clocks: &mut Clocks, own: i64, others: impl IntoIterator<Item = (Node, i64)>) {
+    let readings = BTreeMap::from_iter(others.into_iter().map(|(node, error)| (node, off_by(error))));
+    clocks.note(off_by(own), readings.clone(), readings.into_keys().collect());
+}
+
+fn clocks(own: i64, others: impl IntoIterator<Item = (Node, i64)>) -> Clocks {
+    let mut clocks = Clocks::default();
+    poll(&mut clocks, own, others);
+    clocks
+}
+
+/// The coordinator is on `ash`.
+fn two_machines(ash: i64, birch: i64) -> [(Node, i64); 3] {
+    [(coordinator(), ash), (worker("ash", "1"), ash), (worker("birch", "2"), birch)]
+}
+
+#[test]
+fn in_the_smallest_cluster_any_one_clock_that_is_set_is_passed_over_and_named() {
+    for error in [-YEAR, -5, 5, YEAR] {
+        for (liar, name) in ["this gateway", "coordinator c", "w"].into_iter().enumerate() {
+            let [own, second, third] = std::array::from_fn(|node| if node == liar { error } else { 0 });
+            let others = [(coordinator(), second), (worker("m", "w"), third)];
+            // At the start, the two that agree may be one machine.
+            assert_eq!(clocks(own, others.clone()).present(off_by(own), Duration::ZERO), None);
+            let mut clocks = clocks(0, [(coordinator(), 0), (worker("m", "w"), 0)]);
+            poll(&mut clocks, own, others);
+            assert_eq!(clocks.present(off_by(own), Duration::from_secs(7)), Some(TRUTH + 7));
+            assert_eq!(clocks.wrong(), [WrongClock { node: name.into(), ahead_seconds: error }]);
+        }
+    }
+}
+
+#[test]
+fn one_clock_or_two_that_differ_tell_nothing() {
+    let present = |others: &[(Node, i64)]| clocks(0, others.to_vec()).present(off_by(0), Duration::ZERO);
+    assert_eq!(present(&[]), None);
+    assert_eq!(present(&[(coordinator(), 0)]), None);
+    assert_eq!(present(&[(worker("m", "w"), -YEAR)]), None);
+    assert_eq!(present(&[(worker("m", "w"), 0)]), Some(TRUTH));
+}
+
+#[test]
+fn a_machine_has_one_vote_however_many_nodes_it_runs() {
+    let crowd = ["1", "2", "3"].map(|name| (worker("wrong", name), YEAR));
+    let rest = [(coordinator(), YEAR), (worker("a", "4"), 0), (worker("b", "5"), 0)];
+    assert_eq!(clocks(YEAR, crowd.into_iter().chain(rest)).present(off_by(YEAR), Duration::ZERO), Some(TRUTH));
+}
+
+#[test]
+fn of_two_machines_the_one_whose_clock_is_set_is_passed_over() {
+    for (ash, birch) in [(YEAR, 0), (-YEAR, 0), (0, YEAR), (0, -YEAR)] {
+        let mut clocks = clocks(0, two_machines(0, 0));
+        poll(&mut clocks, ash, two_machines(ash, birch));
+        assert_eq!(clocks.present(off_by(ash), Duration::ZERO), Some(TRUTH));
+    }
+}
+
+#[test]
+fn the_loss_of_one_of_two_machines_does_not_lose_the_time() {
+    let (mut clocks, [coordinator, ash, _]) = (clocks(0, two_machines(0, 0)), two_machines(0, 0));
+    poll(&mut clocks, 0, [coordinator, ash]);
+    assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
+}
+
+#[test]
+fn two_machines_that_differ_from_the_start_allow_only_what_is_safe_whichever_is_right() {
+    let ahead = clocks(YEAR, two_machines(YEAR, 0));
+    assert_eq!(ahead.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
+    assert_eq!(ahead.surely_reached(0, Duration::ZERO), TRUTH);
+    let behind = clocks(-YEAR, two_machines(-YEAR, 0));
+    assert_eq!(behind.surely_reached(TRUTH - 9, Duration::ZERO), TRUTH - 9);
+    assert_eq!(behind.surely_reached(TRUTH + 9, Duration::ZERO), TRUTH);
+    let adrift = clocks(20, two_machines(20, 0));
+    assert_eq!(adrift.rough_present(off_by(20), Duration::ZERO, 1800), Some(TRUTH));
+}
+
+#[test]
+fn a_machine_that_is_up_first_decides_nothing_for_those_that_follow() {
+    let (mut clocks, [coordinator, ash, birch]) = (Clocks::default(), two_machines(YEAR, 0));
+    let members = [&coordinator, &ash, &birch].map(|(node, _)| node.clone());
+    clocks.note(off_by(YEAR), [&coordinator, &ash].map(|(node, _)| (node.clone(), off_by(YEAR))), members.into());
+    assert_eq!(clocks.rough_present(off_by(YEAR), Duration::ZERO, 1800), None);
+    assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
+    clocks.note_workers_wanted(2);
+    poll(&mut clocks, YEAR, [coordinator.clone(), ash.clone()]);
+    assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
+    clocks.note_workers_wanted(1);
+    poll(&mut clocks, YEAR, [coordinator, ash]);
+    assert!(clocks.present(off_by(YEAR), Duration::ZERO).is_some());
+    poll(&mut clocks, YEAR, two_machines(YEAR, 0));
+    assert_eq!(clocks.present(off_by(YEAR), Duration::ZERO), None);
+}
+
+const WEEK: Time = 7 * 86_400;
+
+/// A poll of a cluster with a window of a week, whose stream time is off the truth by so many seconds.
+fn poll_beside_stream(clocks: &mut Clocks, stream: i64, ash: i64, birch: i64) {
+    clocks.note_stream(WEEK, Some((i64::from(TRUTH) + stream) as Time), Duration::ZERO);
+    poll(clocks, ash, two_machines(ash, birch));
+}
+
+#[test]
+fn clocks_that_leap_together_are_followed_only_a_little_way_or_where_the_stream_is() {
+    for leap in [YEAR, -YEAR] {
+        let mut clocks = clocks(0, two_machines(0, 0));
+        poll_beside_stream(&mut clocks, -9, leap, leap);
+        assert_eq!(clocks.rough_present(off_by(leap), Duration::ZERO, 1800), None);
+        assert_eq!(clocks.surely_reached(TRUTH - 9, Duration::ZERO), if leap > 0 { TRUTH } else { TRUTH - 9 });
+        poll_beside_stream(&mut clocks, -9, 0, 0);
+        assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
+        poll_beside_stream(&mut clocks, leap, leap, leap);
+        assert_eq!(clocks.present(off_by(leap), Duration::ZERO), Some(off_by(leap).time(Duration::ZERO)));
+    }
+    let (mut clocks, step) = (clocks(0, two_machines(0, 0)), WEEK / 10);
+    poll_beside_stream(&mut clocks, -YEAR, step.into(), step.into());
+    assert_eq!(clocks.present(off_by(step.into()), Duration::ZERO), Some(TRUTH + step));
+}
+
+#[test]
+fn a_machine_that_was_paused_doubts_the_other_until_the_stream_shows_that_to_be_right() {
+    let mut clocks = clocks(-7200, two_machines(-7200, -7200));
+    assert_eq!(clocks.rival_present(Duration::ZERO), None);
+    poll_beside_stream(&mut clocks, -7200, -7200, 0);
+    assert_eq!(clocks.rival_present(Duration::ZERO), Some(TRUTH));
+    poll_beside_stream(&mut clocks, 0, -7200, 0);
+    assert_eq!(clocks.rough_present(off_by(-7200), Duration::ZERO, 1800), None);
+    assert_eq!(clocks.surely_reached(TRUTH, Duration::ZERO), TRUTH);
+}
+
+#[test]
+fn after_a_suspension_only_new_readings_count() {
+    let members = BTreeSet::from([coordinator(), worker("m", "w")]);
+    let mut clocks = clocks(0, members.iter().map(|node| (node.clone(), 0)));
+    assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
+    clocks.note(off_by(600), [], members.clone());
+    assert_eq!(clocks.present(off_by(600), Duration::ZERO), None);
+    poll(&mut clocks, 600, members.into_iter().map(|node| (node, 600)));
+    assert_eq!(clocks.present(off_by(600), Duration::ZERO), Some(TRUTH + 600));
+}
+
+/// A gateway that has just started, and has read machines whose clocks are off and which booted at some time by them.
+/// The coordinator and the gateway are on the first. The last call was made `idle` seconds ago.
+fn started(note: Option<&TimeNote>, idle: i64, machines: &[(i64, i64)]) -> Clocks {
+    let (mut clocks, own) = (Clocks::default(), machines[0].0);
+    let workers = || ["ash", "birch"].into_iter().map(|name| worker(name, name)).zip(machines);
+    clocks.note_stream(WEEK, Some(off_by(-idle).time(Duration::ZERO)), Duration::ZERO);
+    clocks.recall(note.cloned(), Duration::ZERO);
+    clocks.note_boots(workers().map(|(node, (_, boot))| (node, off_by(*boot))));
+    poll(&mut clocks, own, workers().map(|(node, (error, _))| (node, *error)).chain([(coordinator(), own)]));
+    clocks
+}
+
+/// A note from a month ago, of machines that had booted a year and two years ago.
+fn old_note(machines: usize) -> TimeNote {
+    let note = started(None, 0, &[(0, -YEAR), (0, -2 * YEAR)][..machines]).due_note(Duration::ZERO).unwrap();
+    TimeNote { time: TRUTH - 30 * 86_400, ..note }
+}
+
+fn believed(clocks: &Clocks, own: i64) -> Option<Time> {
+    clocks.rough_present(off_by(own), Duration::ZERO, 1800)
+}
+
+#[test]
+fn a_new_gateway_does_not_believe_one_machine_that_is_far_from_the_last_known_time() {
+    for note in [old_note(1), old_note(2)] {
+        for error in [YEAR, 86_400, -86_400] {
+            // It was set, or it has booted with that time.
+            for boot in [error - YEAR, error] {
+                let clocks = started(Some(&note), 9, &[(error, boot)]);
+                assert_eq!((believed(&clocks, error), clocks.due_note(Duration::ZERO)), (None, None));
+                assert!(clocks.surely_reached(TRUTH - 9, Duration::ZERO) <= TRUTH);
+
+                let confirmed = clocks.draft_note(Duration::ZERO).unwrap();
+                assert_eq!(believed(&started(Some(&confirmed), 9, &[(error, boot)]), error), Some(confirmed.time));
+            }
+        }
+    }
+}
+
+#[test]
+fn machines_that_booted_at_the_same_moment_count_as_one() {
+    assert_eq!(believed(&started(Some(&old_note(2)), 9, &[(YEAR, YEAR); 2]), YEAR), None);
+}
+
+#[test]
+fn it_believes_one_after_a_short_outage_or_with_an_undisturbed_clock_and_two_that_agree_after_any() {
+    let note = old_note(1);
+    for (idle, machines) in [(3600, &[(0, 0)][..]), (YEAR, &[(0, -YEAR)]), (YEAR, &[(0, 0), (0, -60)])] {
+        assert_eq!(believed(&started(Some(&note), idle, machines), 0), Some(TRUTH), "{machines:?}");
+    }
+}
+
+#[test]
+fn of_two_machines_that_differ_it_believes_the_one_whose_clock_is_undisturbed() {
+    for error in [YEAR / 2, -YEAR / 2] {
+        let machines = [(0, -YEAR), (error, error)];
+        assert_eq!(believed(&started(Some(&old_note(2)), YEAR, &machines), 0), Some(TRUTH));
+        assert_eq!(
+            believed(&started(Some(&old_note(1)), YEAR, &machines), 0),
+            None,
+            "it may have been wrong all along"
+        );
+    }
+}
+
+#[test]
+fn a_note_is_renewed_only_after_a_boot_or_a_long_lull_or_for_a_second_machine() {
+    let is_due = |idle, machines| started(Some(&old_note(1)), idle, machines).due_note(Duration::ZERO).is_some();
+    assert!(!is_due(3600, &[(0, -YEAR)]));
+    assert!(is_due(9, &[(0, 0)]) && is_due(86_400, &[(0, -YEAR)]) && is_due(9, &[(0, -YEAR), (0, -YEAR)]));
+}
