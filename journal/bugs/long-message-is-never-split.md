@@ -12,7 +12,7 @@ Only an outbox was divided, and never one of its messages.
 
 A message of over 64 MiB goes in pieces, one to an instalment, and is joined where it arrives.
 
-A relay still puts all its senders' instalments for one worker into one frame. Over 32 senders with pieces for the same worker at once, or 256 with full instalments, would pass the limit.
+A relay could still put too many senders' instalments into one frame, which was [mended later](relay-merges-frames-past-the-limit.md).
 
 ## Test
 

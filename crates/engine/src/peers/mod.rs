@@ -189,7 +189,7 @@ impl Peers {
         mut shortcut: Option<&[Leg]>,
         outbox: Outbox,
     ) -> Result<Inbox, EpochError> {
-        let mut unsent = Instalments::new(outbox, self.rank);
+        let mut unsent = Instalments::new(outbox, self.rank, if legs.len() > 1 { self.size() } else { 1 });
         let (mut received, mut pieces) = (Frame::default(), Pieces::default());
         let instalment_bytes_max =
             self.epoch.settings.limits.instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
