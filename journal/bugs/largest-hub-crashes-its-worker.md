@@ -12,7 +12,7 @@ A slot has 27 bits, a hub's owner needs one for each contact, and admission coun
 
 Slots are a kind of room, with a limit or without. From 75% of them a worker is full, and writes that wait for a superstep may take it to 85%.
 
-It is a refusal, so such a hub is not served. A recovery on far fewer workers could still pass the limit, which more workers mend.
+It is a refusal, so such a hub is not served. A recovery on far fewer workers could still pass the limit, which was [mended later](recovery-on-few-workers-runs-out-of-slots.md).
 
 The first version of this fix had two faults, both in imports:
 

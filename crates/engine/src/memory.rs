@@ -260,6 +260,17 @@ pub(crate) fn are_slots_full(load: &LoadReport) -> bool {
     load.vertices + load.mirrors >= IdIndex::SLOTS_MAX / 100 * FULL_SLOTS_PERCENT
 }
 
+/// The slots that some workers need, in percent of one worker's room, of which [`FULL_PERCENT`] is full. On fewer
+/// workers the fullest would grow with the rest, so each counts as that one.
+pub(crate) fn slots_percent(loads: &[LoadReport]) -> u64 {
+    // No worker has more slots than the graph has vertices.
+    if loads.iter().map(|load| load.vertices).sum::<u64>() < IdIndex::SLOTS_MAX {
+        return 0;
+    }
+    let fullest = loads.iter().map(|load| load.vertices + load.mirrors).max().unwrap_or(0);
+    fullest * loads.len() as u64 * FULL_PERCENT / (IdIndex::SLOTS_MAX / 100 * FULL_SLOTS_PERCENT)
+}
+
 /// The slots that the fullest worker has left, as the bytes that inserts would be charged for them.
 pub fn room_in_slots(summary: &Summary) -> u64 {
     let used = summary.workers.iter().map(|worker| worker.share.vertices + worker.share.mirrors).max().unwrap_or(0);

@@ -26,8 +26,8 @@ pub(crate) struct CheckResults {
     pub store: Option<Duration>,
     /// Zero or [`FAILED`]. Only a leader needs the logs, so other workers pass without asking them.
     pub logs: Option<Duration>,
-    /// The memory that all the workers of its last completed superstep used, in percent of one worker's limit. It is 0
-    /// if they have no limits. It outlasts the epoch, so that any survivor can say how many workers the graph needs.
+    /// The memory or the slots that all the workers of its last completed superstep used, in percent of what one worker
+    /// has. It outlasts the epoch, so that any survivor can say how many workers the graph needs.
     pub graph_percent: u64,
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep, VertexId};
 
 use super::{Layout, Summary, Table, VertexResult, WorkerReport};
-use crate::memory::{EMPTY_BYTES_MAX, FULL_PERCENT};
+use crate::memory::{EMPTY_BYTES_MAX, FULL_PERCENT, slots_percent};
 use crate::watched::Watched;
 
 /// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
@@ -106,22 +106,44 @@ impl ResultVersions {
         self.0.with(|state| state.completed.as_ref().is_some_and(|newest| newest.summary.are_checkpoints_failing))
     }
 
-    /// The sum, over the workers of the newest completed superstep, of the percentage of its room that each used.
-    /// What a worker takes when it is empty is left out, since that is not passed on to others when it leaves.
+    /// The room that the workers of the newest completed superstep need, in percent of one worker's.
     pub(crate) fn graph_percent(&self, started_bytes: u64) -> u64 {
-        let used_percent = |worker: &WorkerReport| {
-            let empty_bytes = if worker.share.vertices == 0 { EMPTY_BYTES_MAX } else { started_bytes };
-            let (used, limit) = (worker.resident_mebibytes << 20, worker.limit_mebibytes? << 20);
-            // With this room, a worker is full at the same percentage of it as of its limit.
-            let room = limit.saturating_sub(empty_bytes * 100 / FULL_PERCENT);
-            used.saturating_sub(empty_bytes).saturating_mul(100).checked_div(room)
-        };
         let summary = self.0.with(|state| state.completed.as_ref().map(|newest| Arc::clone(&newest.summary)));
-        summary.map_or(0, |summary| summary.workers.iter().filter_map(used_percent).fold(0, u64::saturating_add))
+        summary.map_or(0, |summary| graph_percent(&summary.workers, started_bytes))
     }
 
     /// Waits for a completed superstep after this one.
     pub async fn after(&self, superstep: Superstep) -> Arc<Published> {
         self.0.until(|state| state.completed.clone().filter(|newest| newest.proof().superstep > superstep)).await
+    }
+}
+
+/// Of memory or of slots, whichever is shorter. What a worker takes when it is empty is left out, since that is not
+/// passed on to others when it leaves.
+fn graph_percent(workers: &[WorkerReport], started_bytes: u64) -> u64 {
+    let used_percent = |worker: &WorkerReport| {
+        let empty_bytes = if worker.share.vertices == 0 { EMPTY_BYTES_MAX } else { started_bytes };
+        let (used, limit) = (worker.resident_mebibytes << 20, worker.limit_mebibytes? << 20);
+        // With this room, a worker is full at the same percentage of it as of its limit.
+        let room = limit.saturating_sub(empty_bytes * 100 / FULL_PERCENT);
+        used.saturating_sub(empty_bytes).saturating_mul(100).checked_div(room)
+    };
+    let memory_percent = workers.iter().filter_map(used_percent).fold(0, u64::saturating_add);
+    memory_percent.max(slots_percent(&Vec::from_iter(workers.iter().map(|worker| worker.share))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_graph_needs_enough_workers_to_number_its_vertices_even_without_a_memory_limit() {
+        let workers_needed = |count, vertices, mirrors| {
+            let mut worker = WorkerReport::default();
+            (worker.share.vertices, worker.share.mirrors) = (vertices, mirrors);
+            graph_percent(&vec![worker; count], 0).div_ceil(100)
+        };
+        assert_eq!(workers_needed(56, 7_000_000, 3_000_000), 5);
+        assert_eq!(workers_needed(2, 50_000_000, 45_000_000), 0, "a lone worker has no mirrors");
     }
 }
