@@ -1,7 +1,7 @@
 //! Whether a node can append to the logs, which is more than reaching them.
 //!
 //! A full disk, a login that may only read, and a Kafka that is short of replicas all answer questions. Only an append
-//! finds them out, but an idle cluster's logs must not grow. So a node makes a *trial*, which is an append that changes
+//! is sure to find them out, but an idle cluster's logs must not grow. So a node makes a *trial*, which is an append that changes
 //! nothing, only while its last append has failed, or when a node that has failed asks for a second opinion.
 
 use std::sync::Arc;
@@ -67,7 +67,10 @@ pub(crate) async fn is_free_of(host: &Host, fault: LogFault) -> bool {
     let attempt = async {
         match fault {
             LogFault::Silent => matches!(join(host.updates.end(), host.control.end()).await, (Ok(_), Ok(_))),
-            LogFault::RefusesAppends(name) => name.of(host).append(name.trial()).await.is_ok(),
+            // A full disk may yet have room for a trial in the log's last block.
+            LogFault::RefusesAppends(name) => {
+                name.of(host).check_appends().await.is_ok() && name.of(host).append(name.trial()).await.is_ok()
+            }
         }
     };
     host.runtime.within(PROBE_LIMIT, attempt).await == Some(true)

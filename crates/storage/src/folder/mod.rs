@@ -89,9 +89,9 @@ impl Log for FolderLog {
         self.end().await
     }
 
-    /// Only an append shows whether a disk takes one.
     async fn check_appends(&self) -> Result<(), LogError> {
-        Ok(())
+        let segments = self.segments.clone();
+        on_thread(&self.runtime, move || segments.ensure_room()).await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

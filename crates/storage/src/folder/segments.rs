@@ -70,6 +70,16 @@ impl Segments {
         }
     }
 
+    /// Fails if the disk is full. Some file systems give no figures, and some keep room for the superuser, so one that
+    /// says that it has none is tried.
+    pub fn ensure_room(&self) -> Result<(), LogError> {
+        if rustix::fs::statvfs(&self.folder).is_ok_and(|disk| disk.f_bavail > 0) {
+            return Ok(());
+        }
+        let trial = tempfile::tempfile_in(&self.folder).and_then(|mut file| file.write_all(&[1; 4096]));
+        trial.map_err(|error| unavailable(&self.folder, &error))
+    }
+
     /// Starts the segment after one that ends at `position`, unless another process has.
     pub fn continue_after(&self, segment: &Segment, position: Position) -> Result<(), LogError> {
         if self.is_newest(segment)? {

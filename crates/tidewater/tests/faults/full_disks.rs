@@ -132,6 +132,24 @@ fn a_gateway_whose_disk_is_full_refuses_flags_and_keeps_its_audit_log_whole() {
     });
 }
 
+#[test]
+fn an_idle_gateway_knows_when_the_logs_disk_is_full() {
+    in_namespaces(|| {
+        let mut cluster = Cluster::start(BINARY, &["--workers=1"]);
+        cluster.supervisor().stop();
+        let disk = SmallDisk::under(&cluster.dir().join("data/log"));
+        cluster.resume(&["--workers=1"]);
+        let url = format!("{}/v1/status?min_superstep=0", cluster.gateways()[0]);
+        let is_well = || Some(["running", "unstable"].contains(&get(&url).ok()?["health"]["state"].as_str()?));
+        let await_well = |wanted| wait_for("the health to change", || is_well().filter(|&is_well| is_well == wanted));
+        await_well(true);
+        disk.fill();
+        await_well(false);
+        disk.free();
+        await_well(true);
+    });
+}
+
 /// A folder that has been moved, with its content, onto a small file system in memory.
 struct SmallDisk(PathBuf);
 
