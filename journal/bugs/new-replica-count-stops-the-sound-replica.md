@@ -12,7 +12,7 @@ Only a claim for replica 0 could change the number, and no other replica got an 
 
 The change that let replicas take turns mended it: the `Configure` record itself goes from several replicas to several more or fewer. The script exits 0.
 
-One case is left, and was only read. Lowering `replicas` drops the highest numbers, and coordinators stop recovering those at once. If every replica that stays is down, results stop at the next fault, until the number is put back.
+One case was left, and [mended later](dropped-replica-does-not-recover.md): lowering `replicas` while every replica that stays is down.
 
 ## Test
 

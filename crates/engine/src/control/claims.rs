@@ -64,7 +64,9 @@ impl ControlState {
     /// settings ask for are then served at once.
     pub(crate) fn next_role(&self, replica: usize, is_alone: bool) -> Option<Role> {
         let Configuration { settings: configured, replicas: wanted, .. } = self.configured.as_ref()?;
-        let replicas = if self.replicas.len() > 1 && *wanted > 1 { self.replicas.len() } else { *wanted };
+        // Only replica 0 can go on alone.
+        let replicas =
+            if self.replicas.len() > 1 && (*wanted > 1 || replica > 0) { self.replicas.len() } else { *wanted };
         let (programs, is_shadow) = match &self.served.trial {
             Some(trial) if trial.is_automatic && (is_alone || replicas == 1) => (&trial.programs, false),
             Some(trial) if trial.replica == replica && replicas > 1 && self.can_spare(trial) => (&trial.programs, true),
@@ -87,7 +89,7 @@ impl ControlState {
         let wanted = self.configured.as_ref().map_or(self.replicas.len(), |configured| configured.replicas);
         match state.dismissal {
             Some(dismissal) => Some(dismissal.to_string()),
-            None if state.epoch.is_some() && (wanted == 1) != (self.replicas.len() == 1) => {
+            None if replica == 0 && state.epoch.is_some() && (wanted == 1) != (self.replicas.len() == 1) => {
                 Some(format!("the cluster is to have {wanted} replicas"))
             }
             None => None,

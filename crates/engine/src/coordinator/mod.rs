@@ -224,7 +224,7 @@ impl Coordinator {
         self.note_promoted_programs(control);
         let store = &self.state.connect(control);
         let deciding =
-            select_all((0..self.config.replicas).map(|replica| Box::pin(self.decide_epochs(control, replica))));
+            select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
         let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
         let convener = &Mutex::default();
         let deciding =
@@ -263,14 +263,20 @@ impl Coordinator {
 
     async fn decide_epochs(&self, control: &Control, replica: usize) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
-        let target = Target { replicas: self.config.replicas, workers: self.config.expected_workers };
+        let is_wanted = replica < self.config.replicas;
+        let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
+        let target = Target { replicas, workers: self.config.expected_workers };
         let mut membership = Membership::new(replica, target, self.created);
         loop {
             runtime.sleep(TICK).await;
+            if !is_wanted && control.read(|state| replica >= state.replicas.len()) {
+                self.state.forget_replicas(replica);
+                return std::future::pending().await;
+            }
             if !self.is_active(control) || !backoff.allows(runtime.now()) {
                 continue;
             }
-            if !self.configure(control).await? {
+            if !self.configure(control).await? || !(is_wanted || self.have_wanted_replicas_stopped(control)) {
                 continue;
             }
             let (newest, epoch, decision) = control.read(|state| {
@@ -305,6 +311,11 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    /// If so, a replica that is to be dropped is all that the cluster has, and must still recover from its faults.
+    fn have_wanted_replicas_stopped(&self, control: &Control) -> bool {
+        control.read(|state| self.state.stopped(state)).into_iter().take(self.config.replicas).all(|stopped| stopped)
     }
 
     /// Logs this coordinator's settings, unless they are the cluster's already. Returns whether they are now.
@@ -343,7 +354,8 @@ impl Coordinator {
             replica,
             replicas,
             is_shadow,
-            is_voluntary: !self.state.stopped(state)[replica] && state.required_change(replica).is_none(),
+            is_voluntary: self.state.stopped(state).get(replica) == Some(&false)
+                && state.required_change(replica).is_none(),
             nonce: mix_all([self.config.seed, number]),
             // It is kept, so that vertices which were placed at their homes are still there after a recovery.
             home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),
@@ -401,7 +413,7 @@ impl Coordinator {
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            (0..self.config.replicas).for_each(|replica| self.state.with_pool(replica, WorkerPool::note_running));
+            (0..self.state.replicas()).for_each(|replica| self.state.with_pool(replica, WorkerPool::note_running));
             self.host.runtime.sleep(TICK).await;
         }
     }

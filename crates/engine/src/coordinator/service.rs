@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,7 +18,7 @@ use crate::calls::serve;
 use crate::control::EpochAssignment;
 use crate::protocol::{Heartbeat, HeartbeatReply, Standing, Testimony, ToCoordinator};
 use crate::shared_store::{Vote, Voters};
-use crate::{Control, ControlState, Landmark, Milestone, SharedStore, WorkerStatus, WorkerStatuses};
+use crate::{Control, ControlState, Landmark, Milestone, REPLICAS_MAX, SharedStore, WorkerStatus, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
@@ -34,7 +35,10 @@ pub(super) struct CoordinatorState {
     created: Duration,
     heartbeat_hold: Duration,
     workers_wanted: usize,
-    /// By replica. Each hears every worker, since an idle one may stand in anywhere.
+    replicas_wanted: usize,
+    /// More than are wanted, while the cluster still has some that are to be dropped.
+    replicas: AtomicUsize,
+    /// By replica. Each hears every worker of a wanted replica, since an idle one may stand in anywhere.
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
@@ -61,7 +65,9 @@ impl CoordinatorState {
             created: host.runtime.now(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
             workers_wanted: replicas,
-            pools: (0..replicas).map(pool).collect(),
+            replicas_wanted: replicas,
+            replicas: replicas.into(),
+            pools: (0..REPLICAS_MAX).map(pool).collect(),
             foreign_stores: Mutex::default(),
             witnesses: Mutex::default(),
             connected: Mutex::default(),
@@ -77,8 +83,19 @@ impl CoordinatorState {
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
     pub(super) fn connect(&self, control: &Control) -> Arc<SharedStore> {
         let store = Arc::new(SharedStore::following(&self.host, control));
+        self.replicas.store(control.read(|state| state.replicas.len()).max(self.replicas_wanted), Ordering::Relaxed);
         *self.connected.lock() = Some((control.clone(), Arc::clone(&store)));
         store
+    }
+
+    /// How many replicas it looks after.
+    pub(super) fn replicas(&self) -> usize {
+        self.replicas.load(Ordering::Relaxed)
+    }
+
+    /// From now on it looks after no replica from this number up.
+    pub(super) fn forget_replicas(&self, first: usize) {
+        self.replicas.fetch_min(first, Ordering::Relaxed);
     }
 
     /// From now on it answers as one that has just started.
@@ -103,19 +120,19 @@ impl CoordinatorState {
     /// By replica, whether something is known that stops its supersteps.
     pub(super) fn stopped(&self, state: &ControlState) -> Vec<bool> {
         let has_stopped = |replica| self.with_pool(replica, |pool, now| pool.has_stopped(state.replica(replica), now));
-        (0..self.pools.len()).map(has_stopped).collect()
+        (0..self.replicas()).map(has_stopped).collect()
     }
 
     /// Whether no replica is at work.
     pub(super) fn is_none_at_work(&self, state: &ControlState) -> bool {
-        !(0..self.pools.len())
+        !(0..self.replicas())
             .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
     }
 
     /// What to tell operators.
     pub(super) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
         let mut all = WorkerStatuses::new();
-        for replica in 0..self.pools.len() {
+        for replica in 0..self.replicas() {
             all.extend(self.with_pool(replica, |pool, now| pool.statuses(state, now))?);
         }
         let mut foreign_stores = self.foreign_stores.lock();
@@ -130,7 +147,7 @@ impl CoordinatorState {
 
     /// One that is not ready has the lowest standing, so that a standby takes over.
     pub(super) fn standing(&self) -> Standing {
-        let count = |()| self.with_pool(0, |pool, now| pool.detector().responsive(now).count());
+        let count = |()| self.with_pool(self.replicas() - 1, |pool, now| pool.detector().responsive(now).count());
         let workers_heard = self.readiness().map_or(0, count);
         Standing { workers_heard, appends_updates: workers_heard > 0 && !self.appends.has_failed(LogName::Updates) }
     }
@@ -182,8 +199,8 @@ impl CoordinatorState {
         let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
         let own = own_replica.unwrap_or(0);
-        if own < self.pools.len() && self.examine(&member.name, &milestones) {
-            for replica in 0..self.pools.len() {
+        if own < self.replicas() && self.examine(&member.name, &milestones) {
+            for replica in (if own < self.replicas_wanted { 0 } else { self.replicas_wanted })..self.replicas() {
                 self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
             }
         }
@@ -202,7 +219,7 @@ impl CoordinatorState {
         };
         let assignment = self.host.runtime.within(self.heartbeat_hold, newer).await;
         let is_trial_wanted =
-            *last < self.pools.len() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
+            *last < self.replicas() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
         HeartbeatReply { assignment, is_trial_wanted }
     }
 
@@ -231,7 +248,7 @@ impl Service for CoordinatorState {
                 }
                 ToCoordinator::Standing { heard_by_asker, reply } => {
                     if let Some(heard) = heard_by_asker {
-                        for replica in 0..self.pools.len() {
+                        for replica in 0..self.replicas() {
                             self.with_pool(replica, |pool, now| pool.note_second_opinion(heard, now));
                         }
                     }

@@ -6,7 +6,11 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
+use tidewater_engine::{ControlRecord, ControlState};
 use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
+use tidewater_host::Log;
+use tidewater_storage::FolderLog;
+use tokio::runtime::Handle;
 
 use crate::{assert_refused, extend_and_check, tidewater};
 
@@ -52,6 +56,19 @@ impl Site {
 
     pub fn start(&self, arguments: &[&str]) -> Process {
         Process::spawn(&mut self.command(arguments))
+    }
+
+    /// Waits until something is so at the end of the control log.
+    pub async fn await_control(&self, is_so: impl Fn(&ControlState) -> bool) {
+        let log = FolderLog::open(&self.folder.path().join("log/control"), &Handle::current()).unwrap();
+        let (mut reader, mut state, end) = (log.read_after(0), ControlState::default(), log.end().await.unwrap());
+        let reading = async {
+            while state.position < end || !is_so(&state) {
+                let entry = reader.next().await.unwrap();
+                state.apply(entry.position, ControlRecord::decode(&entry.payload).unwrap());
+            }
+        };
+        tokio::time::timeout(PATIENCE, reading).await.unwrap();
     }
 
     pub fn client(&self) -> Client {
@@ -180,4 +197,41 @@ fn logs_can_be_json() {
 fn completions_know_the_commands() {
     let script = tidewater(&["completions", "bash"]).output().unwrap().stdout;
     assert!(String::from_utf8(script).unwrap().contains("--workers"));
+}
+
+#[tokio::test]
+async fn a_replica_that_is_to_be_dropped_still_recovers_while_those_that_stay_are_down() {
+    for kept in [1, 2] {
+        let site = Site::new("");
+        let (_gateway, client) = (site.start(&["gateway"]), site.client());
+        let coordinator = |replicas: usize| site.start(&["coordinator", &format!("--replicas={replicas}")]);
+        let worker = |replica: usize| {
+            let (name, dir) = (format!("--name=worker-{replica}"), site.folder.path().join(replica.to_string()));
+            site.start(&["worker", &format!("--replica={replica}"), &name, "--dir", dir.to_str().unwrap()])
+        };
+        let await_replicas = async |count: usize| {
+            let in_step = async {
+                loop {
+                    let replicas = client.status(Wanted::LATEST).await.unwrap().value.replicas;
+                    if replicas.len() == count && replicas.iter().all(|replica| replica.in_step) {
+                        break;
+                    }
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            };
+            tokio::time::timeout(PATIENCE, in_step).await.unwrap();
+        };
+        let (first_run, staying) = ((coordinator(kept + 1), worker(kept)), Vec::from_iter((0..kept).map(worker)));
+        await_replicas(kept + 1).await;
+        drop(staying);
+        // Until the log says that they are down, it takes them to be able to carry the cluster.
+        site.await_control(|state| !(0..kept).any(|replica| state.is_in_step(replica))).await;
+        drop(first_run);
+
+        let _rest = (coordinator(kept), worker(kept));
+        extend_and_check(&client, 0).await;
+        let _back = Vec::from_iter((0..kept).map(worker));
+        extend_and_check(&client, 1).await;
+        await_replicas(kept).await;
+    }
 }
