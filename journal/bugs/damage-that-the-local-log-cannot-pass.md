@@ -4,24 +4,21 @@
 
 - `damage_at_a_checkpoints_cutoff_halts`: the record at the newest checkpoint's cutoff is damaged. The next recovery halts, though the checkpoint holds that record, and `skip` refuses.
 - `one_bit_in_the_control_log_stops_up`: a record of the control log is damaged, and `up` ends with an error that names it.
-- `halt_outlasts_a_log_that_is_put_back`: the damage is mended, and the halt lasts until a worker is restarted.
 
 Each passes its control. None gave a wrong answer.
 
 ## Cause
 
 The local log has one copy. A recovery reads the last applied record again to see that the log has not been replaced, and every node needs each control record since the last snapshot.
-A halted worker looks again for objects of the store, but not at the log.
 
 ## What was tried
 
 They were reproduced, and no cure was built. To step over the record at the cutoff would give up the only check that the log is the checkpoint's own. To step over a control record could
-give out an epoch's or a superstep's number twice. To try again by the clock would accept writes into a log that is known to have changed, for as long as each attempt lasted;
-a worker would have to check the log while halted, and there was no time for that.
+give out an epoch's or a superstep's number twice. The halt now at least [ends when the record is put back](halt-outlasts-a-log-that-is-put-back.md).
 
 ## Test
 
-The three scripts, which are expected to fail.
+The two scripts, which are expected to fail.
 
 ## Cost
 

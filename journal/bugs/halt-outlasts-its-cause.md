@@ -14,7 +14,7 @@ for a foreign store before the halt, but nothing is left of that run to prove it
 Workers remember the objects that they could not read, look for them every 2 to 16 s, and say in their heartbeats when one is back. `coordinator/halts.rs` tries again on that, on a member's
 silence, on the return of the workers that have the checkpoint on their disks, and when another replica has recovered since. A new epoch of a serving replica is no longer held by another's
 earlier word that the log had changed: it looks for itself. There is no attempt by the clock, since each would accept writes and refuse a skip while it lasted.
-So a changed update log that is put back still needs a worker to be restarted.
+A halt on a changed update log was [mended later](halt-outlasts-a-log-that-is-put-back.md).
 
 ## Test
 

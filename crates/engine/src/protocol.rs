@@ -99,7 +99,7 @@ pub(crate) struct Heartbeat {
     pub epoch: u64,
     /// Why it has given up that epoch, if it has.
     pub trouble: Option<Trouble>,
-    /// Whether the store now has an object that it could not read in that epoch.
+    /// Whether the store now has an object that it could not read in that epoch, or the log that it halted on has changed.
     pub has_regained_object: bool,
     /// Whether it has read anything from the store in that epoch.
     pub has_read_store: bool,

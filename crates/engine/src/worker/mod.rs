@@ -2,6 +2,7 @@
 
 mod checks;
 mod heartbeats;
+mod log_watch;
 mod milestones;
 mod own_logs;
 mod recovery;
@@ -249,6 +250,8 @@ impl Worker {
         let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);
         let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
+        let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let declared = control.declared.cutoff;
         let outcome = contain_async(Driver::run(state, peers, control)).await;
         let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
         // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
@@ -268,6 +271,11 @@ impl Worker {
             }
         }
         state.status.give_up(&epoch, &error);
+        if matches!(error, EpochError::LogChanged(_)) {
+            let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
+            log_watch::await_change(&host, applied.unwrap_or(saved), declared).await;
+            state.status.note_regained_object(&epoch);
+        }
     }
 }
 

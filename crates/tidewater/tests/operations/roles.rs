@@ -1,5 +1,6 @@
 //! Each role on its own, from one settings file.
 
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -234,4 +235,27 @@ async fn a_replica_that_is_to_be_dropped_still_recovers_while_those_that_stay_ar
         extend_and_check(&client, 1).await;
         await_replicas(kept).await;
     }
+}
+
+#[tokio::test]
+async fn a_halt_on_a_damaged_update_log_ends_when_the_log_is_put_back() {
+    const SEGMENT_HEADER_BYTES: u64 = 56;
+    let site = Site::new("");
+    let (_others, first) = ([site.start(&["gateway"]), site.start(&["coordinator"])], site.start(&["worker"]));
+    extend_and_check(&site.client(), 0).await;
+    drop(first);
+
+    // No checkpoint can be beyond the last record, so a recovery must read it.
+    let segments = std::fs::read_dir(site.folder.path().join("log/updates")).unwrap().flatten();
+    let has_records = |path: &PathBuf| path.metadata().unwrap().len() > SEGMENT_HEADER_BYTES;
+    let path = segments.map(|segment| segment.path()).filter(has_records).max().unwrap();
+    let (sound, segment) = (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(&path).unwrap());
+    let set_last_byte = |flipped: u8| segment.write_all_at(&[sound[sound.len() - 1] ^ flipped], sound.len() as u64 - 1);
+    set_last_byte(1).unwrap();
+    let second = site.start(&["worker"]);
+    await_output(&second, "waiting for the update log to be put back");
+    await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the cluster has halted");
+
+    set_last_byte(0).unwrap();
+    extend_and_check(&site.client(), 1).await;
 }
