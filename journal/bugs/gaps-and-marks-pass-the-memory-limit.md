@@ -22,4 +22,4 @@ A token has a budget of gaps over all its sources, and a smaller one once ids ha
 
 ## Cost
 
-The budget of marks is the cluster's, so one analyst can use it up, and nobody can then flag until some are removed.
+The budget of marks is the cluster's, so [one analyst can use it up](one-analyst-uses-up-the-flags.md), and nobody can then flag until some are removed.

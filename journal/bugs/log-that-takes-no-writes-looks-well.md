@@ -13,7 +13,7 @@ The probe only asked where each log ends, which a log that refuses appends still
 Logs have `check_appends`. On Kafka it fails if fewer than three replicas are in sync, so an idle gateway knows too. Beyond that, `appends.rs` remembers whether a node's last
 append failed, and if so the probe appends a record that changes nothing until one succeeds. Workers then try the same append: if they can, the gateway is `cut_off`, and otherwise `degraded`.
 
-A gateway that has tried no write still did not know of [a full disk, or of a login that may only read](idle-gateway-calls-itself-well.md).
+A gateway that has tried no write still did not know of [a full disk](idle-gateway-calls-itself-well.md), and does not know of [a login that may only read](read-only-login-looks-well.md).
 
 ## Test
 

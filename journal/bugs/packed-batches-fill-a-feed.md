@@ -13,7 +13,7 @@ The library unpacks all the batches of a fetch at once, and the feed then copied
 
 A feed fetches 16 kB at a time, or one batch if that is larger, and takes records from the library only until they have 32 MB. So does its reader of dead letters.
 
-This is no hard limit. Each broker's fetch may unpack to 500 MB, and one batch of gzip to a thousand times what the topic allows. The library stops fetching by the size of the waiting records'
+This is [no hard limit](one-batch-fills-a-feed.md). Each broker's fetch may unpack to 500 MB, and one batch of gzip to a thousand times what the topic allows. The library stops fetching by the size of the waiting records'
 values alone, so by our reading large keys or headers can still pile up while the feed waits for the cluster. That was not reproduced.
 
 ## Test
