@@ -13,6 +13,8 @@ with Cluster("--workers", 1) as cluster:
     for name, part in [("monday.csv", rows[:10_000]), ("tuesday.csv", rows[first:first + 30] + rows[10_000:])]:
         (cluster.folder / name).write_text("src,dst,weight,time\n" + "".join(part))
         codes.append(cluster.run("import", cluster.folder / name, "--url", cluster.url).returncode)
-    assert codes[0] == 0 and cluster.freshness()
-    weights = [int(line.split(",")[2]) for line in cluster.call("/v1/export/edges")[1].splitlines()[1:]]
+    assert codes[0] == 0
+    answer = lambda path: until(lambda: (reply := cluster.call(path))[0] == 200 and reply[1], 600)
+    edges = answer(f"/v1/export/edges?min_cutoff={answer('/v1/log/end')['position']}")
+    weights = [int(line.split(",")[2]) for line in edges.splitlines()[1:]]
     verdict(2 in weights, f"exit codes {codes}, and {weights.count(2)} calls count twice")
