@@ -170,6 +170,7 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     victim.kill();
     cluster.successor(&victim);
     extend_and_check(&client, 1).await;
+    let min_superstep = client.status(Wanted::LATEST).await.unwrap().superstep;
 
     let nodes = cluster.nodes();
     cluster.node("broker-1").freeze();
@@ -188,6 +189,8 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     let credentials = Credentials { token: Some(String::from_utf8(issued.stdout).unwrap()), authorities: None };
     let client = Client::with_credentials(cluster.gateways(), &credentials).unwrap().with_patience(PATIENCE);
     extend_and_check(&client, 2).await;
+    // This client does not remember what the other saw, and supersteps may not have been numbered anew.
+    client.status(Wanted { min_superstep, ..Wanted::LATEST }).await.unwrap();
 
     let first_port: u16 = cluster.gateways()[0].rsplit(':').next().unwrap().parse().unwrap();
     (first_port + 10..first_port + 18).for_each(assert_answers_no_stranger);
