@@ -20,7 +20,7 @@ but any account can take the port of a node that is down, and would be told it. 
 
 ## Test
 
-`up::kafka_dies_with_the_supervisor_and_resumes_without_one_disk`, in `operations`, now resumes with tokens and then tries all eight ports as a stranger. It failed before the fix, as did
+`secured_up::once_it_has_tokens_its_kafka_answers_no_stranger`, in `operations`, resumes with tokens and then tries all eight ports as a stranger. That check failed before the fix, as did
 `secrets::a_node_of_kafka_takes_its_secrets_from_a_file_and_repeats_none`. The unit test in `keys.rs` tries a keeper's port with no key and with a forged one. The script exited 0 afterwards.
 
 ## Cost

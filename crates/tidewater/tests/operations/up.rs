@@ -1,14 +1,13 @@
 //! `tidewater up`.
 
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 
-use tidewater_client::{Client, Credentials, Wanted};
-use tidewater_harness::{Cluster, Node, PATIENCE, Ports, wait_for};
+use tidewater_client::Wanted;
+use tidewater_harness::{Cluster, Node, Ports, wait_for};
 
 use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater, write};
 
-fn is_alive(node: &Node) -> bool {
+pub fn is_alive(node: &Node) -> bool {
     std::fs::read_to_string(format!("/proc/{}/stat", node.pid)).is_ok_and(|stat| !stat.contains(") Z "))
 }
 
@@ -170,7 +169,6 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     victim.kill();
     cluster.successor(&victim);
     extend_and_check(&client, 1).await;
-    let min_superstep = client.status(Wanted::LATEST).await.unwrap().superstep;
 
     let nodes = cluster.nodes();
     cluster.node("broker-1").freeze();
@@ -180,28 +178,6 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     // With no checkpoint, everything must come from Kafka.
     std::fs::remove_dir_all(cluster.dir().join("data/store")).unwrap();
     std::fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
-
-    // From now on it has tokens, so all that mending must get past the TLS that keeps strangers out.
-    let (tokens, settings) = (cluster.dir().join("tokens"), cluster.dir().join("secure.toml"));
-    let issued = tidewater(&["token", "Ada", "--role=admin", "--tokens"]).arg(&tokens).output().unwrap();
-    std::fs::write(&settings, format!("[gateway]\ntokens = {tokens:?}")).unwrap();
-    cluster.resume(&[&options[..], &["--config", settings.to_str().unwrap()]].concat());
-    let credentials = Credentials { token: Some(String::from_utf8(issued.stdout).unwrap()), authorities: None };
-    let client = Client::with_credentials(cluster.gateways(), &credentials).unwrap().with_patience(PATIENCE);
+    cluster.resume(&options);
     extend_and_check(&client, 2).await;
-    // This client does not remember what the other saw, and supersteps may not have been numbered anew.
-    client.status(Wanted { min_superstep, ..Wanted::LATEST }).await.unwrap();
-
-    let first_port: u16 = cluster.gateways()[0].rsplit(':').next().unwrap().parse().unwrap();
-    (first_port + 10..first_port + 18).for_each(assert_answers_no_stranger);
-}
-
-/// Asks which versions of the protocol it speaks, which Kafka tells anyone whom it admits.
-fn assert_answers_no_stranger(port: u16) {
-    let mut stream = wait_for("Kafka to listen", || TcpStream::connect(("127.0.0.1", port)).ok());
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    drop(stream.write_all(&[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 255, 255]));
-    let mut first = [0];
-    let is_answered = stream.read(&mut first).is_ok_and(|count| count > 0);
-    assert!(!is_answered || first == [21], "port {port} gave something other than an alert of TLS");
 }
