@@ -7,7 +7,6 @@ Each was found by reading, and has a script that shows it on real processes, bes
 | Script | What happened |
 |---|---|
 | `young_write_vanishes_with_a_rollback` | Every node stopped within a second of a write that no superstep had taken, and the update log went back. The write was gone, and its position was given out again |
-| `retry_fills_the_place_of_a_lost_write` | The update log lost a waiting write while a gateway ran. The next write was refused once, but its record took the lost one's place, and the cluster went on without that |
 | `short_rollback_reuses_a_superstep` | The logs lost their last second, and the leader its disk. Superstep 9 had two edges, and then one |
 | `gateway_left_behind_takes_writes` | The cluster moved to a copy of its logs and to new addresses. A gateway that was left running acknowledged a write that was never applied |
 | `gateway_on_a_copy_reads_the_past` | A gateway on a copy of the logs answered a read with no `min_superstep` from a replaced worker: superstep 5, after another gateway's 12 |

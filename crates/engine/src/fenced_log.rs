@@ -9,8 +9,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
 use tidewater_host::{Host, Log, LogError, LogReader};
 use tidewater_model::Position;
+use tidewater_model::hash::checksum;
 
 use crate::{ControlState, Landmark};
 
@@ -22,21 +25,26 @@ const END_CHECK_PAUSE: Duration = Duration::from_millis(25);
 /// What the control log says that the update log holds.
 pub(crate) struct Fence {
     end: Position,
-    landmark: Option<Landmark>,
+    served: Option<Landmark>,
+    waiting: Option<Landmark>,
+    /// Whatever an operator has skipped need not be what it was.
+    last_skipped: Position,
 }
 
 impl Fence {
     pub(crate) fn of(state: &ControlState) -> Self {
         // A backup's records are in the store. They say nothing of the log, and writes must not wait for them.
-        let landmark = state.declared.landmark.filter(|landmark| landmark.position > state.restored_cutoff());
-        Self { end: state.declared.cutoff.max(state.acknowledged), landmark }
+        let served = state.declared.landmark.filter(|landmark| landmark.position > state.restored_cutoff());
+        let waiting = state.waiting_writes.last().filter(|write| write.position > state.declared.cutoff);
+        let last_skipped = state.skipped.last_key_value().map_or(0, |(position, _)| *position);
+        Self { end: state.declared.cutoff.max(state.waiting_writes.end()), served, waiting, last_skipped }
     }
 }
 
 /// The same host, with an update log whose appends all land beyond the fence as it then is.
 pub(crate) fn with_fenced_log(host: &Host, fence: impl Fn() -> Fence + Send + Sync + 'static) -> Host {
-    let (appended, is_checked, turn) = Default::default();
-    Host { updates: Arc::new(FencedLog { host: host.clone(), fence, appended, is_checked, turn }), ..host.clone() }
+    let (appended, own, is_checked, turn) = Default::default();
+    Host { updates: Arc::new(FencedLog { host: host.clone(), fence, appended, own, is_checked, turn }), ..host.clone() }
 }
 
 struct FencedLog<F> {
@@ -44,6 +52,9 @@ struct FencedLog<F> {
     fence: F,
     /// The highest position that an append has been given.
     appended: AtomicU64,
+    /// The last record that this node appended before anything suspicious. An append that finds the log short has
+    /// landed by then, so the log's length no longer tells.
+    own: Mutex<Option<Landmark>>,
     /// Whether the log has been compared with the fence, and has done nothing suspicious since.
     is_checked: AtomicBool,
     /// Appends that come together share one check.
@@ -61,13 +72,14 @@ impl<F: Fn() -> Fence> FencedLog<F> {
         if self.is_checked.load(Ordering::Relaxed) {
             return Ok(());
         }
-        let (landmark, floor) = ((self.fence)().landmark, self.floor());
-        self.ensure_reaches(floor).await?;
+        let (Fence { served, waiting, last_skipped, .. }, own) = ((self.fence)(), *self.own.lock());
+        self.ensure_reaches(self.floor()).await?;
+        let written = [waiting, own].into_iter().flatten().filter(|write| write.position > last_skipped);
+        let landmarks = Vec::from_iter(served.into_iter().chain(written));
+        let found = join_all(landmarks.iter().map(|landmark| landmark.is_in(&*self.host.updates))).await;
         // A record that is trimmed or damaged is no sign of another log.
-        if let Some(landmark) = landmark
-            && landmark.is_in(&*self.host.updates).await == Ok(false)
-        {
-            return Err(changed(&format!("position {} is not the record that was served", landmark.position)));
+        if let Some((landmark, _)) = landmarks.iter().zip(found).find(|(_, found)| *found == Ok(false)) {
+            return Err(changed(&format!("position {} is not the record that was acknowledged", landmark.position)));
         }
         self.is_checked.store(true, Ordering::Relaxed);
         Ok(())
@@ -84,6 +96,10 @@ impl<F: Fn() -> Fence> FencedLog<F> {
     }
 }
 
+fn unchecked() -> LogError {
+    LogError::Unavailable("it has yet to show that it holds what has been served".into())
+}
+
 fn changed(how: &str) -> LogError {
     LogError::Untrustworthy(format!("the update log is not what it was: {how}. Put it back, or restore a backup"))
 }
@@ -92,17 +108,22 @@ fn changed(how: &str) -> LogError {
 impl<F: Fn() -> Fence + Send + Sync> Log for FencedLog<F> {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         if !self.is_checked.load(Ordering::Relaxed) {
-            let unchecked = || LogError::Unavailable("it has yet to show that it holds what has been served".into());
             self.host.runtime.within(CHECK_LIMIT, self.check()).await.ok_or_else(unchecked)??;
         }
-        let floor = self.floor();
+        let (own, floor, checksum) = (*self.own.lock(), self.floor(), checksum(0, &payload));
         let outcome = match self.host.updates.append(payload).await {
             Ok(position) if position <= floor => Err(changed(&format!("it has given out position {position} again"))),
             outcome => outcome,
         };
+        let mut last = self.own.lock();
         match outcome {
-            Ok(position) => _ = self.appended.fetch_max(position, Ordering::Relaxed),
-            Err(LogError::Untrustworthy(_)) => self.is_checked.store(false, Ordering::Relaxed),
+            // It came in behind an append that has found the log short.
+            Ok(_) if !self.is_checked.load(Ordering::Relaxed) => return Err(unchecked()),
+            Ok(position) => {
+                self.appended.fetch_max(position, Ordering::Relaxed);
+                *last = last.max(Some(Landmark { position, checksum }));
+            }
+            Err(LogError::Untrustworthy(_)) if self.is_checked.swap(false, Ordering::Relaxed) => *last = own,
             Err(_) => {}
         }
         outcome

@@ -6,7 +6,7 @@ use tidewater_model::Position;
 use tidewater_model::hash::checksum;
 
 /// A record that no other log is likely to have in the same place. A meeting would not do, since all are alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Landmark {
     pub(crate) position: Position,
     pub(crate) checksum: u64,

@@ -432,6 +432,11 @@ fn an_update_log_that_has_lost_records_takes_no_write() {
 }
 
 #[test]
+fn a_record_in_the_place_of_a_lost_write_does_not_hide_the_loss() {
+    passes(Scenario::FilledPlace, 20, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

@@ -43,7 +43,7 @@ impl ControlState {
     /// How far this state has got. `None` until the first claim.
     pub(crate) fn milestone(&self) -> Option<Milestone> {
         let declared = Milestone::new(self.newest_epoch()?, self.declared.superstep);
-        Some(Milestone { acknowledged: self.acknowledged, ..declared })
+        Some(Milestone { acknowledged: self.waiting_writes.end(), ..declared })
     }
 
     /// Whether this is a milestone of the cluster's that the log has not reached, or has gone on without. If the state
@@ -54,7 +54,7 @@ impl ControlState {
         let successor = own.and_then(|own| claims.find(|claim| claim.replica == own.replica));
         self.cluster == Some(milestone.cluster)
             && (milestone.epoch > self.epoch_number()
-                || milestone.acknowledged > self.acknowledged
+                || milestone.acknowledged > self.waiting_writes.end()
                 || own.is_some_and(|own| own.nonce != milestone.nonce)
                 || milestone.superstep > successor.map_or(self.declared.superstep, |next| next.superstep))
     }

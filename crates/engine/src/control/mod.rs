@@ -21,6 +21,7 @@ mod skips;
 mod state;
 mod switches;
 mod time_note;
+mod waiting_writes;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError, WorkerStatus, WorkerStatuses};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
 pub use self::time_note::TimeNote;
+pub(crate) use self::waiting_writes::WaitingWrites;
 use crate::fenced_log::{Fence, with_fenced_log};
 use crate::restored_log::{Prefix, with_whole_log};
 use crate::tasks::{RETRY_PAUSE, Task};
@@ -180,9 +182,10 @@ impl Control {
         self.propose(&ControlRecord::Marker).await
     }
 
-    /// Logs that the update log has reached this position, and reads up to that.
+    /// Logs that the update log holds the record which it has just taken at this position, and reads up to that.
     pub async fn note_acknowledged(&self, position: Position) -> Result<(), ControlError> {
-        self.propose(&ControlRecord::Acknowledged(position)).await
+        let entry = self.host.updates.read_after(position.saturating_sub(1)).next().await?;
+        self.propose(&ControlRecord::Acknowledged(Landmark::new(entry.position, &entry.payload))).await
     }
 
     /// Whether this epoch has ended, as of the log's true end.

@@ -17,9 +17,11 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lineage::PastClaim;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, TimeNote, Trial, compression,
+    SwitchOff, TimeNote, Trial, WaitingWrites, compression,
 };
-use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Member, ReplicaState, Retention, Sickness};
+use crate::{
+    Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Sickness,
+};
 
 pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 12 };
 
@@ -86,8 +88,8 @@ pub enum ControlRecord {
     Greeting(u64),
     /// A new name, from whoever has the logs to itself.
     Rename(String),
-    /// A gateway has acknowledged this position of the update log, and no superstep has taken it for a while.
-    Acknowledged(Position),
+    /// A gateway has acknowledged this record of the update log, and no superstep has taken it for a while.
+    Acknowledged(Landmark),
 }
 
 /// Why a position may not be skipped.
@@ -213,8 +215,8 @@ pub struct ControlState {
     pub declared: Declaration,
     /// The highest superstep that any serving replica has completed.
     pub(crate) completed: Option<Completion>,
-    /// The update log is known to have reached this far, if that is beyond the declared cutoff.
-    pub acknowledged: Position,
+    /// What the update log is known to hold, beyond the declared cutoff.
+    pub(crate) waiting_writes: WaitingWrites,
     pub(crate) numbering: Numbering,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
@@ -419,7 +421,7 @@ impl ControlState {
             }
             ControlRecord::Chunks(chunks) => self.chunks.raise(chunks),
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
-            ControlRecord::Acknowledged(position) => self.acknowledged = self.acknowledged.max(position),
+            ControlRecord::Acknowledged(write) => self.waiting_writes.note(write, self.declared.cutoff),
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),

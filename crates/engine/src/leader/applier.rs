@@ -10,6 +10,7 @@ use tidewater_model::{Change, Position, Record, Update};
 use super::full_run::{FullRun, is_large_backlog};
 use super::preview::first_imported;
 use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
+use super::taken_records::TakenRecords;
 use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
@@ -36,6 +37,7 @@ pub(super) struct LogApplier {
     read_ahead: ReadAhead,
     wave_bytes_max: u64,
     sequencer: Sequencer,
+    taken: TakenRecords,
     phase: Phase,
     /// The records that the present superstep has taken and not sent yet.
     backlog: VecDeque<Logged>,
@@ -97,6 +99,7 @@ impl LogApplier {
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             sequencer,
+            taken: TakenRecords::default(),
             phase: Phase::Idle,
             backlog: VecDeque::new(),
             full_run: None,
@@ -130,6 +133,11 @@ impl LogApplier {
     /// Fails if no record can follow those that have been taken.
     pub(super) fn check(&self) -> Result<(), EpochError> {
         self.read_ahead.check()
+    }
+
+    /// Fails if a record that has been taken is not the one that a gateway has noted in its place.
+    pub(super) fn compare_with_notes(&mut self, control: &ControlState) -> Result<(), EpochError> {
+        self.taken.compare(&control.waiting_writes)
     }
 
     /// Waits until there is a record to take.
@@ -239,6 +247,7 @@ impl LogApplier {
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
+            self.taken.note(&logged);
             self.sequencer.enter(&mut logged);
             if logged.position == self.inherited.cutoff && self.sequencer.log_checksum() != self.inherited.log_checksum
             {

@@ -16,10 +16,12 @@ mod read_ahead;
 mod requests;
 mod scheduler;
 mod sequencer;
+mod taken_records;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use futures::{FutureExt, TryFutureExt};
 use tidewater_host::Host;
 use tidewater_model::Position;
@@ -231,6 +233,7 @@ impl Leader {
     async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         self.requests.withdraw_sources();
         let mut wave = self.applier.wave(updates)?;
+        self.control.read(|state| self.applier.compare_with_notes(state))?;
         self.requests.show_sources(self.position(), self.applier.sequencer().sources());
         wave.plan = self.applier.finish().await?.map(|applied| self.declare(applied));
         Ok(wave)
@@ -239,10 +242,12 @@ impl Leader {
     /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.
     async fn await_work(&mut self) -> Result<(), EpochError> {
         if self.scheduler.is_first() {
-            return self.applier.await_first_calls().await;
+            // Writes may have been noted while this epoch was loading its checkpoint.
+            return try_join(self.applier.await_first_calls(), self.control.catch_up().err_into()).await.map(drop);
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
+            self.control.read(|state| self.applier.compare_with_notes(state))?;
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
             let request = race(self.requests.wait(), self.requests.await_passing(is_due));
             let news = race(self.applier.await_record().map_ok(|()| true), request.map(|()| Ok(false)));

@@ -49,8 +49,14 @@ pub(super) struct VouchedLog {
     control: Control,
     /// Whether the logs are the cluster's, once someone has said.
     is_own: Watched<Option<bool>>,
-    /// The highest position that it has acknowledged.
-    acknowledged: Watched<Position>,
+    acknowledged: Watched<Acknowledged>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Acknowledged {
+    last: Option<Landmark>,
+    /// Whether the log has since been found changed, so that a superstep may have taken another record in its place.
+    is_doubted: bool,
 }
 
 impl VouchedLog {
@@ -70,12 +76,16 @@ impl VouchedLog {
     /// Until a superstep takes a write, nothing but the update log knows of it. So one that has to wait is noted in the
     /// control log and in the store, and its loss would show.
     async fn keep_noting_writes(&self) -> Result<(), ControlError> {
-        let (control, host, mut noted) = (&self.control, self.control.host(), 0);
+        let (control, host, mut seen) = (&self.control, self.control.host(), Acknowledged::default());
         loop {
-            noted = self.acknowledged.until(|highest| (*highest > noted).then_some(*highest)).await;
+            seen = self.acknowledged.until(|now| (*now != seen).then_some(*now)).await;
+            let Some(write) = seen.last else { continue };
             host.runtime.sleep(NOTE_DELAY).await;
-            if control.read(|state| state.declared.cutoff.max(state.acknowledged)) < noted {
-                control.propose(&ControlRecord::Acknowledged(noted)).await?;
+            let is_due = |state: &ControlState| {
+                (seen.is_doubted || state.declared.cutoff < write.position) && !state.waiting_writes.contains(write)
+            };
+            if control.read(is_due) {
+                control.propose(&ControlRecord::Acknowledged(write)).await?;
                 if let Some(milestone) = control.read(ControlState::milestone) {
                     let store = Arc::clone(&host.store);
                     let storing = async move { drop(store.put(&milestone.key(), Bytes::new()).await) };
@@ -144,9 +154,17 @@ impl Log for VouchedLog {
         let host = self.control.host();
         match host.runtime.within(WAIT, self.is_own.until(|is_own| *is_own)).await {
             Some(true) => {
-                let position = host.updates.append(payload).await?;
-                self.acknowledged.update(|highest| *highest = position.max(*highest));
-                Ok(position)
+                let outcome = host.updates.append(payload.clone()).await;
+                match outcome {
+                    Ok(position) => {
+                        let write = Some(Landmark::new(position, &payload));
+                        self.acknowledged
+                            .update(|it| *it = Acknowledged { last: it.last.max(write), is_doubted: false });
+                    }
+                    Err(LogError::Untrustworthy(_)) => self.acknowledged.update(|it| it.is_doubted = true),
+                    Err(_) => {}
+                }
+                outcome
             }
             Some(false) => Err(LogError::Untrustworthy(FOREIGN.into())),
             None => Err(LogError::Unavailable(UNKNOWN.into())),

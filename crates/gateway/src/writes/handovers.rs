@@ -43,7 +43,7 @@ impl Handovers {
                 let ends = Some(Instant::now() + LEASE);
                 control.catch_up().await.map_err(Refusal::unavailable)?;
                 // A log's end may be out of date, but a handover's position is noted before the orders change.
-                let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged));
+                let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
                 let horizon = if revision == lease.revision { lease.horizon } else { log.end().await?.max(noted) };
                 *lease = Lease { ends, revision, horizon };
             }

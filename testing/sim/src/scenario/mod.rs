@@ -219,6 +219,8 @@ pub enum Scenario {
     OrphanedFeed,
     /// A feed misses nothing on a gateway that has not read how the number of replicas changed
     CutOffFeed,
+    /// The loss of a waiting write is noticed though another record has taken its place
+    FilledPlace,
 }
 
 impl Scenario {
@@ -318,6 +320,7 @@ impl Scenario {
             Self::GatewayOnACopy => logs::gateway_on_a_copy(load).await,
             Self::LeaderOnOtherLogs => logs::leader_on_other_logs(load).await,
             Self::LostWaitingWrite => logs::lost_waiting_write(load).await,
+            Self::FilledPlace => logs::filled_place(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -390,7 +393,9 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
                 setup.replicas = pick(rng, [1, 1, 2]);
             }
-            Self::LostWaitingWrite => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
+            Self::LostWaitingWrite | Self::FilledPlace => {
+                (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
+            }
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {

@@ -1,6 +1,7 @@
 //! Scenarios in which the logs go back, or a node has others than the cluster's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
@@ -14,6 +15,7 @@ use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
+use crate::stream::Write;
 use crate::world::{Logged, SimLog};
 
 /// Restarts every node, and makes a change while all are down and nothing is left on the wire.
@@ -151,6 +153,37 @@ pub(crate) async fn lost_waiting_write(load: &Load) -> Verdict {
     };
     restart_all(cluster, Disk::Intact, put_back).await;
     world.observer.take_warnings("it was wiped or rolled back");
+    recovery(load).await
+}
+
+/// A write is taken while the workers are away, and the update log loses it while the gateways run. Its place is filled by
+/// the next write, or by a record that passes no fence. Nothing is served from there on, until the log is put back.
+pub(crate) async fn filled_place(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    let losing = async {
+        world.sleep(A_WHILE).await;
+        // Two of the stream's writes may be alike, and then the second would rightly take the place of the first.
+        let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 1)).await;
+        world.sleep(pick(&mut rng, [Duration::ZERO, A_WHILE / 2])).await;
+        let original = world.updates.records();
+        world.updates.tamper(|records| records.truncate(position as usize - 1));
+        if rng.bool() {
+            world.updates.push(world, &Record::Meeting.encode());
+            world.sleep(A_WHILE / 2).await;
+            Fault::Crash(GATEWAYS.into(), Disk::Intact).during(cluster, async {}).await;
+        }
+        refuses_writes(load, &GATEWAYS[..1]).await.map(|()| (position, original))
+    };
+    let workers = cluster.nodes_where(|it| matches!(it.role, Role::Worker | Role::Spare));
+    let (position, original) = Fault::Crash(workers, Disk::Intact).during(cluster, losing).await?;
+    world.sleep(A_WHILE * 4).await;
+    let control = cluster.control();
+    require!("refuses", control.declared.cutoff < position, "another record was served at position {position}");
+    require!("halts", control.halt_in_force().is_some(), "the control log does not say so");
+    restart_all(cluster, Disk::Intact, || world.updates.tamper(|records| *records = original)).await;
+    world.observer.take_warnings("the update log is not what it was");
     recovery(load).await
 }
 
