@@ -9,7 +9,6 @@ Each was found by reading, and has a script that shows it on real processes, bes
 | `young_write_vanishes_with_a_rollback` | Every node stopped within a second of a write that no superstep had taken, and the update log went back. The write was gone, and its position was given out again |
 | `short_rollback_reuses_a_superstep` | The logs lost their last second, and the leader its disk. Superstep 9 had two edges, and then one |
 | `gateway_left_behind_takes_writes` | The cluster moved to a copy of its logs and to new addresses. A gateway that was left running acknowledged a write that was never applied |
-| `gateway_on_a_copy_reads_the_past` | A gateway on a copy of the logs answered a read with no `min_superstep` from a replaced worker: superstep 5, after another gateway's 12 |
 | `namesake_clusters_share_a_log` | Two clusters had one name, one log and a store folder each. A flag that was written to one was in the other's graph |
 
 ## Cause
@@ -17,7 +16,6 @@ Each was found by reading, and has a script that shows it on real processes, bes
 - A write is noted outside the update log only after a second, and by its position alone. A running gateway learns that the log is short from an append that has already landed, and trial appends do not pass the fence at all.
 - The store's milestone is up to a second behind the leader's disk.
 - To a gateway, a cluster that has moved looks like one that is down, and it takes writes through an outage.
-- Only writes wait for another node to vouch for a gateway's logs. A read's floor comes from the gateway's own control log.
 - The logs keep a cluster's name and its place on S3, but no folder's path, since machines may mount one folder under different paths.
 
 ## What was tried

@@ -69,7 +69,7 @@ pub use publish::{
     Contact, Contacts, Crossing, Crossings, Digests, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary,
     Threshold, VertexResult, WorkerReport,
 };
-pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Wanted, WrongClock};
+pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Unvouched, Wanted, WrongClock};
 pub use restored_log::Segment;
 pub use settings::{ClusterSettings, Limits, Settings};
 pub use shared_store::{EVERY_MACHINE, SharedStore};

@@ -437,6 +437,11 @@ fn a_record_in_the_place_of_a_lost_write_does_not_hide_the_loss() {
 }
 
 #[test]
+fn a_read_does_not_go_back_at_a_gateway_on_a_copy_of_the_logs() {
+    passes(Scenario::ReadOnACopy, 10, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

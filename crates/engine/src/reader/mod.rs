@@ -39,6 +39,7 @@ pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
 use self::trail::LeftTrails;
 use self::view::ReplicaView;
+pub use self::vouched_log::Unvouched;
 use self::vouched_log::VouchedLog;
 use crate::appends::Appends;
 use crate::calls::Request;
@@ -97,6 +98,9 @@ pub enum ReadError {
          brought no min_superstep (0 takes whatever this gateway has)"
     )]
     Unconfirmed,
+    /// The end of a control log that is not the cluster's says nothing of what other gateways have shown.
+    #[error("{0}. This read brought no min_superstep (0 takes whatever this gateway has)")]
+    Unvouched(#[from] Unvouched),
     /// The workers that have the answer did not give it.
     #[error("the workers that hold these results cannot be reached, or are recovering")]
     Unavailable,
@@ -258,12 +262,15 @@ impl Reader {
     /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
     /// what is left of the wait.
     pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {
-        let ReaderState { host, control, selector, common_floor, .. } = &*self.0;
+        let ReaderState { host, control, selector, common_floor, updates, .. } = &*self.0;
         let began = host.runtime.now();
         let left_of = |limit: Duration| (began + limit).saturating_sub(host.runtime.now());
         // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
-        let floor = host.runtime.within(wanted.wait.max(READ_LIMIT), common_floor.find(control)).await;
+        let limit = wanted.wait.max(READ_LIMIT);
+        let (floor, vouching) =
+            join(host.runtime.within(limit, common_floor.find(control)), updates.ensure_own(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
+        vouching?;
         drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);
         Ok(Wanted { min_superstep: wanted.min_superstep.max(floor), wait: left_of(wanted.wait), ..wanted })
     }

@@ -1,4 +1,5 @@
-//! The update log as a gateway appends to it: only once another node has shown that these logs are the cluster's.
+//! The update log as a gateway appends to it: only once another node has shown that these logs are the cluster's. A read
+//! that takes its floor from the control log waits for the same.
 //!
 //! An old copy of the logs takes records as readily as the original, and has the same names and identity. So a gateway logs
 //! a greeting, and asks the active coordinator and the leaders whether their control log has it. They answer only if
@@ -26,9 +27,24 @@ const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 const NOTE_DELAY: Duration = Duration::from_secs(1);
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 
-const UNKNOWN: &str = "no coordinator or leader has yet confirmed that this gateway's logs are the cluster's";
-const FOREIGN: &str =
-    "this gateway's logs are not the cluster's: they are an old copy, or have gone back. Correct its `log`";
+/// Why a gateway does not rely on its logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Unvouched {
+    #[error("no coordinator or leader has yet confirmed that this gateway's logs are the cluster's")]
+    Unknown,
+    #[error("this gateway's logs are not the cluster's: they are an old copy, or have gone back. Correct its `log`")]
+    Foreign,
+}
+
+impl From<Unvouched> for LogError {
+    fn from(why: Unvouched) -> Self {
+        match why {
+            Unvouched::Unknown => Self::Unavailable(why.to_string()),
+            Unvouched::Foreign => Self::Untrustworthy(why.to_string()),
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Witness {
@@ -66,6 +82,15 @@ impl VouchedLog {
 
     pub(super) fn is_foreign(&self) -> bool {
         self.is_own.with(|is_own| *is_own == Some(false))
+    }
+
+    /// Fails unless the logs are known to be the cluster's, or are found to be within `wait`.
+    pub(super) async fn ensure_own(&self, wait: Duration) -> Result<(), Unvouched> {
+        match self.control.host().runtime.within(wait, self.is_own.until(|is_own| *is_own)).await {
+            Some(true) => Ok(()),
+            Some(false) => Err(Unvouched::Foreign),
+            None => Err(Unvouched::Unknown),
+        }
     }
 
     /// Runs until the control log fails.
@@ -125,7 +150,7 @@ impl VouchedLog {
                 let found = self.judge(testimony).await?;
                 // Only a greeting shows that the logs are the cluster's, though either question can show that they are not.
                 if !found && self.is_own.update(|is_own| is_own.replace(false)) != Some(false) {
-                    tracing::error!("{FOREIGN}");
+                    tracing::error!("{}", Unvouched::Foreign);
                 } else if found && shown.is_some() {
                     self.is_own.update(|is_own| *is_own = Some(true));
                 }
@@ -151,24 +176,17 @@ impl VouchedLog {
 #[async_trait]
 impl Log for VouchedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
-        let host = self.control.host();
-        match host.runtime.within(WAIT, self.is_own.until(|is_own| *is_own)).await {
-            Some(true) => {
-                let outcome = host.updates.append(payload.clone()).await;
-                match outcome {
-                    Ok(position) => {
-                        let write = Some(Landmark::new(position, &payload));
-                        self.acknowledged
-                            .update(|it| *it = Acknowledged { last: it.last.max(write), is_doubted: false });
-                    }
-                    Err(LogError::Untrustworthy(_)) => self.acknowledged.update(|it| it.is_doubted = true),
-                    Err(_) => {}
-                }
-                outcome
+        self.ensure_own(WAIT).await?;
+        let outcome = self.control.host().updates.append(payload.clone()).await;
+        match outcome {
+            Ok(position) => {
+                let write = Some(Landmark::new(position, &payload));
+                self.acknowledged.update(|it| *it = Acknowledged { last: it.last.max(write), is_doubted: false });
             }
-            Some(false) => Err(LogError::Untrustworthy(FOREIGN.into())),
-            None => Err(LogError::Unavailable(UNKNOWN.into())),
+            Err(LogError::Untrustworthy(_)) => self.acknowledged.update(|it| it.is_doubted = true),
+            Err(_) => {}
         }
+        outcome
     }
 
     async fn end(&self) -> Result<Position, LogError> {

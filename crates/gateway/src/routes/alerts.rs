@@ -160,9 +160,13 @@ impl Feed {
             let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
             let events = match &outcome {
                 Ok(run) => self.tell(told, run),
-                Err(ReadError::NotYet | ReadError::Unconfirmed | ReadError::Unavailable | ReadError::PinLost) => {
-                    Vec::new()
-                }
+                Err(
+                    ReadError::NotYet
+                    | ReadError::Unconfirmed
+                    | ReadError::Unvouched(_)
+                    | ReadError::Unavailable
+                    | ReadError::PinLost,
+                ) => Vec::new(),
                 Err(ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_)) => return None,
             };
             if !events.is_empty() {

@@ -221,6 +221,8 @@ pub enum Scenario {
     CutOffFeed,
     /// The loss of a waiting write is noticed though another record has taken its place
     FilledPlace,
+    /// A gateway on a copy of the logs gives no read a floor from them
+    ReadOnACopy,
 }
 
 impl Scenario {
@@ -321,6 +323,7 @@ impl Scenario {
             Self::LeaderOnOtherLogs => logs::leader_on_other_logs(load).await,
             Self::LostWaitingWrite => logs::lost_waiting_write(load).await,
             Self::FilledPlace => logs::filled_place(load).await,
+            Self::ReadOnACopy => logs::read_on_a_copy(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,

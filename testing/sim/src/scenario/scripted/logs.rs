@@ -16,7 +16,7 @@ use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::world::{Logged, SimLog};
+use crate::world::{Effect, Logged, Parties, SimLog};
 
 /// Restarts every node, and makes a change while all are down and nothing is left on the wire.
 async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: impl FnOnce() -> T) -> T {
@@ -222,6 +222,30 @@ pub(crate) async fn gateway_on_a_copy(load: &Load) -> Verdict {
         "gateways that found their logs foreign",
         world.observer.take_warnings("logs are not the cluster's") as u64,
     );
+    recovery(load).await
+}
+
+/// A gateway starts on a copy of the logs, and then hears no more of the workers while the other shows later supersteps.
+/// A read that brings no floor must not go back there, as `forwards` checks.
+pub(crate) async fn read_on_a_copy(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    move_to(cluster, GATEWAYS[1], Some([world.updates.end(), world.control.end()])).await;
+    let outcome =
+        client::read(cluster, GATEWAYS[1], Question::Summary, Wanted { wait: A_WHILE, ..Wanted::default() }).await;
+    require!("answered", outcome.is_ok(), "a read with a floor of 0 got {outcome:?}");
+    let overtaking = async {
+        progress(load, GATEWAYS[0]).await?;
+        drop(client::read_without_floor(cluster, GATEWAYS[1], Question::Summary, A_WHILE).await);
+        Ok(())
+    };
+    let cut = Fault::between(Parties::node(GATEWAYS[1]), Parties::nodes(cluster.workers()), Effect::Hold);
+    cut.during(cluster, overtaking).await?;
+    move_to(cluster, GATEWAYS[1], None).await;
+    let outcome = client::read_without_floor(cluster, GATEWAYS[1], Question::Summary, A_WHILE).await;
+    require!("answered", outcome.is_ok(), "on the cluster's logs it gave {outcome:?}");
+    world.observer.take_warnings("logs are not the cluster's");
     recovery(load).await
 }
 
