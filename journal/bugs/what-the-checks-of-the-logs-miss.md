@@ -8,7 +8,7 @@ Each was found by reading, and has a script that shows it on real processes, bes
 |---|---|
 | `young_write_vanishes_with_a_rollback` | Every node stopped within a second of a write that no superstep had taken, and the update log went back. The write was gone, and its position was given out again |
 | `short_rollback_reuses_a_superstep` | The logs lost their last second, and the leader its disk. Superstep 9 had two edges, and then one |
-| `gateway_left_behind_takes_writes` | The cluster moved to a copy of its logs and to new addresses. A gateway that was left running acknowledged a write that was never applied |
+| `gateway_left_with_the_old_store_takes_writes` | The cluster moved to new addresses, with copies of its logs and its store. A gateway that was left running acknowledged a write that was never applied |
 | `namesake_clusters_share_a_log` | Two clusters had one name, one log and a store folder each. A flag that was written to one was in the other's graph |
 
 ## Cause

@@ -16,6 +16,7 @@ mod pin;
 mod replica;
 mod selector;
 mod serving;
+mod store_witness;
 mod trail;
 mod view;
 mod vouched_log;

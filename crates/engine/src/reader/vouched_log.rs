@@ -4,6 +4,7 @@
 //! An old copy of the logs takes records as readily as the original, and has the same names and identity. So a gateway logs
 //! a greeting, and asks the active coordinator and the leaders whether their control log has it. They answer only if
 //! they know their own to be sound. It then goes on asking how far they have got, in case the cluster moves without it.
+//! While no coordinator answers, `store_witness.rs` asks the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Address, Log, LogError, LogReader};
 use tidewater_model::Position;
 
+use super::store_witness::StoreWitness;
 use crate::calls::ask;
 use crate::protocol::{Testimony, to_coordinator, to_worker};
 use crate::tasks::{RETRY_PAUSE, race};
@@ -65,6 +67,7 @@ pub(super) struct VouchedLog {
     control: Control,
     /// Whether the logs are the cluster's, once someone has said.
     is_own: Watched<Option<bool>>,
+    store_witness: StoreWitness,
     acknowledged: Watched<Acknowledged>,
 }
 
@@ -77,25 +80,26 @@ struct Acknowledged {
 
 impl VouchedLog {
     pub(super) fn new(control: &Control) -> Self {
-        Self { control: control.clone(), is_own: Watched::default(), acknowledged: Watched::default() }
+        let (is_own, store_witness, acknowledged) = Default::default();
+        Self { control: control.clone(), is_own, store_witness, acknowledged }
     }
 
     pub(super) fn is_foreign(&self) -> bool {
-        self.is_own.with(|is_own| *is_own == Some(false))
+        self.is_own.with(|is_own| *is_own == Some(false)) || self.store_witness.has_disproved()
     }
 
     /// Fails unless the logs are known to be the cluster's, or are found to be within `wait`.
     pub(super) async fn ensure_own(&self, wait: Duration) -> Result<(), Unvouched> {
-        match self.control.host().runtime.within(wait, self.is_own.until(|is_own| *is_own)).await {
-            Some(true) => Ok(()),
-            Some(false) => Err(Unvouched::Foreign),
-            None => Err(Unvouched::Unknown),
+        let runtime = &*self.control.host().runtime;
+        if runtime.within(wait, self.is_own.until(|is_own| *is_own)).await.ok_or(Unvouched::Unknown)? {
+            self.store_witness.consult(runtime).await;
         }
+        if self.is_foreign() { Err(Unvouched::Foreign) } else { Ok(()) }
     }
 
     /// Runs until the control log fails.
     pub(super) async fn run(&self) -> Result<(), ControlError> {
-        race(self.keep_asking(), self.keep_noting_writes()).await
+        race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), self.keep_noting_writes()).await
     }
 
     /// Until a superstep takes a write, nothing but the update log knows of it. So one that has to wait is noted in the
@@ -148,6 +152,9 @@ impl VouchedLog {
             };
             if let Some(testimony) = answer.flatten() {
                 let found = self.judge(testimony).await?;
+                if found && matches!(witness, Witness::Coordinator) {
+                    self.store_witness.note_coordinator(&*host.runtime);
+                }
                 // Only a greeting shows that the logs are the cluster's, though either question can show that they are not.
                 if !found && self.is_own.update(|is_own| is_own.replace(false)) != Some(false) {
                     tracing::error!("{}", Unvouched::Foreign);
@@ -213,6 +220,42 @@ mod tests {
 
     use super::*;
     use crate::Milestone;
+
+    /// A gateway that has been vouched for in this epoch, and hears from nobody any more.
+    async fn left_alone(cluster: &MemoryCluster, epoch: &Epoch) -> VouchedLog {
+        let control = Control::connect(&cluster.host()).await.unwrap();
+        control.propose(&ControlRecord::Claim(Arc::new(epoch.clone()))).await.unwrap();
+        let log = VouchedLog::new(&control);
+        log.is_own.update(|is_own| *is_own = Some(true));
+        log
+    }
+
+    #[test]
+    fn a_gateway_that_hears_nobody_takes_writes_until_the_store_shows_that_the_cluster_has_moved_on() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        let (host, log) = (cluster.host(), cluster.block_on(left_alone(&cluster, &epoch)));
+        let writing = async {
+            for (number, is_taken) in [(1, true), (2, false)] {
+                let milestone = Milestone::new(&Epoch { number, ..epoch.clone() }, 0);
+                host.store.put(&milestone.key(), Bytes::new()).await.unwrap();
+                host.runtime.sleep(WAIT).await;
+                assert_eq!((log.append("write".into()).await.is_ok(), log.is_foreign()), (is_taken, !is_taken));
+            }
+            Ok(())
+        };
+        cluster.block_on(race(log.run(), writing)).unwrap();
+    }
+
+    #[test]
+    fn a_store_that_never_answers_delays_one_write() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        // It is not run, so no look ever ends.
+        let (runtime, log) = (cluster.host().runtime, cluster.block_on(left_alone(&cluster, &epoch)));
+        for position in 1..=3 {
+            assert_eq!(cluster.block_on(log.append("write".into())), Ok(position));
+            assert_eq!(runtime.now(), Duration::from_secs(1));
+        }
+    }
 
     #[test]
     fn logs_are_foreign_once_another_cluster_computes_in_their_clusters_place() {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A gateway that is left running while the rest of the cluster moves to a copy of the logs, and to new addresses, acknowledges writes that are never applied.
+"""A gateway that is left running while the rest of the cluster moves to new addresses, with copies of the logs and of the store, acknowledges writes that are never applied.
 
-It hears from nobody, which is also how an outage looks. That breaks promise 1. With --control the cluster moves with the same logs.
+Nothing that it can reach differs from an outage. That breaks promise 1. With --control the cluster moves with the same logs and store.
 """
 from by_hand import *
 
@@ -13,6 +13,7 @@ with ByHand(workers=1) as cluster:
 
     if not IS_CONTROL:
         cluster.log = shutil.copytree(cluster.log, cluster.folder / "new-log")
+        cluster.store = shutil.copytree(cluster.store, cluster.folder / "new-store")
         cluster.configure(replicas=1)
     cluster.coordinator(1), cluster.gateway(1), cluster.worker("worker-0", "--listen", f"127.0.0.1:{cluster.port + 11}")
     assert until(lambda: cluster.write(["switch,1,insert,3,4,1,\n"], gateway=1)[0] == 200, 60)
