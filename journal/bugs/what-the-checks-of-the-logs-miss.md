@@ -9,14 +9,12 @@ Each was found by reading, and has a script that shows it on real processes, bes
 | `young_write_vanishes_with_a_rollback` | Every node stopped within a second of a write that no superstep had taken, and the update log went back. The write was gone, and its position was given out again |
 | `short_rollback_reuses_a_superstep` | The logs lost their last second, and the leader its disk. Superstep 9 had two edges, and then one |
 | `gateway_left_with_the_old_store_takes_writes` | The cluster moved to new addresses, with copies of its logs and its store. A gateway that was left running acknowledged a write that was never applied |
-| `namesake_clusters_share_a_log` | Two clusters had one name, one log and a store folder each. A flag that was written to one was in the other's graph |
 
 ## Cause
 
 - A write is noted outside the update log only after a second, and by its position alone. A running gateway learns that the log is short from an append that has already landed, and trial appends do not pass the fence at all.
 - The store's milestone is up to a second behind the leader's disk.
 - To a gateway, a cluster that has moved looks like one that is down, and it takes writes through an outage.
-- The logs keep a cluster's name and its place on S3, but no folder's path, since machines may mount one folder under different paths.
 
 ## What was tried
 

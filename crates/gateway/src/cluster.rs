@@ -36,8 +36,9 @@ impl Cluster {
         Self { host, reader: SetOnce::new(), monitor: SetOnce::new(), are_clocks_in_doubt: AtomicBool::new(false) }
     }
 
-    pub async fn connect(&self) -> Result<Reader, ControlError> {
+    pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Reader, ControlError> {
         let reader = Reader::connect(self.host.clone()).await?;
+        admission.await;
         let is_first = self.monitor.set(Monitor::start(&self.host, &reader)).is_ok();
         assert!(is_first && self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(reader)

@@ -100,7 +100,8 @@ impl FileError {
 ///     numbering: "GB".parse()?,
 /// };
 /// let gateway = Gateway::new(host, &config, Default::default(), Scorers::default())?;
-/// Err(gateway.serve(tokio::net::TcpListener::bind("127.0.0.1:7400").await?).await.into())
+/// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
+/// Err(gateway.serve(listener, async {}).await.into())
 /// # }
 /// ```
 pub struct Gateway {
@@ -120,15 +121,16 @@ impl Gateway {
         })
     }
 
-    /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up.
+    /// Serves on the multi-threaded tokio runtime that polls it. Requests get 503 until the cluster is up, and
+    /// `admission` has ended, which is how the caller says that the logs are this gateway's to use.
     ///
     /// It returns only if the control log can no longer be followed, and the process should then be restarted.
-    pub async fn serve(self, listener: TcpListener) -> ControlError {
+    pub async fn serve(self, listener: TcpListener, admission: impl Future<Output = ()>) -> ControlError {
         let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
         let router = routes::router(&self.state, hosts, is_local || self.insecure);
         tokio::select! {
-            failure = self.state.follow_cluster() => failure,
+            failure = self.state.follow_cluster(admission) => failure,
             never = self.state.security().run() => match never {},
             never = server::serve(listener, self.tls.clone(), router) => match never {},
         }

@@ -79,8 +79,8 @@ impl GatewayState {
     }
 
     /// Joins the cluster, and stays with it for as long as the control log can be followed.
-    pub async fn follow_cluster(&self) -> ControlError {
-        let reader = match self.0.cluster.connect().await {
+    pub async fn follow_cluster(&self, admission: impl Future<Output = ()>) -> ControlError {
+        let reader = match self.0.cluster.connect(admission).await {
             Ok(reader) => reader,
             Err(error) => return error,
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_engine::Control;
+use tidewater_engine::{Control, Site, SiteError};
 use tidewater_host::{Address, Host, LogError};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
@@ -67,14 +67,14 @@ pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
 
 /// Refuses logs that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one
 /// log from each other without end. A cluster of the same name is told apart by its place on S3, or it could trim the
-/// other's log behind checkpoints that only its own store has.
-pub async fn ensure_own_topics(settings: &Settings, host: &Host) -> Result<()> {
+/// other's log behind checkpoints that only its own store has, or else by its [`site`].
+pub async fn ensure_own_topics(settings: &Settings, control: &Control) -> Result<()> {
     let logs = match &**required(&settings.cluster.log, "cluster", "log")? {
         LogSpec::Kafka(topics) => format!("the topics at {topics}"),
         LogSpec::Folder(folder) => format!("the logs in {}", folder.display()),
     };
     let own = logged_name(settings);
-    let logged = Control::connect(host).await?.name(&own).await?;
+    let logged = control.name(&own).await?;
     if logged != own {
         return Err(fatal(anyhow::anyhow!(
             "{logs} belong to the cluster called {logged}, and this one is called {own}. \
@@ -82,6 +82,28 @@ pub async fn ensure_own_topics(settings: &Settings, host: &Host) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Where these settings say that the rest of the cluster is.
+pub fn site(settings: &Settings) -> Result<Site> {
+    let coordinator = |Endpoint(address): &Endpoint| {
+        let is_local =
+            address.starts_with("localhost:") || address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
+        if is_local { format!("{address} on {}", host_name()) } else { address.to_string() }
+    };
+    let store = match &**required(&settings.cluster.store, "cluster", "store")? {
+        StoreSpec::Folder(folder) => std::path::absolute(folder)?.display().to_string(),
+        StoreSpec::S3 { endpoints, .. } => format!("on S3 at [{}]", endpoints.join(", ")),
+    };
+    Ok(Site { coordinators: settings.cluster.coordinators.iter().flatten().map(|it| coordinator(it)).collect(), store })
+}
+
+/// Starting again does not help a node of another cluster.
+pub fn site_failure(error: SiteError) -> anyhow::Error {
+    match error {
+        SiteError::Control(error) => error.into(),
+        SiteError::Namesake(_) => fatal(error),
+    }
 }
 
 /// What the control log calls a cluster with these settings.

@@ -20,7 +20,7 @@ use super::{
     SwitchOff, TimeNote, Trial, WaitingWrites, compression,
 };
 use crate::{
-    Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Sickness,
+    Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Sickness, Site,
 };
 
 pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 12 };
@@ -90,6 +90,10 @@ pub enum ControlRecord {
     Rename(String),
     /// A gateway has acknowledged this record of the update log, and no superstep has taken it for a while.
     Acknowledged(Landmark),
+    /// Where the cluster's coordinators and store are. The first wins.
+    Settle(Site),
+    /// The same, from a node that has shown itself to be the cluster's.
+    Move(Site),
 }
 
 /// Why a position may not be skipped.
@@ -199,6 +203,8 @@ pub struct ControlState {
     pub cluster: Option<ClusterId>,
     /// The name that its first node had, where logs can be shared by mistake.
     pub name: Option<String>,
+    /// What tells its nodes from those of another cluster with that name.
+    pub(crate) site: Option<Site>,
     /// The backup that it was started from, if any.
     pub restoration: Option<Restoration>,
     /// What is being kept for backups and verifications, by their ids.
@@ -423,6 +429,8 @@ impl ControlState {
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
             ControlRecord::Acknowledged(write) => self.waiting_writes.note(write, self.declared.cutoff),
             ControlRecord::Rename(name) => self.name = Some(name),
+            ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
+            ControlRecord::Move(site) => self.site = Some(site),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),

@@ -14,6 +14,10 @@ pub(crate) fn mark_key(cluster: ClusterId) -> String {
     format!("clusters/{cluster}")
 }
 
+pub(crate) fn adoption_key(cluster: ClusterId) -> String {
+    format!("{}.adopted", mark_key(cluster))
+}
+
 /// Marks a store that has just been found to be the cluster's.
 pub(super) async fn mark(store: &dyn Store, voters: &Voters) -> Result<(), StoreError> {
     match voters.cluster.map(mark_key) {
@@ -31,8 +35,8 @@ pub(super) async fn ensure_not_replaced(
     voters: &Voters,
 ) -> Result<(), StoreError> {
     let has_none = finding.lag > 0 && finding.lag == voters.checkpoint_keys.len();
-    let Some(mark) = voters.cluster.filter(|_| has_none).map(mark_key) else { return Ok(()) };
-    let adoption = format!("{mark}.adopted");
+    let Some(cluster) = voters.cluster.filter(|_| has_none) else { return Ok(()) };
+    let (mark, adoption) = (mark_key(cluster), adoption_key(cluster));
     if (!voters.is_only_copy && store.contains(&mark).await?) || store.contains(&adoption).await? {
         return Ok(());
     }

@@ -5,7 +5,9 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_engine::{Catalog, Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN, REPLICAS_MAX};
+use tidewater_engine::{
+    Catalog, Control, Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN, REPLICAS_MAX,
+};
 
 use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
@@ -66,7 +68,10 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     let service = coordinator.service();
     let vitals = coordinator.vitals();
     let coordinating = async {
-        node::ensure_own_topics(&settings, &host).await?;
+        let control = Control::connect(&host).await?;
+        node::ensure_own_topics(&settings, &control).await?;
+        node::site(&settings)?.settle(&control).await.map_err(node::site_failure)?;
+        drop(control);
         coordinator.run().await.map_err(fatal)
     };
     tracing::info!("listening on {}", server.address());

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow};
 use tidewater_engine::Catalog;
-use tidewater_engine::ControlError;
+use tidewater_engine::{Control, ControlError};
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
 use tidewater_inquiry::Scorers;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Notify;
 
 use crate::fatal::fatal;
 use crate::node;
@@ -42,13 +43,19 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let gateway = Gateway::new(host.clone(), &config, catalog, scorers).map_err(fatal)?;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
+    let admission = Notify::new();
+    let checking = async {
+        let control = Control::connect(&host).await?;
+        node::ensure_own_topics(&settings, &control).await?;
+        node::site(&settings)?.join(&control).await.map_err(node::site_failure).map(|()| admission.notify_one())
+    };
     tokio::select! {
-        error = gateway.serve(listener) => match error {
+        error = gateway.serve(listener, admission.notified()) => match error {
             // It was frozen for so long that the log moved on without it. A new process starts from a snapshot.
             ControlError::Log(LogError::Trimmed(_)) => Err(error.into()),
             _ => Err(fatal(error)),
         },
-        Err(error) = node::ensure_own_topics(&settings, &host) => Err(error),
+        Err(error) = checking => Err(error),
         () = stop => Ok(()),
     }
 }

@@ -97,6 +97,21 @@ async fn roles_started_in_any_order_make_a_cluster_that_survives_losing_a_worker
 }
 
 #[tokio::test]
+async fn a_namesake_with_other_coordinators_and_another_store_is_refused_the_logs() {
+    let (site, staging) = (Site::new(""), Site::new(""));
+    let _cluster = [site.start(&["gateway"]), site.start(&["coordinator"]), site.start(&["worker"])];
+    extend_and_check(&site.client(), 0).await;
+
+    let [log, store] = ["log", "store"].map(|name| site.folder.path().join(name).to_str().unwrap().to_owned());
+    for role in ["gateway", "coordinator"] {
+        let mut node = staging.start(&[role, "--log", &log]);
+        assert!(!node.wait().success() && node.output().contains("Give it logs of its own"), "{}", node.output());
+    }
+    let _corrected = staging.start(&["gateway", "--log", &log, "--store", &store]);
+    extend_and_check(&staging.client(), 1).await;
+}
+
+#[tokio::test]
 async fn workers_and_coordinators_tell_monitors_how_they_are() {
     let site = Site::new("");
     let [worker, coordinator] = [2, 3].map(|offset| format!("127.0.0.1:{}", site.ports.at(offset)));

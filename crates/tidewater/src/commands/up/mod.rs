@@ -147,7 +147,9 @@ async fn operate(
     if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_))) {
         control.rename(&node::logged_name(&settings)).await?;
     }
-    node::ensure_own_topics(&settings, &host).await?;
+    node::ensure_own_topics(&settings, &control).await?;
+    // The name says that the logs are this folder's, whatever its port and path were before.
+    node::site(&settings)?.impose(&control).await?;
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup).await?;
     }
