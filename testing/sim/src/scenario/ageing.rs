@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::{Limits, Settings, Wanted};
+use tidewater_engine::{ControlRecord, Limits, Settings, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
 
 use crate::Report;
@@ -213,6 +213,10 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
     }
     let bytes = |bucket: &Bucket| bucket.objects.lock().values().map(|object| object.len() as u64).sum::<u64>();
     let disks = cluster.workers().into_iter().map(|worker| bytes(&cluster.node(worker).disk));
+    // A collection trims the control log a moment before it logs the wait of the update log. A sample that falls in
+    // between, by a rare chance, would set a floor that no other reaches. So that record does not count while it is last.
+    let last = ControlRecord::decode(&world.control.record(world.control.end()).await);
+    let control_records = world.control.untrimmed() - u64::from(matches!(last, Ok(ControlRecord::Retention(_))));
     Ok([
         ("the gaps in ids", gaps.unwrap_or(0), 0),
         ("the nodes' memory", (ageing.node_bytes)(), 3),
@@ -220,7 +224,7 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
         ("the store's objects", world.store.objects.lock().len() as u64, 10),
         ("the workers' disks", disks.sum(), 10),
         ("the update log's records", world.updates.untrimmed(), 10),
-        ("the control log's records", world.control.untrimmed(), 10),
+        ("the control log's records", control_records, 10),
     ])
 }
 
