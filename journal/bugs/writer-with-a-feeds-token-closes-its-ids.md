@@ -14,6 +14,9 @@ Only ownership kept writers apart, and it knows nothing but a token's name.
 A feed says that it is one, in the header `Tidewater-Feed`. Once a topic's first partition has its `:read` mark, every other write, closing or import under that topic's sources gets 403, in partitions
 that are yet to be added too. `tidewater sources close` sends the header for a `:read` mark alone, since that is how an operator has a feed pass over records.
 
+At first a plain writer could still claim that mark. With tokens it was then refused for the very mark that its claim had made, which stayed. From then on every plain writer of that topic got 403,
+even another token that owned its source, though no feed had ever run. So that one name is now refused before it is claimed.
+
 Refusing every name that begins with `kafka:` would have needed no question to the leader, but the contract lets any writer use them.
 
 ## What was tried
@@ -24,8 +27,9 @@ mark exists, and can be logged after the feed has looked for used ids. `write_on
 
 ## Test
 
-`admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the fix.
+`admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the fix, and again without the refusal of the mark.
 
 ## Cost
 
-Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery. Feeds must be upgraded before gateways. Requests and responses between nodes have a new version.
+Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery. Any writer that sends the header can make a topic's mark, and so stop another token's plain writes under that topic's names until they send it too.
+Feeds must be upgraded before gateways. Requests and responses between nodes have a new version.

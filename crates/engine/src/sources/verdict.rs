@@ -78,9 +78,11 @@ impl Intent {
         self.fed_source(|_| true).is_some()
     }
 
-    /// A source that it is barred from, given which sources exist.
+    /// A source that it is barred from, given which sources exist. Nor may it make a feed's sign, which would be there
+    /// for good once it was claimed.
     pub(super) fn fed_source(&self, exists: impl Fn(&Source) -> bool) -> Option<&Source> {
-        self.runs.keys().find(|source| self.keeps_off_feeds && signs_of_a_feed(source).any(|sign| exists(&sign)))
+        let is_fed = |source: &&Source| signs_of_a_feed(source).any(|sign| sign == **source || exists(&sign));
+        self.runs.keys().filter(|_| self.keeps_off_feeds).find(is_fed)
     }
 
     /// The most sources and gaps that its token may have.

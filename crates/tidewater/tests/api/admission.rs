@@ -201,10 +201,11 @@ async fn a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_h
                 }
             }
         }
+        // The mark would shut every plain writer out of that topic for good, so a refusal must not leave it behind.
+        other.close(source("kafka:unfed:0:read"), 0).await.unwrap_err();
         other.write(&call("kafka:unfed:0")).await.unwrap();
-        let position = feed.write(&call("kafka:calls:0")).await.unwrap();
-        assert_eq!(other.status(Wanted::including(position)).await.unwrap().value.edges, 1);
-        assert!(other.sources(None, position).await.unwrap().iter().all(|it| it.repeats == 0));
+        let position = feed.write(&Batch::numbered(source("kafka:calls:0"), 0, [insert(3, 4, 1, 0)])).await.unwrap();
+        assert_eq!(other.status(Wanted::including(position)).await.unwrap().value.edges, 2);
     }
     run(&open, &["sources", "close", "kafka:calls:0", "--below", "9"]).unwrap_err();
     run(&open, &["sources", "close", "kafka:calls:0:read", "--below", "9"]).unwrap();
