@@ -20,7 +20,7 @@ A write that is lost before it has waited a second, and whose place another node
 
 ## Test
 
-`a_record_in_the_place_of_a_lost_write_does_not_hide_the_loss` (the simulator's `filled-place`), which also puts the log back and has the cluster recover.
+`a_record_in_the_place_of_a_lost_write_does_not_hide_the_loss` (the simulator's `filled-place`), which also puts the log back and has the cluster recover with no restart. That takes the write to have been noted before the halted epoch began. After a later note, restart a worker once the log is back.
 
 ## Cost
 

@@ -23,9 +23,9 @@ struct Look {
 
 /// Waits until the log, from the last record that was `applied`, reads further or otherwise than it does now.
 ///
-/// Records beyond the `declared` cutoff count only if one of them is damaged, since a log may grow without being mended.
-pub(super) async fn await_change(host: &Host, applied: Position, declared: Position) {
-    let (after, mut until) = (applied.saturating_sub(1), applied.max(declared));
+/// Records beyond those `known` to the control log count only if one of them is damaged, since a log may grow without being mended.
+pub(super) async fn await_change(host: &Host, applied: Position, known: Position) {
+    let (after, mut until) = (applied.saturating_sub(1), applied.max(known));
     let mut first = look(host, after, until).await;
     if first.reached == until {
         let whole = look(host, after, Position::MAX).await;

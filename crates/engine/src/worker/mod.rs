@@ -251,7 +251,7 @@ impl Worker {
         let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
         let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
-        let declared = control.declared.cutoff;
+        let known = control.declared.cutoff.max(control.acknowledged());
         let outcome = contain_async(Driver::run(state, peers, control)).await;
         let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
         // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
@@ -273,7 +273,7 @@ impl Worker {
         state.status.give_up(&epoch, &error);
         if matches!(error, EpochError::LogChanged(_)) {
             let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
-            log_watch::await_change(&host, applied.unwrap_or(saved), declared).await;
+            log_watch::await_change(&host, applied.unwrap_or(saved), known).await;
             state.status.note_regained_object(&epoch);
         }
     }

@@ -182,7 +182,8 @@ pub(crate) async fn filled_place(load: &Load) -> Verdict {
     let control = cluster.control();
     require!("refuses", control.declared.cutoff < position, "another record was served at position {position}");
     require!("halts", control.halt_in_force().is_some(), "the control log does not say so");
-    restart_all(cluster, Disk::Intact, || world.updates.tamper(|records| *records = original)).await;
+    world.updates.tamper(|records| *records = original);
+    progress(load, GATEWAYS[0]).await?;
     world.observer.take_warnings("the update log is not what it was");
     recovery(load).await
 }
