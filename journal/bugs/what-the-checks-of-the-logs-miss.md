@@ -6,13 +6,11 @@ Each was found by reading, and has a script that shows it on real processes, bes
 
 | Script | What happened |
 |---|---|
-| `young_write_vanishes_with_a_rollback` | Every node stopped within a second of a write that no superstep had taken, and the update log went back. The write was gone, and its position was given out again |
 | `short_rollback_reuses_a_superstep` | The logs lost their last second, and the leader its disk. Superstep 9 had two edges, and then one |
 | `gateway_left_with_the_old_store_takes_writes` | The cluster moved to new addresses, with copies of its logs and its store. A gateway that was left running acknowledged a write that was never applied |
 
 ## Cause
 
-- A write is noted outside the update log only after a second.
 - The store's milestone is up to a second behind the leader's disk.
 - A gateway takes writes through an outage, and here the moved cluster touches nothing that the gateway can reach.
 

@@ -37,6 +37,7 @@ pub mod planning;
 mod protocol;
 pub mod publish;
 mod reader;
+mod receipt;
 pub mod rehearsal;
 mod restored_log;
 mod semaphore;

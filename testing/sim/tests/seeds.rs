@@ -442,6 +442,11 @@ fn a_read_does_not_go_back_at_a_gateway_on_a_copy_of_the_logs() {
 }
 
 #[test]
+fn the_loss_of_a_write_is_noticed_however_young_it_was() {
+    passes(Scenario::LostYoungWrite, 20, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

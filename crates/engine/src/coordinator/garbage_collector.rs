@@ -11,6 +11,7 @@ use tidewater_model::Position;
 use super::chunk_collector::ChunkCollector;
 use super::{CoordinatorError, provenance};
 use crate::checkpoint::{FOLDER, Origin, identifying_keys};
+use crate::receipt::Receipt;
 use crate::{Control, ControlRecord, ControlState, Milestone};
 
 const DELETES_AT_ONCE: usize = 16;
@@ -75,6 +76,7 @@ impl<'a> GarbageCollector<'a> {
         if !is_store_shared || state.checkpoints().next().is_none() || !self.compare_with_store().await? {
             return Ok(());
         }
+        self.collect_receipts(&state).await;
         if let Some(margin) = settings.trim_after {
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
@@ -102,6 +104,16 @@ impl<'a> GarbageCollector<'a> {
             drop(self.host.store.delete(&older.key()).await);
         }
         Ok(true)
+    }
+
+    /// A receipt is needless once a checkpoint has its write. A failure is left to the next run.
+    async fn collect_receipts(&self, state: &ControlState) {
+        let saved = state.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0);
+        for receipt in Receipt::list(&*self.host.store).await.unwrap_or_default() {
+            if state.cluster == Some(receipt.cluster) && receipt.write.position <= saved {
+                drop(self.host.store.delete(&receipt.key()).await);
+            }
+        }
     }
 
     async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {

@@ -8,7 +8,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogError};
 use tidewater_model::Record;
@@ -16,6 +16,7 @@ use tidewater_model::Record;
 use super::CoordinatorError;
 use super::witnesses::Witnesses;
 use crate::checkpoint::{FOLDER, Origin};
+use crate::receipt::Receipt;
 use crate::{Control, ControlRecord, ControlState, Milestone};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -26,8 +27,26 @@ const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 /// Compares the control log with the store's milestones, if those are soon to be had.
 pub(super) async fn glance(control: &Control) -> Result<(), CoordinatorError> {
     let host = control.host();
-    let stored = host.runtime.within(GLANCE_LIMIT, Milestone::list(&*host.store)).await;
-    ensure_reached(control, &stored.and_then(Result::ok).unwrap_or_default()).await
+    let listing = try_join(Milestone::list(&*host.store), Receipt::list(&*host.store));
+    let (milestones, receipts) =
+        host.runtime.within(GLANCE_LIMIT, listing).await.and_then(Result::ok).unwrap_or_default();
+    ensure_reached(control, &milestones).await?;
+    note_receipts(control, &receipts).await
+}
+
+/// Logs the writes that no superstep has taken, so that gateways and leaders hold the update log to them.
+async fn note_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
+    for &Receipt { cluster, write } in receipts {
+        let is_news = |state: &ControlState| {
+            state.cluster == Some(cluster)
+                && write.position > state.declared.cutoff
+                && !state.waiting_writes.contains(write)
+        };
+        if control.read(is_news) {
+            control.propose(&ControlRecord::Acknowledged(write)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Compares the control log with the store, however long that takes to answer.
@@ -37,8 +56,8 @@ pub(super) async fn check(host: &Host, control: &Control) -> Result<(), Coordina
         control.read(|state| judge(state, &[]))?;
     }
     let mut next_warning = Duration::ZERO;
-    let (keys, milestones) = loop {
-        match try_join(host.store.list(FOLDER), Milestone::list(&*host.store)).await {
+    let (keys, milestones, receipts) = loop {
+        match try_join3(host.store.list(FOLDER), Milestone::list(&*host.store), Receipt::list(&*host.store)).await {
             Ok(found) => break found,
             Err(_) if host.runtime.now() < next_warning => {}
             Err(error) => {
@@ -62,6 +81,7 @@ pub(super) async fn check(host: &Host, control: &Control) -> Result<(), Coordina
     }
     control.read(|state| judge(state, &stored))?;
     ensure_reached(control, &milestones).await?;
+    note_receipts(control, &receipts).await?;
     let is_blank = || control.read(|state| state.cluster.is_none());
     if is_blank() && begins_with_restore(host).await {
         // A restore may have been completed since the control log was read.

@@ -19,6 +19,7 @@ use tidewater_model::Position;
 use super::store_witness::StoreWitness;
 use crate::calls::ask;
 use crate::protocol::{Testimony, to_coordinator, to_worker};
+use crate::receipt::{Receipt, Receipts};
 use crate::tasks::{RETRY_PAUSE, race};
 use crate::watched::Watched;
 use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark, REPLICAS_MAX};
@@ -68,6 +69,7 @@ pub(super) struct VouchedLog {
     /// Whether the logs are the cluster's, once someone has said.
     is_own: Watched<Option<bool>>,
     store_witness: StoreWitness,
+    receipts: Receipts,
     acknowledged: Watched<Acknowledged>,
 }
 
@@ -80,8 +82,8 @@ struct Acknowledged {
 
 impl VouchedLog {
     pub(super) fn new(control: &Control) -> Self {
-        let (is_own, store_witness, acknowledged) = Default::default();
-        Self { control: control.clone(), is_own, store_witness, acknowledged }
+        let (is_own, store_witness, receipts, acknowledged) = Default::default();
+        Self { control: control.clone(), is_own, store_witness, receipts, acknowledged }
     }
 
     pub(super) fn is_foreign(&self) -> bool {
@@ -99,7 +101,9 @@ impl VouchedLog {
 
     /// Runs until the control log fails.
     pub(super) async fn run(&self) -> Result<(), ControlError> {
-        race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), self.keep_noting_writes()).await
+        let saving = async { match self.receipts.keep_saving(self.control.host()).await {} };
+        let noting = race(self.keep_noting_writes(), saving);
+        race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), noting).await
     }
 
     /// Until a superstep takes a write, nothing but the update log knows of it. So one that has to wait is noted in the
@@ -187,8 +191,11 @@ impl Log for VouchedLog {
         let outcome = self.control.host().updates.append(payload.clone()).await;
         match outcome {
             Ok(position) => {
-                let write = Some(Landmark::new(position, &payload));
-                self.acknowledged.update(|it| *it = Acknowledged { last: it.last.max(write), is_doubted: false });
+                let write = Landmark::new(position, &payload);
+                self.acknowledged.update(|it| *it = Acknowledged { last: it.last.max(Some(write)), is_doubted: false });
+                if let Some(cluster) = self.control.read(|state| state.cluster) {
+                    self.receipts.save(Receipt { cluster, write }).await;
+                }
             }
             Err(LogError::Untrustworthy(_)) => self.acknowledged.update(|it| it.is_doubted = true),
             Err(_) => {}
@@ -249,10 +256,11 @@ mod tests {
     #[test]
     fn a_store_that_never_answers_delays_one_write() {
         let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
-        // It is not run, so no look ever ends.
+        // Only its receipts are run, so no look ever ends.
         let (runtime, log) = (cluster.host().runtime, cluster.block_on(left_alone(&cluster, &epoch)));
         for position in 1..=3 {
-            assert_eq!(cluster.block_on(log.append("write".into())), Ok(position));
+            let saving = async { match log.receipts.keep_saving(log.control.host()).await {} };
+            assert_eq!(cluster.block_on(race(log.append("write".into()), saving)), Ok(position));
             assert_eq!(runtime.now(), Duration::from_secs(1));
         }
     }

@@ -83,8 +83,12 @@ fn litter(cluster: &Cluster) -> Option<String> {
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> =
-        control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
+    let kept: Vec<String> = control
+        .checkpoints()
+        .cloned()
+        .flat_map(prefixes)
+        .chain(["log/".into(), "clusters/".into(), "receipts/".into()])
+        .collect();
     let objects = cluster.world.store.objects.lock();
     let (milestones, others): (Vec<_>, Vec<_>) = objects.keys().partition(|key| Milestone::from_key(key).is_some());
     // Each leader stores its next before it deletes its last.

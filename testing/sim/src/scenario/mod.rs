@@ -223,6 +223,8 @@ pub enum Scenario {
     FilledPlace,
     /// A gateway on a copy of the logs gives no read a floor from them
     ReadOnACopy,
+    /// The loss of a write is noticed though every node stopped as it was acknowledged
+    LostYoungWrite,
 }
 
 impl Scenario {
@@ -324,6 +326,7 @@ impl Scenario {
             Self::LostWaitingWrite => logs::lost_waiting_write(load).await,
             Self::FilledPlace => logs::filled_place(load).await,
             Self::ReadOnACopy => logs::read_on_a_copy(load).await,
+            Self::LostYoungWrite => logs::lost_young_write(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -396,7 +399,7 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
                 setup.replicas = pick(rng, [1, 1, 2]);
             }
-            Self::LostWaitingWrite | Self::FilledPlace => {
+            Self::LostWaitingWrite | Self::LostYoungWrite | Self::FilledPlace => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),

@@ -129,6 +129,15 @@ pub(crate) async fn short_update_log(load: &Load) -> Verdict {
 
 /// A write is taken while the workers are away, and is lost while all is down, from the update log or from both.
 pub(crate) async fn lost_waiting_write(load: &Load) -> Verdict {
+    lost_write(load, A_WHILE / 2).await
+}
+
+/// The same, and every node stops as soon as the write has been acknowledged.
+pub(crate) async fn lost_young_write(load: &Load) -> Verdict {
+    lost_write(load, Duration::ZERO).await
+}
+
+async fn lost_write(load: &Load, age: Duration) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
@@ -140,13 +149,13 @@ pub(crate) async fn lost_waiting_write(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     let (control_end, write) = (world.control.end(), load.stream.lock().next());
     let position = client::write(cluster, &GATEWAYS, &write).await;
-    world.sleep(A_WHILE / 2).await;
+    world.sleep(age).await;
     let (logs, ends) = ([&world.updates, &world.control], [position - 1, pick(&mut rng, [control_end, u64::MAX])]);
     let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
     refuses_writes(load, &GATEWAYS).await?;
     let put_back = || {
         // A control log that lost nothing has gone on meanwhile, and stays as it is.
-        if ends[1] == u64::MAX {
+        if ends[1] == u64::MAX || age.is_zero() {
             originals[1] = world.control.records();
         }
         put_back(logs, originals)

@@ -1,0 +1,85 @@
+//! A gateway's last write, noted in the store before it is acknowledged, so that an update log which loses it is found out.
+//!
+//! The note cannot be made beside the append. One that had no record behind it would be what any crash leaves.
+//! Like a [milestone](crate::Milestone), a receipt is an empty object whose name says everything.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_host::{Host, Store, StoreError};
+use tidewater_model::ClusterId;
+
+use crate::Landmark;
+use crate::watched::Watched;
+
+const FOLDER: &str = "receipts";
+/// Writes wait for no put that has taken longer than this.
+const PUT_LIMIT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Receipt {
+    pub(crate) cluster: ClusterId,
+    pub(crate) write: Landmark,
+}
+
+impl Receipt {
+    /// All that a store holds, of any cluster.
+    pub(crate) async fn list(store: &dyn Store) -> Result<Vec<Self>, StoreError> {
+        Ok(store.list(FOLDER).await?.iter().filter_map(|key| Self::from_key(key)).collect())
+    }
+
+    fn from_key(key: &str) -> Option<Self> {
+        let name = key.strip_prefix(FOLDER)?.strip_prefix('/')?;
+        let [cluster, position, checksum] = Vec::from_iter(name.split('-'))[..] else { return None };
+        let write = Landmark { position: position.parse().ok()?, checksum: u64::from_str_radix(checksum, 16).ok()? };
+        Some(Self { cluster: cluster.parse().ok()?, write })
+    }
+
+    pub(crate) fn key(&self) -> String {
+        format!("{FOLDER}/{}-{}-{:016x}", self.cluster, self.write.position, self.write.checksum)
+    }
+}
+
+/// One gateway's receipts. Writes that come together share one.
+#[derive(Default)]
+pub(crate) struct Receipts(Watched<Known>);
+
+#[derive(Default)]
+struct Known {
+    wanted: Option<Receipt>,
+    /// The last that the store has taken or refused.
+    settled: Option<Receipt>,
+    /// Whether the last put has failed or is overdue.
+    is_store_out: bool,
+}
+
+impl Receipts {
+    /// Returns once the store has this receipt or a later one, or is out.
+    pub(crate) async fn save(&self, receipt: Receipt) {
+        self.0.update(|known| known.wanted = known.wanted.max(Some(receipt)));
+        self.0.until(|known| (known.is_store_out || known.settled >= Some(receipt)).then_some(())).await;
+    }
+
+    /// Whatever this leaves behind, the coordinator collects.
+    pub(crate) async fn keep_saving(&self, host: &Host) -> Infallible {
+        let mut stored: Option<Receipt> = None;
+        loop {
+            let newest = self.0.until(|known| known.wanted.filter(|_| known.wanted != known.settled)).await;
+            let key = newest.key();
+            let mut putting = host.store.put(&key, Bytes::new());
+            let timely = host.runtime.within(PUT_LIMIT, &mut putting).await;
+            let is_store_out = timely != Some(Ok(()));
+            self.0.update(|known| known.is_store_out = is_store_out);
+            let outcome = if let Some(outcome) = timely { outcome } else { putting.await };
+            self.0.update(|known| known.settled = Some(newest));
+            if outcome.is_ok()
+                && let Some(older) = stored.replace(newest)
+            {
+                let store = Arc::clone(&host.store);
+                host.runtime.spawn(Box::pin(async move { drop(store.delete(&older.key()).await) }));
+            }
+        }
+    }
+}
