@@ -447,6 +447,11 @@ fn the_loss_of_a_write_is_noticed_however_young_it_was() {
 }
 
 #[test]
+fn the_loss_of_the_last_superstep_is_noticed_without_any_workers_disk() {
+    passes(Scenario::ShortRollback, 20, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

@@ -1,6 +1,7 @@
 //! Remembering the last superstep that this worker completed, and keeping that on its disk and, as leader, in the store.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +12,13 @@ use crate::Milestone;
 use crate::tasks::race;
 use crate::watched::Watched;
 
-/// Between two milestones in the store, or on the disk of a worker that does not lead.
+/// Between two milestones on the disk of a worker that does not lead, or after one that the store has failed to take.
 const PAUSE: Duration = Duration::from_secs(1);
 /// The longest that a superstep waits for the leader's disk, and that a starting worker waits for its own.
 const SAVE_LIMIT: Duration = Duration::from_millis(100);
 const RECALL_LIMIT: Duration = Duration::from_secs(5);
+/// A superstep waits for no put that has taken longer than this.
+const PUT_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Milestones(Watched<Known>);
@@ -29,6 +32,9 @@ struct Known {
     is_leader: bool,
     /// The last that the disk has taken or refused.
     saved: Option<Milestone>,
+    /// The same for the store, and whether its last put has failed or is overdue.
+    stored: Option<Milestone>,
+    is_store_out: bool,
 }
 
 impl Milestones {
@@ -59,13 +65,18 @@ impl Milestones {
         }
     }
 
+    /// Returns once the store has the milestone that this worker has just led, or is out.
+    pub(super) async fn await_stored(&self) {
+        self.0.until(|known| (known.is_store_out || known.stored == known.reached).then_some(())).await;
+    }
+
     /// Notes a superstep that another worker has led.
     pub(super) fn follow(&self, milestone: Milestone) {
         self.0.update(|known| (known.reached, known.is_leader) = (Some(milestone), false));
     }
 
     /// `store` is the host's own, since nothing depends on other nodes finding a milestone there.
-    pub(super) async fn keep_saving(&self, host: &Host, store: &dyn Store) -> Infallible {
+    pub(super) async fn keep_saving(&self, host: &Host, store: &Arc<dyn Store>) -> Infallible {
         join(self.keep_on_disk(host), self.keep_in_store(host, store)).await.0
     }
 
@@ -85,17 +96,23 @@ impl Milestones {
     }
 
     /// Whatever this leaves behind, the coordinator collects.
-    async fn keep_in_store(&self, host: &Host, store: &dyn Store) -> Infallible {
-        let mut stored = None;
+    async fn keep_in_store(&self, host: &Host, store: &Arc<dyn Store>) -> Infallible {
+        let mut in_store: Option<Milestone> = None;
         loop {
             let newest =
-                self.0.until(|known| known.reached.filter(|_| known.is_leader && known.reached != stored)).await;
-            if store.put(&newest.key(), Bytes::new()).await.is_ok()
-                && let Some(older) = stored.replace(newest)
-            {
-                drop(store.delete(&older.key()).await);
+                self.0.until(|known| known.reached.filter(|_| known.is_leader && known.reached != in_store)).await;
+            let key = newest.key();
+            let mut putting = store.put(&key, Bytes::new());
+            let timely = host.runtime.within(PUT_LIMIT, &mut putting).await;
+            let is_store_out = timely != Some(Ok(()));
+            self.0.update(|known| (known.stored, known.is_store_out) = (Some(newest), is_store_out));
+            let outcome = if let Some(outcome) = timely { outcome } else { putting.await };
+            if outcome.is_err() {
+                host.runtime.sleep(PAUSE).await;
+            } else if let Some(older) = in_store.replace(newest) {
+                let store = Arc::clone(store);
+                host.runtime.spawn(Box::pin(async move { drop(store.delete(&older.key()).await) }));
             }
-            host.runtime.sleep(PAUSE).await;
         }
     }
 }

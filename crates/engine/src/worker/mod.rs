@@ -218,7 +218,7 @@ impl Worker {
         tasks.push(Task::spawn(runtime, checks.run()));
         let state = Arc::clone(state);
         tasks.push(Task::spawn(runtime, async move {
-            match state.milestones.keep_saving(&state.host, &*state.unchecked_store).await {}
+            match state.milestones.keep_saving(&state.host, &state.unchecked_store).await {}
         }));
         tasks
     }

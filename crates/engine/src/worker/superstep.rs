@@ -214,6 +214,8 @@ impl<'a> Driver<'a> {
         }
         let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
+            // Once it is logged as complete, any gateway may show it.
+            self.worker.milestones.await_stored().await;
             leader.complete().await?;
         }
         self.publisher.complete(&mut self.peers, staged).await?;

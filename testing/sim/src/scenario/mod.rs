@@ -225,6 +225,8 @@ pub enum Scenario {
     ReadOnACopy,
     /// The loss of a write is noticed though every node stopped as it was acknowledged
     LostYoungWrite,
+    /// The loss of the last superstep is noticed though every worker's disk is lost with it
+    ShortRollback,
 }
 
 impl Scenario {
@@ -327,6 +329,7 @@ impl Scenario {
             Self::FilledPlace => logs::filled_place(load).await,
             Self::ReadOnACopy => logs::read_on_a_copy(load).await,
             Self::LostYoungWrite => logs::lost_young_write(load).await,
+            Self::ShortRollback => logs::short_rollback(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -395,7 +398,7 @@ impl Scenario {
             Self::CoordinatorsApart => setup.spares = 0,
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             // A simulated log cannot go back to before a trim.
-            Self::RolledBackLogs | Self::ShortUpdateLog | Self::RememberingStart => {
+            Self::RolledBackLogs | Self::ShortRollback | Self::ShortUpdateLog | Self::RememberingStart => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
                 setup.replicas = pick(rng, [1, 1, 2]);
             }

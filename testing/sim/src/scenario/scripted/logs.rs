@@ -88,6 +88,20 @@ pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// Every node stops as soon as a superstep has been shown. The control log loses it, and the workers their disks.
+pub(crate) async fn short_rollback(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    let (logs, ends) = ([&world.updates, &world.control], [u64::MAX, world.control.end()]);
+    progress(load, GATEWAYS[0]).await?;
+    let originals = restart_all(cluster, Disk::Lost, || roll_back(logs, ends)).await;
+    refuses_everything(load).await?;
+    require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
+    restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
+    recovery(load).await
+}
+
 /// Everything restarts while the store is dead. The workers' disks stand in for it.
 pub(crate) async fn remembering_start(load: &Load) -> Verdict {
     let cluster = &load.cluster;
