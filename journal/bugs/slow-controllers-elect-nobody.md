@@ -1,0 +1,23 @@
+# Kafka's controllers elect nobody while all their disks are slow
+
+## How it showed
+
+In an independent check the machine's disk stalled, and no write or read without a floor was served for 21 s. The controllers held eight elections in 15 s, and none had a winner.
+`slow_controllers_elect_nobody` makes each of their syncs take 0.7 s and kills a broker. Nothing is written for the minute that it watches. Four seconds after the disks are quick again, all is well, and nothing is lost.
+
+## Cause
+
+A controller syncs its state several times in an election, and does nothing else meanwhile. Each time limit runs out before the vote is in.
+
+## What was tried
+
+Four sets of longer limits, given as `controller.quorum.fetch.timeout.ms`, `election.timeout.ms` and `request.timeout.ms`: 2000, 1000 and 2000; 2000 for all; 1000, 3000 and 700; and 3000, 3000 and 2000.
+The cluster stood still with each. Limits longer still were not tried. They would lengthen the pause after every loss of a machine that has a controller and a broker, and a slower disk would defeat them too.
+
+## Test
+
+The script, which is expected to fail.
+
+## Cost
+
+None, since nothing was changed.
