@@ -5,17 +5,19 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
-- [A gateway that starts while a clock is wrong cannot always tell](clock-is-wrong-at-the-start.md)
 - [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
-- [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
-- [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
+- [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
+- [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
-- [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
+- [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
+- [An idle gateway whose login may not write to the update log calls itself well](read-only-login-looks-well.md)
+- [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
 - [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
-- [Logs that go back, are copied or are shared can still go unnoticed in six cases](what-the-checks-of-the-logs-miss.md)
-- [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
+- [A bit that changes in memory is served by a lone replica, and can hide a subscriber in any](spoilt-memory-beyond-the-seals.md)
+- [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
+- [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
 
 ## Mended or refuted
 
@@ -36,15 +38,18 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
 - [Clients sent tokens and bodies in the clear to a gateway that was given as secured](clients-send-secrets-in-the-clear.md)
+- [A gateway that started beside one machine with a wrong clock believed it](clock-is-wrong-at-the-start.md)
 - [An update with a closed id is acknowledged and dropped](closed-ids-are-dropped.md)
 - [A comma in `--dir` put Kafka's data outside that folder](comma-puts-kafka-outside-its-folder.md)
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
 - [Two coordinators that could not reach each other never replaced a lost majority](coordinators-apart-never-recover.md)
+- [A gateway that was cut off from the control log missed alerts after a change of replicas](cut-off-gateway-misses-alerts.md)
 - [In the local log, damage to a record that nobody needed halted every recovery](damage-behind-a-checkpoint.md)
 - [One damaged disk of Kafka's kept `up` from starting, or hung every reader](damaged-kafka-disk-stops-the-cluster.md)
 - [A call counted once from its topic and again from its dead letter](dead-letter-counts-twice.md)
 - [A dense ring of a thousand numbers stopped every result for many seconds](dense-ring-stalls-suspicion.md)
 - [The samples for production used a plain Kafka, and left the store's secrets readable](deployment-samples-leak.md)
+- [Lowering `replicas` while the kept ones were down took recovery from the last sound one](dropped-replica-does-not-recover.md)
 - [A file with another first row was counted a second time](edited-file-counts-twice.md)
 - [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
 - [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
@@ -57,10 +62,14 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
 - [A node that froze with the local log's lock stopped all the others](frozen-lock-holder-stops-everyone.md)
 - [One token's gaps or flags filled the memory for good](gaps-and-marks-pass-the-memory-limit.md)
+- [A gateway that was left behind by a move acknowledged writes that were never applied](gateway-left-behind.md)
 - [A gateway that was left running across a restore went on acknowledging writes into the old logs](gateway-left-running-across-a-restore.md)
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
+- [A gateway on a copy of the logs answered from an older superstep than another had shown](gateway-on-a-copy-reads-the-past.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
+- [A halt on a changed update log lasted after the log was put back](halt-outlasts-a-log-that-is-put-back.md)
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
+- [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
 - [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
 - [Without a permission on a consumer group, results were seconds late](kafka-acls-make-results-crawl.md)
@@ -75,10 +84,14 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A message between workers of over 2 GiB could never be sent](long-message-is-never-split.md)
 - [With three of four workers frozen, a new epoch took 22 s](loss-of-most-workers-is-noticed-late.md)
 - [Under `kafka node`, losing one broker in a full stop left the logs without a leader for good](lost-broker-leaves-no-leader.md)
+- [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
+- [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
+- [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
 - [A leader or a coordinator that could not append was never replaced](node-that-cannot-append-is-kept.md)
+- [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
 - [Coordinators and gateways gave up on a Kafka that was slow to start](nodes-give-up-on-a-slow-kafka.md)
 - [A checkpoint's object that was put again vouched for a store that had been replaced](object-put-again-vouches-for-a-replaced-store.md)
 - [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
@@ -91,6 +104,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One machine's wrong clock emptied a windowed graph](one-machines-clock-empties-graph.md)
 - [One record ended a feed at every start](one-record-stops-a-feed.md)
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
+- [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
 - [A few kilobytes of compressed records could take all a feed's memory](packed-batches-fill-a-feed.md)
 - [Ordinary batches took workers far past their `memory_limit`](plain-batches-kill-workers.md)
 - [An `http://` store was used despite `AWS_ALLOW_HTTP=false`](plain-store-despite-the-environment.md)
@@ -101,10 +115,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
 - [A recovery took another log for its own if the last applied record was the same](recovery-compares-one-record.md)
 - [Dead letters counted twice after a restore, or not at all after a wrong recovery](recovery-of-letters-out-of-step.md)
+- [A recovery could begin on too few workers to number the graph's vertices](recovery-on-few-workers-runs-out-of-slots.md)
 - [With the log trimmed, a recovery waited for ever for one object](recovery-waits-for-one-object.md)
 - [Refused batches filled the update log](refused-batches-fill-the-log.md)
 - [A feed skipped calls in a partition that had lost its end and grown again](regrown-partition-loses-calls.md)
+- [A relay could merge its senders' instalments into a frame of over 2 GiB](relay-merges-frames-past-the-limit.md)
 - [Calls in a topic that was made anew were dropped as repeats](remade-topic-drops-calls.md)
+- [A field that a record had twice was read by guessing](repeated-field-is-guessed.md)
 - [A chunk's repeated row moved stream time](repeated-row-moves-stream-time.md)
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
@@ -118,10 +135,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
 - [With a short `failure_timeout` no dead worker was ever replaced](short-failure-timeout-never-recovers.md)
+- [Logs that lost their last second, with the leader's disk, used superstep numbers again](short-rollback.md)
 - [A worker that fell silent for a moment was kept out for as long as the store was down](silent-worker-kept-out-for-a-whole-outage.md)
 - [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
+- [Replicas never noticed a result that was spoilt in memory](spoilt-result-is-served-without-end.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [One stray quotation mark dropped the rest of a file](stray-quote-drops-rows.md)
@@ -147,7 +166,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
 - [A worker that reached no log hung any recovery in which it had to fall back](worker-without-logs-hangs-a-recovery.md)
 - [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
+- [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
 - [Writes went into a deleted file after the local log was put back](writes-into-a-replaced-file.md)
 - [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
 - [One flipped bit in a broker's note of where its log starts erased the log on every replica](wrong-log-start-erases-every-replica.md)
 - [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)
+- [A write that was under a second old vanished unnoticed if the update log went back](young-write-vanishes.md)
