@@ -4,7 +4,7 @@
 //! is put back. Even appends that are never acknowledged must stay out of it, or they would make it look whole.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,6 +21,9 @@ const CHECK_LIMIT: Duration = Duration::from_secs(5);
 /// A log's end may briefly seem to go back.
 const END_CHECKS_MAX: usize = 40;
 const END_CHECK_PAUSE: Duration = Duration::from_millis(25);
+/// A deposed Kafka leader gives an old end for seconds, and a leader that distrusts its log halts the cluster. So this
+/// many refusals in a row, each of which takes a second, only put an append off.
+const DOUBTS_MAX: usize = 30;
 
 /// What the control log says that the update log holds.
 pub(crate) struct Fence {
@@ -43,8 +46,9 @@ impl Fence {
 
 /// The same host, with an update log whose appends all land beyond the fence as it then is.
 pub(crate) fn with_fenced_log(host: &Host, fence: impl Fn() -> Fence + Send + Sync + 'static) -> Host {
-    let (appended, own, is_checked, turn) = Default::default();
-    Host { updates: Arc::new(FencedLog { host: host.clone(), fence, appended, own, is_checked, turn }), ..host.clone() }
+    let (appended, own, is_checked, doubts, turn) = Default::default();
+    let updates = Arc::new(FencedLog { host: host.clone(), fence, appended, own, is_checked, doubts, turn });
+    Host { updates, ..host.clone() }
 }
 
 struct FencedLog<F> {
@@ -57,6 +61,8 @@ struct FencedLog<F> {
     own: Mutex<Option<Landmark>>,
     /// Whether the log has been compared with the fence, and has done nothing suspicious since.
     is_checked: AtomicBool,
+    /// How many checks in a row have found it short.
+    doubts: AtomicUsize,
     /// Appends that come together share one check.
     turn: futures::lock::Mutex<()>,
 }
@@ -88,11 +94,17 @@ impl<F: Fn() -> Fence> FencedLog<F> {
     async fn ensure_reaches(&self, floor: Position) -> Result<(), LogError> {
         for _ in 0..END_CHECKS_MAX {
             if floor == 0 || self.host.updates.end().await? >= floor {
+                self.doubts.store(0, Ordering::Relaxed);
                 return Ok(());
             }
             self.host.runtime.sleep(END_CHECK_PAUSE).await;
         }
-        Err(changed(&format!("it ends before position {floor}, which has been given out")))
+        match changed(&format!("it ends before position {floor}, which has been given out")) {
+            LogError::Untrustworthy(why) if self.doubts.fetch_add(1, Ordering::Relaxed) < DOUBTS_MAX => {
+                Err(LogError::Unavailable(format!("unless a broker's news is old, {why}")))
+            }
+            error => Err(error),
+        }
     }
 }
 
@@ -156,6 +168,22 @@ mod tests {
 
     use super::*;
     use crate::{Control, Declaration, Restoration, Segment};
+
+    #[test]
+    fn a_log_that_seems_short_is_distrusted_only_after_half_a_minute() {
+        let cluster = MemoryCluster::default();
+        let host = cluster.host();
+        let fenced = with_fenced_log(&host, || Fence { end: 1, served: None, waiting: None, last_skipped: 0 }).updates;
+        cluster.block_on(async {
+            while host.runtime.now() < Duration::from_secs(30) {
+                let outcome = fenced.append("early".into()).await;
+                assert!(matches!(outcome, Err(LogError::Unavailable(_))), "{outcome:?}");
+            }
+            assert!(matches!(fenced.append("late".into()).await, Err(LogError::Untrustworthy(_))));
+            assert_eq!(host.updates.append("found".into()).await, Ok(1));
+            assert_eq!(fenced.append("next".into()).await, Ok(2));
+        });
+    }
 
     /// A store that takes for ever to give out the backup's records would stop every write.
     #[test]
