@@ -13,7 +13,7 @@ use tidewater_host::LogError;
 use tokio::runtime::Handle;
 
 use super::topics::{IN_SYNC_MIN, check_settings};
-use super::{Context, KafkaSpec, QUESTION_LIMIT, RARE_REFRESH, misconfigured, unavailable, with_refresh};
+use super::{Context, KafkaSpec, QUESTION_LIMIT, RARE_REFRESH, misconfigured, unavailable};
 use crate::on_thread;
 
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub(super) struct DurabilityWatch {
 impl DurabilityWatch {
     /// Goes on looking until it is dropped.
     pub fn start(spec: &KafkaSpec, topic: &str) -> Result<Arc<Self>, LogError> {
-        let config = with_refresh(spec.client_config(), RARE_REFRESH);
+        let config = spec.with_refresh(spec.client_config(), RARE_REFRESH);
         let admin = config.create_with_context(Context::default()).map_err(misconfigured)?;
         let watch = Arc::new(Self { admin, topic: topic.into(), findings: Mutex::default() });
         let watched: Weak<Self> = Arc::downgrade(&watch);

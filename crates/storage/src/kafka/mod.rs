@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions};
 use rdkafka::consumer::ConsumerContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
+use rdkafka::{ClientContext, Offset, TopicPartitionList};
 use tidewater_host::{Log, LogError, LogReader};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
@@ -70,7 +70,7 @@ impl KafkaLog {
         if let Some(producer) = &*slot {
             return Ok(producer.clone());
         }
-        let config = with_refresh(self.spec.producer_config(), RARE_REFRESH);
+        let config = self.spec.with_refresh(self.spec.producer_config(), RARE_REFRESH);
         let producer = Producer::new(&config, &self.topic, &self.runtime).map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())
     }
@@ -129,7 +129,7 @@ impl Log for KafkaLog {
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
-        let config = with_refresh(self.spec.consumer_config(), SILENCE_LIMIT);
+        let config = self.spec.with_refresh(self.spec.consumer_config(), SILENCE_LIMIT);
         tail::follow(KafkaCursor::new(config, self.topic.clone(), position))
     }
 
@@ -168,12 +168,6 @@ impl ClientContext for Context {
 }
 
 impl ConsumerContext for Context {}
-
-/// Has the library ask who leads this often. Every node has several clients, and the brokers must answer them all.
-fn with_refresh(mut config: ClientConfig, interval: Duration) -> ClientConfig {
-    config.set("topic.metadata.refresh.interval.ms", interval.as_millis().to_string());
-    config
-}
 
 fn admin_options() -> AdminOptions {
     AdminOptions::new().request_timeout(Some(QUESTION_LIMIT)).operation_timeout(Some(QUESTION_LIMIT))

@@ -24,6 +24,9 @@ use crate::tail::Cursor;
 const FETCH_BYTES_MAX: usize = 256 << 10;
 /// How long leaders must go on denying a record before it counts as lost. A deposed one is found out sooner.
 const DENIAL_LIMIT: Duration = Duration::from_secs(10);
+/// How often a reader that is denied asks who leads. The library picks a broker at random, which may be the deposed one.
+const SECOND_OPINIONS: usize = 4;
+const OPINION_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) struct KafkaCursor {
     config: ClientConfig,
@@ -90,8 +93,11 @@ impl KafkaCursor {
         let bounds = || consumer.fetch_watermarks(&self.topic, 0, QUESTION_LIMIT).map_err(unavailable);
         let ((mut start, mut end), place) = (bounds()?, self.delivered as i64);
         if end < place {
-            contact_all_brokers(consumer.client());
-            std::thread::sleep(SILENCE_LIMIT);
+            for _ in 0..SECOND_OPINIONS {
+                contact_all_brokers(consumer.client());
+                std::thread::sleep(OPINION_PAUSE);
+                drop(consumer.fetch_metadata(Some(&self.topic), OPINION_PAUSE));
+            }
             (start, end) = bounds()?;
         }
         if start > place {

@@ -14,6 +14,7 @@ use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
 
 /// The largest batch of records, with Kafka's own framing.
 pub(super) const BATCH_BYTES_MAX: usize = RECORD_BYTES_MAX + (64 << 10);
+const REFRESH_KEY: &str = "topic.metadata.refresh.interval.ms";
 
 /// A frozen broker keeps its connections open. With the library's defaults, a client waits a minute for it.
 const EVERY_CLIENT: &[(&str, &str)] = &[
@@ -24,7 +25,7 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
     ("socket.timeout.ms", "1500"),
     ("socket.connection.setup.timeout.ms", "1000"),
     ("api.version.request.timeout.ms", "1000"),
-    ("topic.metadata.refresh.interval.ms", "500"),
+    (REFRESH_KEY, "500"),
     // Left alone, this would be three of those intervals, and one slow answer would empty the cache.
     ("metadata.max.age.ms", "60000"),
     ("retry.backoff.ms", "20"),
@@ -148,6 +149,15 @@ impl KafkaSpec {
         format!("{}-{name}", self.prefix)
     }
 
+    /// Has the library ask who leads this often, unless the user has said how often. Every node has several clients,
+    /// and the brokers must answer them all.
+    pub(super) fn with_refresh(&self, mut config: ClientConfig, interval: Duration) -> ClientConfig {
+        if !self.properties.contains_key(REFRESH_KEY) {
+            config.set(REFRESH_KEY, interval.as_millis().to_string());
+        }
+        config
+    }
+
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         self.layered_config(&[EVERY_CLIENT, tuned].concat(), fixed)
     }
@@ -226,5 +236,19 @@ pub fn explain(error: KafkaError) -> String {
     match error {
         KafkaError::ClientConfig(_, description, _, _) => description,
         other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_users_own_refresh_interval_holds() {
+        let mut spec: KafkaSpec = "kafka://ash:9092".parse().unwrap();
+        let config = |spec: &KafkaSpec| spec.with_refresh(spec.producer_config(), Duration::from_secs(10));
+        assert_eq!(config(&spec).get(REFRESH_KEY), Some("10000"));
+        spec.properties.insert(REFRESH_KEY.into(), "300".into());
+        assert_eq!(config(&spec).get(REFRESH_KEY), Some("300"));
     }
 }

@@ -34,7 +34,11 @@ fn the_logs_move_on_without_it() {
         clients.carry_on("cutting off the leader of the update log");
         // The log must outgrow whatever the old leader took and could not copy.
         clients.endure(100);
-        read_the_latest_knowing_only(stale, clients.progress().acknowledged);
+        let mut knowing_only_it = spec(&[stale]);
+        read_the_latest(knowing_only_it.clone(), clients.progress().acknowledged);
+        // Finding out must not rest on the library's own questions, which are few.
+        knowing_only_it.properties.insert("topic.metadata.refresh.interval.ms".into(), "3600000".into());
+        read_the_latest(knowing_only_it, clients.progress().acknowledged);
         heal();
         clients.assert_promises_held();
     });
@@ -97,9 +101,9 @@ fn view_of(broker: &str, topic: &str) -> Option<(&'static str, usize)> {
 }
 
 /// The stale broker will say that there is no such position, and that must not be taken for a loss.
-fn read_the_latest_knowing_only(stale: &str, position: u64) {
+fn read_the_latest(kafka: KafkaSpec, position: u64) {
     let runtime = Runtime::new().unwrap();
-    let log = open_log(&LogSpec::Kafka(spec(&[stale])), "updates", runtime.handle()).unwrap();
+    let log = open_log(&LogSpec::Kafka(kafka), "updates", runtime.handle()).unwrap();
     let next = runtime.block_on(async { timeout(PATIENCE, log.read_after(position).next()).await });
     assert_eq!(next.unwrap().unwrap().position, position + 1);
     wait_for("the true end of the log", || runtime.block_on(log.end()).ok().filter(|&end| end > position));
