@@ -27,7 +27,7 @@ in place of the token. But a gateway that was wrong about that position would th
 
 `admission::a_write_that_is_logged_after_a_handover_leaves_the_new_owner_its_ids` appends an old owner's batch and closing after a handover, and runs `verify`.
 `a_write_counts_unless_its_token_was_shut_out_earlier_in_the_log` has handovers that overlap, repeat and return. `admission::a_write_that_waited_through_a_handover_has_no_effect` takes a write through a gateway.
-All three failed with the leader's check taken out. The script exits 0.
+All three failed with the leader's check taken out. The script exits 0. `the_horizon_passes_a_handover_that_a_stale_end_does_not_show` fails if the noted position is not heeded.
 
 In a later check, two tokens wrote one source through both gateways for a minute, with 46 handovers at random, while gateways were frozen or killed and the worker was killed. All 6,802 acknowledged writes were applied.
 `verify` was exact on a trimmed log whose checkpoint lay between a handover and the old owner's late write. Neither run is among the tests.

@@ -69,3 +69,28 @@ async fn in_time<T>(work: impl Future<Output = Result<T, Refusal>>) -> Result<T,
     let outcome = tokio::time::timeout(LEADER_LIMIT, work).await;
     outcome.map_err(|_| Refusal::unavailable("the logs cannot say who owns this source just now; try again"))?
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::future::select;
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    #[test]
+    fn the_horizon_passes_a_handover_that_a_stale_end_does_not_show() {
+        // Nothing drives its clock, so no limit runs out.
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _entered = timers.enter();
+        let (cluster, stale) = (MemoryCluster::default(), MemoryCluster::default().host().updates);
+        let host = cluster.host();
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let position = host.updates.append("handover".into()).await.unwrap();
+            select(pin!(announce(&control, position)), host.runtime.sleep(LEASE_OUTLASTED)).await;
+            assert_eq!(Handovers::default().horizon(&control, &*stale).await.ok(), Some(position));
+        });
+    }
+}
