@@ -43,3 +43,23 @@ The fault tests, unchanged, of which the one above fails without this on a machi
 
 A broker has no optimising compiler. The jars are trusted to hold sound classes. Eight nodes took about a tenth more memory with huge pages. A reader finds a new leader up to half a second later, a keeper
 notices the end of a quiet broker up to 1.5 s later, and a controller that restarts waits up to two seconds longer for its turn. Kafka still needs CPU: with much less than a core for a cluster, that test would give up again.
+
+A producer that nobody is waiting for asks around every five seconds, where it used to every second. So its first answer about the log's end after a change of leader is more often old, or an error.
+The rarer questions made two false halts likelier, [a leader's](stale-end-halts-a-leader.md) and [a reader's](denied-reader-asks-too-seldom.md), which are mended.
+
+Release builds of 7669cd4 and 6084253 took turns on a quiet machine of 32 cores, three times each. These are the medians, and the ranges, with latencies in milliseconds. The runs were not verified.
+
+    tidewater bench --log kafka --workers 12 --subscribers 500000 --seed 4711 --placement hash \
+        --rate 200000 --reads 5000 --writers 8 --duration 15 --verify none
+
+| | 7669cd4 | 6084253 |
+|---|--:|--:|
+| Acknowledgement p50 | 23 (22–26) | 22 (20–24) |
+| Acknowledgement p99 | 67 (65–86) | 50 (45–57) |
+| Freshness p50 | 88 (86–108) | 119 (105–145) |
+| Freshness p99 | 222 (191–353) | 215 (208–245) |
+| Supersteps | 357 (278–362) | 235 (187–268) |
+| The brokers' cores | 3.2 (2.9–3.4) | 1.6 |
+
+So in its first seconds Kafka acknowledges no later, with half the CPU. Supersteps are a third fewer, and the median freshness is about 30 ms worse. All of the 64 commits between the two are in that comparison,
+and which of them cost that was not measured. Nor was a broker that has run long enough to gain from the optimising compiler.

@@ -22,4 +22,4 @@ A node stays listed with its latest process until it has another, as workers and
 
 ## Cost
 
-For a moment the report can name a process that has ended.
+The report can name a process that has ended: for a moment as a rule, and for as long as a node has no disk that works. Nothing signals a process by that id but `bench --faults`, and an operator.
