@@ -47,6 +47,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In the local log, damage to a record that nobody needed halted every recovery](damage-behind-a-checkpoint.md)
 - [One damaged disk of Kafka's kept `up` from starting, or hung every reader](damaged-kafka-disk-stops-the-cluster.md)
 - [A call counted once from its topic and again from its dead letter](dead-letter-counts-twice.md)
+- [A reader could take a deposed Kafka leader's word that records were lost](denied-reader-asks-too-seldom.md)
 - [A dense ring of a thousand numbers stopped every result for many seconds](dense-ring-stalls-suspicion.md)
 - [The samples for production used a plain Kafka, and left the store's secrets readable](deployment-samples-leak.md)
 - [Lowering `replicas` while the kept ones were down took recovery from the last sound one](dropped-replica-does-not-recover.md)
@@ -141,6 +142,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
 - [Replicas never noticed a result that was spoilt in memory](spoilt-result-is-served-without-end.md)
+- [An old end from a deposed Kafka leader could halt the cluster](stale-end-halts-a-leader.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [One stray quotation mark dropped the rest of a file](stray-quote-drops-rows.md)
