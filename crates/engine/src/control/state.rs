@@ -17,11 +17,9 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lineage::PastClaim;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, TimeNote, Trial, WaitingWrites, compression,
+    SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression,
 };
-use crate::{
-    Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Sickness, Site,
-};
+use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
 pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 12 };
 
@@ -138,49 +136,6 @@ impl Orders {
     pub fn reinstate(&mut self, name: &str) {
         self.retired.remove(name);
         self.retired_idle.remove(name);
-    }
-}
-
-/// By name, every worker that a coordinator knows, but for those that are well and at work.
-pub type WorkerStatuses = BTreeMap<String, WorkerStatus>;
-
-/// Why a worker is not at work, or what is wrong with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WorkerStatus {
-    /// An operator has taken it out.
-    Retired,
-    /// It is not being heard from.
-    Silent,
-    /// It is left out, unless the others could not do without it.
-    Sick(Sickness),
-    /// It ended several epochs, and is left out for a while.
-    Quarantined,
-    /// It is well, and waits until it is needed: a spare, or a worker whose place a spare has taken.
-    Standby,
-    /// It stays away, because its store is not the cluster's.
-    ForeignStore,
-    /// Its binary is not that of the workers which it would join.
-    OtherBuild,
-    /// It is left out, because its disk is from a history of the cluster that the logs do not have.
-    ForeignDisk,
-    /// Another worker has its name, so it is listed by its address too.
-    DuplicateName,
-}
-
-impl WorkerStatus {
-    /// Its name in the status and the metrics.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Retired => "retired",
-            Self::Silent => "silent",
-            Self::Sick(sickness) => sickness.name(),
-            Self::Quarantined => "quarantined",
-            Self::Standby => "standby",
-            Self::ForeignStore => "foreign_store",
-            Self::OtherBuild => "other_build",
-            Self::ForeignDisk => "foreign_disk",
-            Self::DuplicateName => "duplicate_name",
-        }
     }
 }
 
