@@ -18,16 +18,18 @@ get 503, and the refusal names the way out, which is `tidewater confirm-time`. T
 Stream time alone would not do for a note. A restart of an idle cluster, or one between an import of history and the first live call, would then look like a wrong clock.
 
 The first version passed both scripts and did nothing under `up`, whose workers each pose as a machine. Workers that all booted in the same second now count as one machine here.
+The second still believed a wrong clock if a cluster of one worker was started with more, since a lone machine's note did not count for several. It now counts for those that share a boot.
 
 The note also lets a new gateway [choose between two machines that differ](one-of-two-clocks-stops-inserts.md), if one of them is undisturbed.
 
 A cluster that is new, or just restored, has no note and believes its first time. So does one that dies before its first note is logged, which no write waits for.
+That, and [several machines that agree on a wrong time](machines-agree-on-a-wrong-time.md), are still open.
 
 ## Test
 
 In `operations`, `clocks::a_machine_that_starts_alone_far_from_the_last_known_time_is_believed_only_on_an_operators_word`, which follows both ways out, and
 `clocks::a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_both_had_said`. Both fail if a new gateway ignores the note. Five unit tests of `reader::clocks` cover
-boots, clocks that are behind, and when a note is renewed. No test boots a machine. Both scripts exit 0.
+boots, clocks that are behind, and when a note is renewed. `a_lone_machine_is_not_believed_for_posing_as_two` failed with the second version. No test boots a machine. Both scripts exit 0.
 
 `clocks::a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_to_be_the_only_one` ended by requiring that a lone machine which is a year ahead be believed once `workers`
 is lowered, which is this bug. It now confirms the time first, and also requires that the time cannot be confirmed while a machine is missing.

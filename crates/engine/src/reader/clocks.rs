@@ -202,6 +202,7 @@ impl Clocks {
         let is_current = |(note, last_known): (&TimeNote, Reading)| {
             let has_boots = || self.boots_by_machine(agreed).values().all(|it| it.iter().any(|it| is_noted(note, *it)));
             agreed.0 - last_known.0 <= (stream.step_ms() / 4).max(NOTE_LIFE_MIN_MS)
+                && (!note.is_of_one_machine || self.has_one_machine())
                 && if self.machine_count() < QUORUM { has_boots() } else { !self.undisturbed().is_empty() }
         };
         if self.memory().is_some_and(is_current) { None } else { self.draft_note(now) }
@@ -267,9 +268,12 @@ impl Clocks {
         self.precedent.filter(|precedent| !precedent.is_of_one_machine || self.has_one_machine())
     }
 
-    /// The note, if it counts as a precedent would, and the latest time that it or the stream has shown.
+    /// The note, unless it is one clock's and there are now more, and the latest time that it or the stream has shown.
     fn memory(&self) -> Option<(&TimeNote, Reading)> {
-        let (note, stopped) = self.note.as_ref().filter(|(it, _)| !it.is_of_one_machine || self.has_one_machine())?;
+        let poses_as_several =
+            || self.share_a_boot() && BTreeSet::from_iter(self.boots.keys().filter_map(Node::machine)).len() > 1;
+        let counts = |note: &TimeNote| !note.is_of_one_machine || self.has_one_machine() || poses_as_several();
+        let (note, stopped) = self.note.as_ref().filter(|(note, _)| counts(note))?;
         Some((note, self.stream?.reached.unwrap_or(*stopped).max(*stopped)))
     }
 

@@ -229,3 +229,10 @@ fn a_note_is_renewed_only_after_a_boot_or_a_long_lull_or_for_a_second_machine() 
     assert!(!is_due(3600, &[(0, -YEAR)]));
     assert!(is_due(9, &[(0, 0)]) && is_due(86_400, &[(0, -YEAR)]) && is_due(9, &[(0, -YEAR), (0, -YEAR)]));
 }
+
+#[test]
+fn a_lone_machine_is_not_believed_for_posing_as_two() {
+    let note = old_note(1);
+    assert_eq!(believed(&started(Some(&note), 9, &[(YEAR, YEAR); 2]), YEAR), None);
+    assert_eq!(believed(&started(Some(&note), YEAR, &[(0, -YEAR); 2]), 0), Some(TRUTH));
+}
