@@ -26,7 +26,7 @@ with ByHand(workers=1) as cluster:
 
     def rule(*words):
         subprocess.run(["java", "-cp", cluster.run("kafka", "jars").stdout.strip() + "/*", "org.apache.kafka.tools.AclCommand", "--bootstrap-server", brokers,
-                        "--command-config", cluster.folder / "tool", "--add", *words], capture_output=True, check=True)
+                        "--command-config", cluster.folder / "tool", "--add", *words], capture_output=True, check=True, timeout=180)
 
     rule("--allow-principal", "User:gateway", "--operation", "All", "--topic", "*")
     IS_CONTROL or rule("--deny-principal", "User:gateway", "--operation", "Write", "--topic", UPDATES)
