@@ -8,7 +8,7 @@
 //! writes have no effect. That comes too late for any write whose append returns within a lease on the same orders, and
 //! no other is acknowledged.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidewater_engine::Control;
 use tidewater_host::Log;
@@ -27,7 +27,8 @@ pub struct Handovers(Mutex<Lease>);
 
 #[derive(Default)]
 struct Lease {
-    ends: Option<Instant>,
+    /// An uptime, since a lease must run out while its machine sleeps too.
+    ends: Option<Duration>,
     revision: u64,
     /// Where the update log ended when that revision of the orders had been read.
     horizon: Position,
@@ -36,11 +37,12 @@ struct Lease {
 impl Handovers {
     /// A position that every handover has reached which was acknowledged before this call.
     pub async fn horizon(&self, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
-        let asked = Instant::now();
+        let runtime = &control.host().runtime;
+        let asked = runtime.uptime();
         in_time(async {
             let mut lease = self.0.lock().await;
             if lease.ends.is_none_or(|ends| ends <= asked) {
-                let ends = Some(Instant::now() + LEASE);
+                let ends = Some(runtime.uptime() + LEASE);
                 control.catch_up().await.map_err(Refusal::unavailable)?;
                 // A log's end may be out of date, but a handover's position is noted before the orders change.
                 let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
@@ -73,11 +75,66 @@ async fn in_time<T>(work: impl Future<Output = Result<T, Refusal>>) -> Result<T,
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
+    use std::sync::Arc;
 
-    use futures::future::select;
-    use tidewater_host::MemoryCluster;
+    use futures::future::{BoxFuture, select};
+    use tidewater_host::{Host, MemoryCluster, Runtime};
 
     use super::*;
+
+    /// A machine that is asleep whenever time passes, so that only its uptime shows it.
+    struct Suspended(Arc<dyn Runtime>);
+
+    impl Runtime for Suspended {
+        fn now(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn uptime(&self) -> Duration {
+            self.0.now()
+        }
+
+        fn unix_time(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            self.0.sleep(duration)
+        }
+
+        fn spawn(&self, task: BoxFuture<'static, ()>) {
+            self.0.spawn(task);
+        }
+
+        fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+            self.0.spawn_blocking(work);
+        }
+
+        fn wait_while_computing(&self, work: Duration) -> BoxFuture<'static, Duration> {
+            self.0.wait_while_computing(work)
+        }
+
+        fn resident_bytes(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_lease_runs_out_while_its_machine_is_suspended() {
+        // Nothing drives its timers, so no limit in real time can pass.
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
+        let host = Host { runtime: Arc::new(Suspended(cluster.host().runtime)), ..cluster.host() };
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let horizon = async || handovers.horizon(&control, &*host.updates).await.ok();
+            assert_eq!(horizon().await, Some(0));
+            let handed_over = host.updates.append("handover".into()).await.unwrap();
+            control.change_orders(|_| ()).await.unwrap();
+            host.runtime.sleep(LEASE_OUTLASTED).await;
+            assert_eq!(horizon().await, Some(handed_over));
+        });
+    }
 
     #[test]
     fn the_horizon_passes_a_handover_that_a_stale_end_does_not_show() {
