@@ -202,8 +202,10 @@ async fn a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_h
             }
         }
         // The mark would shut every plain writer out of that topic for good, so a refusal must not leave it behind.
-        other.close(source("kafka:unfed:0:read"), 0).await.unwrap_err();
-        other.write(&call("kafka:unfed:0")).await.unwrap();
+        let refusal = other.close(source("kafka:unfed:0:read"), 0).await.unwrap_err().to_string();
+        assert!(refusal.contains("belongs to a feed"), "{refusal}");
+        // Each has an edge of its own, so that a refused call which took effect would be a third.
+        other.write(&Batch::numbered(source("kafka:unfed:0"), 0, [insert(5, 6, 1, 0)])).await.unwrap();
         let position = feed.write(&Batch::numbered(source("kafka:calls:0"), 0, [insert(3, 4, 1, 0)])).await.unwrap();
         assert_eq!(other.status(Wanted::including(position)).await.unwrap().value.edges, 2);
     }
