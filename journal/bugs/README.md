@@ -8,6 +8,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
+- [Several machines that start with one wrong time empty a windowed graph](machines-agree-on-a-wrong-time.md)
+- [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
@@ -23,6 +25,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 - [A feed seemed to exit with status 1 after a restore (refuted)](a-feed-in-a-test-died-of-a-hangup.md)
 - [A store that changed in the middle of a search could confirm an object that the cluster's store lacks](a-search-mixes-two-stores.md)
+- [The ageing test compared a call on one worker with a call across two](ageing-compared-two-placements.md)
 - [The ageing test failed on seed 100](ageing-test-fails-on-seed-100.md)
 - [A feed of alerts that had lost its place started at the present without a gap](alert-feed-forgets-its-place.md)
 - [A feed of alerts never got past an event that took over 15 seconds to arrive](alert-feed-stuck-on-a-long-event.md)
@@ -80,6 +83,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [Calls that had already left the window were acknowledged without a word](late-calls-are-dropped-without-a-word.md)
+- [A gateway's lease on its grants did not run out while its machine was suspended](lease-outlives-a-suspension.md)
 - [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
 - [Health said `running` while the log took no writes](log-that-takes-no-writes-looks-well.md)
 - [A message between workers of over 2 GiB could never be sent](long-message-is-never-split.md)
@@ -89,7 +93,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
-- [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
 - [A leader or a coordinator that could not append was never replaced](node-that-cannot-append-is-kept.md)
 - [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)

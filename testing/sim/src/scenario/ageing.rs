@@ -263,13 +263,15 @@ impl Traffic {
         self.rng = self.first_rng.clone();
     }
 
-    /// One call, after a silence at the end of this month that is longer than the window.
+    /// One call and its end, after a silence at the end of this month that is longer than the window.
     fn pass_the_window(&mut self, month: u32) -> Record {
         self.origin += 10 * DAY;
         let call = Edge { src: id(0), dst: id(1), weight: 1, time: self.origin + (month + 1) * MONTH_DAYS * DAY };
         let source = Source::new("switch-0").expect("it is a valid name");
-        self.next_seqs[0] += 1;
-        Record::Batch(Batch::numbered(source, self.next_seqs[0] - 1, [Change::Insert(call)]))
+        // The call is ended at once. It would take more memory if its ends happened to be on two workers.
+        let changes = [Change::Insert(call), Change::Expire { src: call.src, dst: call.dst }];
+        self.next_seqs[0] += 2;
+        Record::Batch(Batch::numbered(source, self.next_seqs[0] - 2, changes))
     }
 
     /// One source's batch, and what follows it.
