@@ -23,7 +23,7 @@ The test was wrong, since it means to compare the same graph whatever the placem
 
 ## Test
 
-The simulated year. With seeds 0 to 5, the difference is now between -10.2 and 4.7 kB, and 2.9 with its own.
+The simulated year. With seeds 0 to 5, the difference is now between -10.2 and 4.7 kB, and 2.9 with its own. So chance still comes near the limit. The leaks that were once planted to try the test were not planted again.
 
 ## Cost
 

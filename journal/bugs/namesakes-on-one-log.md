@@ -13,20 +13,20 @@ The logs kept [a cluster's name and its place on S3](two-clusters-on-one-log.md)
 The control log also keeps the cluster's *site*: the `coordinators` and the `store` of its coordinators' settings (`site.rs`). A starting coordinator or gateway must have one of those coordinators in its own list, or else a store with the cluster's mark or one of its checkpoints.
 Where a list is missing, a store that is written alike stands in for it. A loopback address counts only on the same host. A gateway serves nothing until it has passed, and a node that has neither stops and says what to do.
 
+`up` at first imposed its site on any logs, so two that were given one `name` and one Kafka still mixed their writes. It now does so only with its default name or a log in its own folder.
+
 To demand the store alone would have been simpler, but a share that is not mounted looks exactly like a namesake's folder, and would then have stopped every write.
 
 ## What was tried
 
-An attack on the fix resumed a cluster with new addresses, and with new addresses and a moved store, and both were let in. It left two cases open.
+An attack on the fix resumed a cluster with new addresses, and with new addresses and a moved store, and both were let in. It left one case open.
 
-- `up` imposes its site on the logs, since its default name is made from its folder. With a `name` in the settings and `--log kafka://...` that proves nothing, so two such clusters still mix their writes. This was read, and not run.
-  `up` should settle there, as a coordinator does. That was not changed, since it takes a test with Kafka.
 - `corrected_coordinators_wait_for_ever`: if `coordinators` is wrong at the very first start, no worker joins, so the store never gets its mark, and the corrected coordinator has nothing in common with the logged site. The advice in its warning works.
   Letting in whoever writes the store alike until the first epoch would also let in a namesake that starts at the same time. A coordinator could instead mark its store before it settles, which was not tried.
 
 ## Test
 
-`a_namesake_with_other_coordinators_and_another_store_is_refused_the_logs` on real processes, which also follows the advice, and `a_node_needs_a_coordinator_or_the_store_in_common_with_the_cluster`.
+`a_namesake_with_other_coordinators_and_another_store_is_refused_the_logs` on real processes, which also follows the advice, `a_name_in_the_settings_does_not_win_it_the_kafka_of_a_namesake`, and `a_node_needs_a_coordinator_or_the_store_in_common_with_the_cluster`.
 
 ## Cost
 

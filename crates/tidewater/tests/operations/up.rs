@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use tidewater_client::Wanted;
-use tidewater_harness::{Cluster, Node, Ports, wait_for};
+use tidewater_harness::{Cluster, Node, Ports, Process, wait_for};
 
 use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater, write};
 
@@ -180,4 +180,23 @@ async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
     std::fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.resume(&options);
     extend_and_check(&client, 2).await;
+}
+
+#[tokio::test]
+async fn a_name_in_the_settings_does_not_win_it_the_kafka_of_a_namesake() {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
+    let settings = folder.path().join("named.toml");
+    std::fs::write(&settings, "[cluster]\nname = 'calls'").unwrap();
+    let options = ["--workers=1", "--checkpoint-interval=100ms", "--config", settings.to_str().unwrap()];
+    let cluster = Cluster::start(BINARY, &[&options[..], &["--log=kafka"]].concat());
+    extend_and_check(&cluster.client(), 0).await;
+
+    let written: toml::Table = std::fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
+    let (log, port) = (written["cluster"]["log"].as_str().unwrap(), ports.at(0).to_string());
+    let mut command = tidewater(&["up", "--dir=namesake", "--programs=fraud", "--port", &port, "--log", log]);
+    let mut namesake = Process::spawn(command.args(options).current_dir(&folder));
+    let has_started = || folder.path().join("namesake/cluster.json").exists();
+    wait_for("the namesake to end or start", || (namesake.ended().is_some() || has_started()).then_some(()));
+    assert!(!has_started() && namesake.output().contains("a cluster of the same name"), "{}", namesake.output());
+    extend_and_check(&cluster.client(), 1).await;
 }

@@ -130,6 +130,8 @@ async fn operate(
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
     let Arguments { port, workers, replicas, spares, log, .. } = arguments;
+    // A default name is made from the folder, and a log in the folder is its own. Any other may be a namesake's.
+    let may_be_namesake = settings.cluster.name.is_some() && matches!(log, LogChoice::External(_));
     if let LogChoice::External(log) = &log {
         settings.cluster.log = Some(log.clone());
         node::refuse_bypass(&settings)?;
@@ -148,8 +150,11 @@ async fn operate(
         control.rename(&node::logged_name(&settings)).await?;
     }
     node::ensure_own_topics(&settings, &control).await?;
-    // The name says that the logs are this folder's, whatever its port and path were before.
-    node::site(&settings)?.impose(&control).await?;
+    if may_be_namesake {
+        node::site(&settings)?.settle(&control).await.map_err(node::site_failure)?;
+    } else {
+        node::site(&settings)?.impose(&control).await?;
+    }
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup).await?;
     }
