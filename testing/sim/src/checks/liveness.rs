@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_engine::{Answer, Checkpoint, Milestone, ReplicaState, Wanted};
+use tidewater_model::Position;
 
 use super::{Verdict, Violation, folder, require};
 use crate::client::{self, Question};
@@ -83,20 +84,28 @@ fn litter(cluster: &Cluster) -> Option<String> {
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> = control
-        .checkpoints()
-        .cloned()
-        .flat_map(prefixes)
-        .chain(["log/".into(), "clusters/".into(), "receipts/".into()])
-        .collect();
+    let kept: Vec<String> =
+        control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
     let objects = cluster.world.store.objects.lock();
     let (milestones, others): (Vec<_>, Vec<_>) = objects.keys().partition(|key| Milestone::from_key(key).is_some());
     // Each leader stores its next before it deletes its last.
     if milestones.len() > 2 * control.replicas.len() {
         return Some(format!("{milestones:?} are left"));
     }
+    // A gateway's last receipt is needed until a checkpoint has its write.
+    let saved = control.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0);
+    let (receipts, others): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|key| receipt_position(key).is_some_and(|position| position > saved));
+    if receipts.len() > GATEWAYS.len() {
+        return Some(format!("{receipts:?} are left"));
+    }
     others
         .into_iter()
         .find(|key| !kept.iter().any(|prefix| key.starts_with(prefix)))
         .map(|key| format!("{key} is left"))
+}
+
+/// Where the write is for which this object is a receipt, if it is one.
+fn receipt_position(key: &str) -> Option<Position> {
+    key.strip_prefix("receipts/")?.split('-').nth(1)?.parse().ok()
 }
