@@ -8,6 +8,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
+- [A log that loses its last moment while the store is out goes unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [Several machines that start with one wrong time empty a windowed graph](machines-agree-on-a-wrong-time.md)
 - [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
