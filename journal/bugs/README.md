@@ -94,6 +94,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
+- [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
 - [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
 - [A leader or a coordinator that could not append was never replaced](node-that-cannot-append-is-kept.md)
 - [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)

@@ -7,10 +7,10 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     AddRaftVoterRequest, AlterPartitionReassignmentsRequest, DescribeQuorumRequest, DescribeQuorumResponse,
-    ElectLeadersRequest, IncrementalAlterConfigsRequest, MetadataRequest, RemoveRaftVoterRequest, TopicName,
-    UnregisterBrokerRequest, add_raft_voter_request, alter_partition_reassignments_request as reassign,
-    describe_quorum_request, describe_quorum_response::ReplicaState, elect_leaders_request,
-    incremental_alter_configs_request as alter,
+    ElectLeadersRequest, IncrementalAlterConfigsRequest, ListPartitionReassignmentsRequest, MetadataRequest,
+    RemoveRaftVoterRequest, TopicName, UnregisterBrokerRequest, add_raft_voter_request,
+    alter_partition_reassignments_request as reassign, describe_quorum_request, describe_quorum_response::ReplicaState,
+    elect_leaders_request, incremental_alter_configs_request as alter,
 };
 use kafka_protocol::protocol::{Encodable, Request};
 use uuid::Uuid;
@@ -210,9 +210,27 @@ impl Quorum {
 
     /// Kafka drops an old replica only once the new ones are in sync.
     pub fn reassign(&self, partition: &Partition, replicas: &[i32]) -> Result<(), Error> {
+        self.alter_reassignment(partition, Some(replicas))
+    }
+
+    /// Drops the replicas that a partition is being moved to, and keeps those that it was to leave.
+    pub fn cancel_reassignment(&self, partition: &Partition) -> Result<(), Error> {
+        self.alter_reassignment(partition, None)
+    }
+
+    /// The brokers that a partition is being moved to.
+    pub fn joining(&self, partition: &Partition) -> Result<Vec<i32>, Error> {
+        let answer = self.order(0, &ListPartitionReassignmentsRequest::default().with_topics(None))?;
+        accepted([answer.error_code])?;
+        let moves = answer.topics.iter().filter(|topic| topic.name == partition.topic).flat_map(|it| &it.partitions);
+        let own = moves.filter(|it| it.partition_index == partition.index);
+        Ok(own.flat_map(|it| &it.adding_replicas).map(|id| id.0).collect())
+    }
+
+    fn alter_reassignment(&self, partition: &Partition, replicas: Option<&[i32]>) -> Result<(), Error> {
         let target = reassign::ReassignablePartition::default()
             .with_partition_index(partition.index)
-            .with_replicas(Some(replicas.iter().map(|&id| id.into()).collect()));
+            .with_replicas(replicas.map(|ids| ids.iter().map(|&id| id.into()).collect()));
         let topic = reassign::ReassignableTopic::default().with_name(partition.topic.clone());
         let order =
             AlterPartitionReassignmentsRequest::default().with_topics(vec![topic.with_partitions(vec![target])]);

@@ -46,7 +46,11 @@ pub(crate) fn move_replicas(
 
         let spares = topology.alive.iter().filter(|&&id| !is_lost(id) && !partition.replicas.contains(&id));
         kept.extend(spares.take(REPLICAS.saturating_sub(kept.len())));
-        if partition.has_leader && kept.len() >= REPLICAS {
+        // An election that was called from an old list can ask for a lost broker again. Kafka then waits for it for ever,
+        // even once it is told to drop it.
+        if partition.has_leader && quorum.joining(partition)?.into_iter().any(&is_lost) {
+            quorum.cancel_reassignment(partition)?;
+        } else if partition.has_leader && kept.len() >= REPLICAS {
             quorum.reassign(partition, &kept)?;
         }
     }

@@ -225,3 +225,43 @@ async fn a_record_is_not_sent_anew_when_its_neighbour_fails() {
     assert!(found.len() <= 1, "{found:?}");
     assert!(told.ok().is_none_or(|position| found[0].position == position), "{found:?}");
 }
+
+/// Kafka's own tool would refuse to name a broker that is frozen.
+const ADD_REPLICA: &str = r#"
+import java.util.*;
+import org.apache.kafka.clients.admin.*;
+import org.apache.kafka.common.TopicPartition;
+
+class AddReplica {
+    public static void main(String[] arguments) throws Exception {
+        var replicas = new NewPartitionReassignment(Arrays.stream(arguments).skip(1).map(Integer::valueOf).toList());
+        try (var admin = Admin.create(Map.<String, Object>of("bootstrap.servers", arguments[0]))) {
+            admin.alterPartitionReassignments(Map.of(new TopicPartition("tidewater-updates", 0), Optional.of(replicas))).all().get();
+        }
+    }
+}"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaces_a_broker_that_a_partition_was_being_moved_to() {
+    let site = Site::new().await;
+    let (kafka, spec) = site.kafka().await;
+    let mut traffic = Traffic::start(&spec);
+    traffic.flows("at first").await;
+
+    let (holders, _) = replicas(&kafka, &spec).await;
+    let is_spare = |member: &Member| member.role == Role::Broker && holders.iter().all(|it| it.id != member.id);
+    let spare = kafka.members().into_iter().find(is_spare).unwrap();
+    signal(spare.pid, Signal::STOP);
+    until("the spare is missed", async || !kafka.is_whole()).await;
+    let source = site.folder.path().join("AddReplica.java");
+    fs::write(&source, ADD_REPLICA).unwrap();
+    let ids = holders.iter().chain([&spare]).map(|member| member.id.to_string());
+    let output = Jars::fetch().unwrap().java().arg(source).arg(kafka.brokers()).args(ids).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    wipe(&spare);
+    until("it is replaced", async || kafka.members().iter().all(|member| member.id != spare.id)).await;
+    until_whole(&kafka).await;
+    traffic.flows("without it").await;
+    traffic.assert_nothing_lost(&spec).await;
+}
