@@ -20,6 +20,8 @@ use crate::{ControlState, Halt, Member, ReplicaState, SwitchOff, WorkerStatus};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
+/// Before the first epoch nobody is being served, and a busy machine can take seconds to start a worker.
+const FIRST_GATHERING: Duration = Duration::from_secs(10);
 /// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
 const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
 /// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
@@ -333,8 +335,9 @@ impl Membership {
             0 => chosen.len() * 2 < wanted,
             count => current.iter().filter(|member| detector.is_responsive(&member.name, now)).count() * 2 < count,
         };
+        let gathering = if current.is_empty() { FIRST_GATHERING } else { GATHERING };
         (has_lost_most && !is_whole && (roster.is_covered() || !self.is_loss_certain(pool, current, now)))
-            || detector.since_last_arrival(now) < GATHERING
+            || detector.since_last_arrival(now) < gathering
             || detector.listened_for(now) < detector.failure_timeout()
     }
 

@@ -36,7 +36,7 @@ impl Scene {
 
     fn running(expected: usize, names: &str) -> Self {
         let mut scene = Self::new(expected);
-        assert_eq!(scene.run(names, 5).len(), 1);
+        assert_eq!(scene.run(names, 15).len(), 1);
         scene
     }
 
@@ -112,6 +112,16 @@ fn the_expected_workers_begin_at_once_and_stragglers_cause_one_epoch() {
     let mut scene = Scene::running(5, "abc");
     assert_eq!(scene.tick("abcd"), None);
     assert_eq!(scene.run("abcde", 5), ["abcde"]);
+}
+
+#[test]
+fn the_first_epoch_waits_for_a_worker_that_is_slow_to_start_but_not_for_ever() {
+    for early in ["ab", "abS"] {
+        let mut scene = Scene::new(3);
+        assert!(scene.run(early, 8).is_empty());
+        assert_eq!(scene.run(&format!("{early}c"), 5), ["abc"]);
+    }
+    assert_eq!(Scene::new(3).run("ab", 11), ["ab"]);
 }
 
 #[test]
