@@ -16,7 +16,7 @@ A broken seal ends the process before anything is answered, and the other replic
 
 Reading a part of the table again at each meeting was considered. That would serve the wrong result until its turn came, and for ever on an idle cluster, which has no meetings.
 
-The seals do not cover a lone replica, the index from ids to rows, or the `worker` column, and [that is still open](spoilt-memory-beyond-the-seals.md).
+At first the seals did not cover a lone replica, the index from ids to rows, or the `worker` column. [Now they do](spoilt-memory-beyond-the-seals.md).
 
 ## Test
 

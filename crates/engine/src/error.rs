@@ -25,6 +25,8 @@ pub enum EpochError {
     ForeignLogs,
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
+    #[error("its graph has changed in memory, and was not saved; this machine may be faulty")]
+    SpoiltGraph,
     #[error("no checkpoint can be read, and the log no longer holds position {0}")]
     Trimmed(Position),
     #[error("loading the newest checkpoint is now the better way to recover, since {0}")]

@@ -73,7 +73,7 @@ async fn play(catalog: &Catalog, acts: &[Act], mut peers: Peers) -> Result<Vec<R
 
         let summary = Summary { stamp: Stamp { superstep, ..Stamp::default() }, ..Summary::default() };
         let table = &publisher.stage(&Arc::new(summary), &peers.exchange(outbox).await?)?.table;
-        let rows = table.index().slots_from(0).map(|slot| (table.index().id(slot), table.row(slot, 0))).collect();
+        let rows = table.slots_from(0).map(|slot| table.result(slot)).map(|it| (it.id, it.rows[0])).collect();
         shown.push(Results { rows, ranking: table.ranking(0, usize::MAX), has_converged });
 
         let step = MigrationStep { rank: peers.rank(), loads: &[], load_allowance: 1, effort: 1.0 };

@@ -12,7 +12,7 @@ mod reverse_edges;
 use tidewater_model::format::FormatError;
 
 pub(crate) use self::decoder::{decode, slot_count};
-pub(crate) use self::encoder::Encoder;
+pub use self::encoder::Encoder;
 
 pub(crate) const MALFORMED: FormatError = FormatError::Malformed("graph");
 

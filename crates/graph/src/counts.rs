@@ -1,9 +1,10 @@
 //! Running totals of a partition, kept up to date so that no superstep has to count.
 
-use tidewater_model::hash::mix_all;
-use tidewater_model::{Rank, VertexId, Weights};
+use tidewater_model::hash::{mix, mix_all};
+use tidewater_model::{Mark, Rank, VertexId};
 
-use crate::Graph;
+use crate::clock::TimedWeight;
+use crate::{EdgePair, Graph, Neighbour};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +25,8 @@ pub struct Counts {
     pub checksum_in: u64,
     /// The sum of [`owner_checksum`] over the owned slots.
     pub checksum_owners: u64,
+    /// A sum over what only one worker keeps: the marks, and when calls were made.
+    checksum_unshared: u64,
 }
 
 /// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
@@ -46,6 +49,12 @@ impl Counts {
         self.vertices + self.edges_out + self.edges_in
     }
 
+    /// A checksum of all the edges, times and marks. It is kept up as they are written, so one that is taken from the
+    /// graph itself differs if any has changed in memory since.
+    pub fn seal(&self) -> u64 {
+        mix_all([self.checksum_out, self.checksum_in, self.checksum_unshared])
+    }
+
     /// Counts a whole graph.
     pub(crate) fn of(graph: &Graph) -> Self {
         let (mut counts, owned) = (Self::default(), Vec::from_iter(graph.owned()));
@@ -53,8 +62,9 @@ impl Counts {
             let id = graph.id(slot);
             counts.count_owned(Sign::ADD, id, graph.rank());
             counts.vertices += u64::from(graph.exists(slot));
-            graph.neighbours(slot).for_each(|(other, weights)| {
-                counts.count_weights(Sign::ADD, id, graph.id(other), weights, !graph.owns(other));
+            counts.count_mark(Sign::ADD, id, graph.mark(slot));
+            graph.edge_pairs(slot).for_each(|Neighbour { other, edges }| {
+                counts.count_edges(Sign::ADD, id, graph.id(other), edges, !graph.owns(other));
             });
         }
         counts
@@ -65,17 +75,34 @@ impl Counts {
         sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
     }
 
+    pub(crate) fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
+        sign.apply(&mut self.checksum_unshared, mark.map_or(0, |mark| mix_all([id, mark as u64])));
+    }
+
     #[inline]
-    pub(crate) fn count_weights(&mut self, sign: Sign, id: VertexId, other: VertexId, weights: Weights, is_cut: bool) {
+    pub(crate) fn count_edges(&mut self, sign: Sign, id: VertexId, other: VertexId, edges: EdgePair, is_cut: bool) {
+        let weights = edges.weights();
         if weights.made > 0 {
             sign.apply(&mut self.edges_out, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());
-            sign.apply(&mut self.checksum_out, edge_checksum(id, other, weights.made));
+            let checksum = edge_checksum(id, other, weights.made);
+            sign.apply(&mut self.checksum_out, checksum);
+            sign.apply(&mut self.checksum_unshared, mix(checksum ^ fold_times(edges.made)));
         }
         if weights.received > 0 {
             sign.apply(&mut self.edges_in, 1);
             sign.apply(&mut self.checksum_in, edge_checksum(other, id, weights.received));
         }
+    }
+}
+
+/// When an edge's calls were made, in one word, which changes if any one count does.
+#[inline]
+fn fold_times(made: TimedWeight) -> u64 {
+    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+    match made {
+        TimedWeight::Total { minute, .. } => minute.into(),
+        TimedWeight::ByTick(ring) => ring.iter().fold(1, |sum, &it| sum.wrapping_mul(ODD).wrapping_add(it.into())),
     }
 }
 

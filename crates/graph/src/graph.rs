@@ -14,7 +14,7 @@ use crate::column::Column;
 use crate::lists::{Item, Lists};
 use crate::marks::Marks;
 use crate::order::owned_by_closeness;
-use crate::{EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
+use crate::{Counts, EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
 
 /// One worker's vertices, edges and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 ///
@@ -44,6 +44,8 @@ pub struct Graph {
     adjacency: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
     clock: Clock,
+    /// What the last delta that was replayed says that its [seal](Counts::seal) is, until that has been checked.
+    expected_seal: Option<u64>,
 }
 
 /// A vertex on its way to another worker.
@@ -284,7 +286,7 @@ impl Graph {
     ///
     /// While a pinned view is held, each page that the partition changes exists twice.
     /// So this lets go of each page once it is written.
-    pub fn into_parts(self, part_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+    pub fn into_parts(self, part_bytes: usize) -> Encoder {
         Encoder::new(self.rank, &self.index, &self.places, &self.marks, self.owned, self.adjacency, part_bytes)
     }
 
@@ -304,7 +306,8 @@ impl Graph {
     }
 
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
-    pub fn checked(self, rank: Rank) -> Result<Self, FormatError> {
+    pub fn checked(mut self, rank: Rank) -> Result<Self, FormatError> {
+        let expected_seal = self.expected_seal.take();
         let mut last_seen_by = vec![Slot::MAX; self.owned.len()];
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
@@ -316,7 +319,17 @@ impl Graph {
                 && self.is_remembered(slot) == self.owns(slot)
                 && self.neighbour_slice(slot).iter().all(is_first)
         };
-        if self.rank == rank && self.index.slots_from(0).all(is_sound) { Ok(self) } else { Err(MALFORMED) }
+        if self.rank != rank || !self.index.slots_from(0).all(is_sound) {
+            return Err(MALFORMED);
+        }
+        match expected_seal {
+            Some(seal) if seal != Counts::of(&self).seal() => Err(FormatError::Checksum("graph")),
+            _ => Ok(self),
+        }
+    }
+
+    pub(crate) fn expect_seal(&mut self, seal: u64) {
+        self.expected_seal = Some(seal);
     }
 
     /// The adjacency lists as they are stored, for prefetching and for what needs no weights.
@@ -480,6 +493,7 @@ impl Graph {
             marks,
             adjacency,
             clock: Clock::default(),
+            expected_seal: None,
         }
     }
 }

@@ -4,12 +4,14 @@
 //! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash. The hash is keyed, since
 //! outsiders choose the ids.
 
+mod checked;
 mod ids;
 
 use tidewater_model::VertexId;
 use tidewater_model::hash::TableKey;
 
-use self::ids::Ids;
+pub use self::checked::CheckedIndex;
+pub(crate) use self::ids::Ids;
 use crate::column::Column;
 use crate::{PREFETCH_BATCH, Slot, prefetch};
 
@@ -128,6 +130,11 @@ impl IdIndex {
     #[inline]
     pub fn id(&self, slot: Slot) -> VertexId {
         self.ids.get(slot)
+    }
+
+    /// The id in every slot, for one who need not look any up.
+    pub(crate) fn ids(&self) -> &Ids {
+        &self.ids
     }
 
     /// The slot of an id.

@@ -4,10 +4,10 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Mark;
-use tidewater_model::format::{FormatError, take};
+use tidewater_model::format::{FormatError, append, take};
 
 use crate::parts::Parts;
-use crate::{EdgePair, Graph, PREFETCH_BATCH, VertexRef};
+use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, VertexRef};
 
 const PART_BYTES: usize = 64 << 10;
 
@@ -19,6 +19,8 @@ pub(crate) enum Entry {
     Mark(VertexRef, Option<Mark>),
     /// A vertex is now here. If that is another worker, its edges have gone with it.
     Place(VertexRef),
+    /// The graph now has this [seal](Counts::seal).
+    Seal(u64),
 }
 
 /// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
@@ -51,6 +53,14 @@ impl Journal {
         self.parts.replace(Parts::new(PART_BYTES)).map(Parts::finish)
     }
 
+    /// One more part for a record that ends when the graph has these counts. An entry states a whole edge pair, and so
+    /// may carry what faulty memory made of it. [`Graph::checked`] then refuses the graph.
+    pub fn closing_part(counts: &Counts) -> Vec<u8> {
+        let mut part = Vec::new();
+        append(&mut part, &Entry::Seal(counts.seal()));
+        part
+    }
+
     /// How many bytes the record has, unless it is incomplete.
     pub fn length(&self) -> Option<usize> {
         self.parts.as_ref().map(Parts::bytes)
@@ -81,8 +91,10 @@ pub(crate) fn replay(graph: &mut Graph, mut journal: &[u8]) -> Result<(), Format
 }
 
 fn prefetch_for(graph: &Graph, batch: &[Entry]) {
-    let vertices =
-        batch.iter().map(|(Entry::EdgePair(vertex, ..) | Entry::Mark(vertex, _) | Entry::Place(vertex))| vertex.id);
+    let vertices = batch.iter().filter_map(|entry| match entry {
+        Entry::EdgePair(vertex, ..) | Entry::Mark(vertex, _) | Entry::Place(vertex) => Some(vertex.id),
+        Entry::Seal(_) => None,
+    });
     let neighbours = batch.iter().filter_map(|entry| match entry {
         Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
         _ => None,
@@ -118,6 +130,7 @@ fn redo(graph: &mut Graph, entry: Entry) {
             }
             return;
         }
+        Entry::Seal(seal) => return graph.expect_seal(seal),
     };
     graph.set_owned(slot, graph.is_remembered(slot));
 }

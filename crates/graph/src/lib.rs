@@ -30,9 +30,10 @@ mod schedule;
 mod slot_set;
 
 pub use adjacency::{NeighbourSlice, clip_common};
+pub use base::Encoder;
 pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};
-pub use index::IdIndex;
+pub use index::{CheckedIndex, IdIndex};
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use pages::Pages;

@@ -4,6 +4,8 @@ mod changes;
 mod compaction;
 mod expiry;
 mod staging;
+#[cfg(test)]
+mod tests;
 
 use std::ops::{Deref, Range};
 
@@ -216,6 +218,8 @@ impl Partition {
     pub fn set_mark(&mut self, vertex: VertexRef, mark: Option<Mark>) {
         let slot = self.admit(vertex);
         if self.owns(slot) && self.mark(slot) != mark {
+            self.counts.count_mark(Sign::REMOVE, vertex.id, self.graph.mark(slot));
+            self.counts.count_mark(Sign::ADD, vertex.id, mark);
             self.graph.set_mark(slot, mark);
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
@@ -480,11 +484,12 @@ impl Partition {
     fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
         let id = self.id(slot);
         self.count_owned(sign, slot);
+        self.counts.count_mark(sign, id, self.graph.mark(slot));
         let exists = !neighbours.is_empty() || self.is_flagged(slot);
         sign.apply(&mut self.counts.vertices, exists.into());
         for neighbour in neighbours {
             let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
-            self.counts.count_weights(sign, id, self.graph.id(neighbour.other), weights, !is_local);
+            self.counts.count_edges(sign, id, self.graph.id(neighbour.other), neighbour.edges, !is_local);
             // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
             sign.apply(&mut self.counts.edges_cut, u64::from(is_local && weights.received > 0).wrapping_neg());
         }
@@ -537,8 +542,8 @@ impl Partition {
             self.changes.note_dropped_common(slot, other, before);
         }
         self.graph.set_edge_pair(slot, other, after);
-        self.counts.count_weights(Sign::REMOVE, vertex.id, neighbour.id, change.before, is_cut);
-        self.counts.count_weights(Sign::ADD, vertex.id, neighbour.id, change.after, is_cut);
+        self.counts.count_edges(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
+        self.counts.count_edges(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
         self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
-use tidewater_graph::Graph;
+use tidewater_graph::{Graph, Journal};
 use tidewater_host::Host;
 
 use super::upload::{Upload, Writer};
 use super::{Barrier, FOLDER, Origin};
-use crate::Epoch;
 use crate::peers::{Aggregate, Outbox, Peers};
 use crate::shard::Shard;
 use crate::shared_store::mark_key;
 use crate::tasks::Task;
+use crate::{Epoch, EpochError};
 
 /// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
 const BYTES_PER_LOAD: usize = 2;
@@ -90,16 +90,23 @@ impl Checkpointer {
     /// Starts to save a shard that has been committed, and on the leader the sequencer's state.
     pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
         // From the graph, since the last base may be from before an import, or not yet encoded.
-        let graph_bytes = shard.partition().counts().load() as usize * BYTES_PER_LOAD;
-        let journal = shard.journal().restart(self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
+        let counts = shard.partition().counts();
+        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD;
+        let mut journal = shard.journal().restart(self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
+        journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
         let writer = || Writer::new(&self.host, &self.epoch, barrier);
         self.delta = Some(Upload::of_delta(writer(), shard.partition().rank(), journal, sequencer));
         if barrier.base.is_some() {
-            self.base = Some(Upload::of_base(writer(), Graph::clone(shard.partition())));
+            self.base = Some(Upload::of_base(writer(), Graph::clone(shard.partition()), counts.seal()));
             self.delta_bytes_since_base = 0;
         }
+    }
+
+    /// Fails if saving a base has shown that the graph is not what was written to it. The next epoch loads a sound one.
+    pub fn check(&self) -> Result<(), EpochError> {
+        if self.base.as_ref().is_some_and(Upload::is_spoilt) { Err(EpochError::SpoiltGraph) } else { Ok(()) }
     }
 
     /// Adds this worker's share of the [`SaveProgress`].

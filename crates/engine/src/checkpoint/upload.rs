@@ -42,6 +42,7 @@ struct Progress {
     bytes: AtomicUsize,
     is_done: AtomicBool,
     is_failing: AtomicBool,
+    is_spoilt: AtomicBool,
 }
 
 impl Upload {
@@ -55,8 +56,9 @@ impl Upload {
         Self::spawn(writer, async move |writer| writer.save_delta(rank, journal, sequencer).await)
     }
 
-    pub(super) fn of_base(writer: Writer, graph: Graph) -> Self {
-        Self::spawn(writer, async move |writer| writer.save_base(graph).await)
+    /// It is never finished unless the graph turns out to have this seal.
+    pub(super) fn of_base(writer: Writer, graph: Graph, seal: u64) -> Self {
+        Self::spawn(writer, async move |writer| writer.save_base(graph, seal).await)
     }
 
     pub(super) fn is_pending(&self) -> bool {
@@ -66,6 +68,11 @@ impl Upload {
     /// Whether the store refused the last attempt.
     pub(super) fn is_failing(&self) -> bool {
         self.progress.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Whether the graph was found to have changed in memory.
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.progress.is_spoilt.load(Ordering::Relaxed)
     }
 
     /// The size of a base's parts, or 0 until that is known.
@@ -116,7 +123,7 @@ impl Writer {
 
     /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Encoding does not wait
     /// for the store, since the graph's pages would be held, and they are larger.
-    async fn save_base(&self, graph: Graph) {
+    async fn save_base(&self, graph: Graph, seal: u64) {
         let (rank, members) = (graph.rank(), &self.epoch.members);
         let on_this_machine = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
         let (sender, mut parts) = mpsc::unbounded();
@@ -138,10 +145,10 @@ impl Writer {
             // The first part goes last, so that no base looks whole before it is.
             save(0, count, first).await;
         };
-        join(self.encode(graph, sender), storing).await;
+        join(self.encode(graph, seal, sender), storing).await;
     }
 
-    async fn encode(&self, graph: Graph, parts: mpsc::UnboundedSender<Vec<u8>>) {
+    async fn encode(&self, graph: Graph, seal: u64, parts: mpsc::UnboundedSender<Vec<u8>>) {
         let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
         let share = f64::from(RESTING_SLOTS_MAX) / f64::from(graph.index().slot_count().max(RESTING_SLOTS_MAX));
         let mut began = runtime.now();
@@ -150,10 +157,16 @@ impl Writer {
         loop {
             self.rest(((runtime.now() - began) * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
             began = runtime.now();
-            let (Some(part), rest) = runtime.offload(move || (encoder.next(), encoder)).await else { break };
+            let (part, rest) = runtime.offload(move || (encoder.next(), encoder)).await;
+            encoder = rest;
+            let Some(part) = part else { break };
             bytes += part.len();
             parts.unbounded_send(part).expect("parts are taken until the last");
-            encoder = rest;
+        }
+        if encoder.seal() != seal {
+            self.progress.is_spoilt.store(true, Ordering::Relaxed);
+            // While more parts may come, the first is not stored.
+            std::future::pending::<()>().await;
         }
         self.progress.bytes.store(bytes, Ordering::Relaxed);
     }

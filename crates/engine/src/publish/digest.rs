@@ -27,7 +27,7 @@ impl Digests {
             let sum = if home == rank { &mut own } else { &mut copied };
             *sum = sum.wrapping_add(hash);
         };
-        for result in table.index().slots_from(0).map(|slot| table.result(slot)) {
+        for result in table.slots_from(0).map(|slot| table.result(slot)) {
             add(homes.of(result.id), mix_all([result.id].into_iter().chain(result.rows.concat())));
         }
         for program in 0..table.layout().schemas.len() {

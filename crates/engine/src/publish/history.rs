@@ -12,9 +12,11 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
+use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Row, Schema};
 
+use super::seal::ensure_whole;
 use super::{Layout, Stamp};
 use crate::Limits;
 
@@ -73,7 +75,8 @@ pub(crate) struct History {
     rank: Rank,
     /// Every change after this superstep is kept. `None` during a table's first, which has nothing to compare with.
     complete_after: Option<Superstep>,
-    past: RedBlackTreeMapSync<Superstep, (Stamp, Changes)>,
+    /// Each with its [seal](seal_of).
+    past: RedBlackTreeMapSync<Superstep, (Stamp, Changes, u64)>,
     past_bytes: usize,
     /// The first superstep of each recent cutoff. Every home has the same, so only the first keeps them.
     ends: RedBlackTreeMapSync<Superstep, Stamp>,
@@ -123,12 +126,14 @@ impl History {
         self.complete_after.get_or_insert(stamp.superstep);
         self.note_end(stamp);
         if self.present_bytes > 0 {
-            let changes = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into()).collect();
-            self.past.insert_mut(stamp.superstep, (stamp, changes));
+            let runs = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into());
+            let changes: Changes = runs.collect();
+            let seal = seal_of(stamp.superstep, &stamp, &changes);
+            self.past.insert_mut(stamp.superstep, (stamp, changes, seal));
             self.past_bytes += ENTRY_BYTES + std::mem::take(&mut self.present_bytes);
         }
         while self.past_bytes > self.limits().history_bytes_max
-            && let Some((&oldest, (_, changes))) = self.past.first()
+            && let Some((&oldest, (_, changes, _))) = self.past.first()
             && (oldest <= self.meetings[0] || self.past_bytes > self.bytes_max())
         {
             self.past_bytes -= ENTRY_BYTES + changes.iter().map(Vec::len).sum::<usize>();
@@ -156,7 +161,8 @@ impl History {
         schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
         let (row_bytes, after) = (schema.row_bytes(), after.max(self.complete_after?));
         let mut found = Crossings { after, through: through.max(after), ..Crossings::gap(after) };
-        for (&superstep, (stamp, changes)) in self.past.range((Excluded(after), Included(found.through))) {
+        for (&superstep, (stamp, changes, seal)) in self.past.range((Excluded(after), Included(found.through))) {
+            ensure_whole(seal_of(superstep, stamp, changes) == *seal);
             let items = changes[program].chunks(size_of::<VertexId>() + 2 * row_bytes);
             for (id, rows) in items.filter_map(<[u8]>::split_first_chunk) {
                 let (before, after) = (schema.unpack(rows)[column], schema.unpack(&rows[row_bytes..]));
@@ -182,6 +188,12 @@ impl History {
     fn bytes_max(&self) -> usize {
         self.limits().history_bytes_max * if self.layout.epoch.replicas > 1 { GROWTH_MAX } else { 1 }
     }
+}
+
+/// Of the changes that are kept under a superstep's number.
+fn seal_of(number: Superstep, stamp: &Stamp, changes: &Changes) -> u64 {
+    let seed = mix_all([number, stamp.superstep, stamp.cutoff, stamp.vertices, stamp.unconverged.0]);
+    changes.iter().fold(seed, |seed, run| checksum(seed, run))
 }
 
 /// Whether two packed rows differ in more than ids.
@@ -274,6 +286,14 @@ mod tests {
 
     fn outline(found: &Crossings) -> (Superstep, Superstep, usize) {
         (found.after, found.through, found.crossings.len())
+    }
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn a_change_that_is_spoilt_in_memory_neither_raises_an_alert_nor_hides_one() {
+        let mut history = history(&[1], Limits::default());
+        history.past.get_mut(&2).unwrap().1[0][size_of::<VertexId>()] ^= 1;
+        ask(&history, 0);
     }
 
     #[test]

@@ -261,8 +261,8 @@ impl Pinned {
 
     /// The table's slots, without the second copies.
     fn homed_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        let (index, homes) = (self.published.table.index(), self.published.table.layout().epoch.homes());
-        index.slots_from(first).filter(move |&slot| homes.of(index.id(slot)) == self.graph.rank())
+        let (table, homes) = (&self.published.table, self.published.table.layout().epoch.homes());
+        table.slots_from(first).filter(move |&slot| homes.of(table.index().id(slot)) == self.graph.rank())
     }
 
     fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {

@@ -7,14 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
-use tidewater_graph::{IdIndex, PREFETCH_BATCH, Pages, Slot, prefetch_all};
+use tidewater_graph::{CheckedIndex, IdIndex, PREFETCH_BATCH, Pages, Slot, prefetch_all};
 use tidewater_model::format::FormatError;
+use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 
 use super::digest::RunningDigest;
 use super::history::History;
-use super::seal::{Seal, Sealer};
+use super::seal::{Seal, ensure_whole, seal};
 use super::{Layout, Summary, VertexResult};
 use crate::compute::RankChange;
 use crate::error::EpochError;
@@ -23,13 +24,15 @@ use crate::peers::{Channel, Inbox};
 const PAGE_RECORDS: usize = 32;
 const OWNER_BYTES: usize = size_of::<u16>();
 
-type Ranking = RedBlackTreeMapSync<(Reverse<u64>, u64), (Row, Seal)>;
+/// A group's rank and its key.
+type Standing = (Reverse<u64>, u64);
+type Ranking = RedBlackTreeMapSync<Standing, (Row, Seal)>;
 
 #[derive(Clone)]
 pub(crate) struct Table {
     layout: Arc<Layout>,
-    index: IdIndex,
-    /// A record is the owner, and then each program's packed row with its seal.
+    index: CheckedIndex,
+    /// A record is the owner, each program's packed row, and the seal of those and the id. A free slot's is all zeros.
     pages: Pages<u8>,
     record_bytes: usize,
     /// For each program, where its row lies in a record.
@@ -38,29 +41,27 @@ pub(crate) struct Table {
     rankings: Vec<Ranking>,
     history: History,
     digest: RunningDigest,
-    sealer: Sealer,
 }
 
 impl Table {
     pub(crate) fn new(layout: &Arc<Layout>, rank: Rank) -> Self {
-        let (mut record_bytes, sealer) = (OWNER_BYTES, Sealer::new(&layout.epoch));
+        let mut record_bytes = OWNER_BYTES;
         let mut field = |schema: &Schema| {
             let field = record_bytes..record_bytes + schema.row_bytes();
-            record_bytes = field.end + sealer.bytes();
+            record_bytes = field.end;
             field
         };
         let fields = layout.schemas.iter().map(&mut field).collect();
         let rankings = vec![RedBlackTreeMapSync::new_sync(); layout.schemas.len()];
         Self {
             layout: Arc::clone(layout),
-            index: IdIndex::default(),
+            index: CheckedIndex::default(),
             pages: Pages::default(),
-            record_bytes,
+            record_bytes: record_bytes + size_of::<Seal>(),
             fields,
             rankings,
             history: History::new(layout, rank),
             digest: RunningDigest::new(&layout.epoch, rank),
-            sealer,
         }
     }
 
@@ -90,17 +91,24 @@ impl Table {
     }
 
     pub(crate) fn get(&self, id: VertexId) -> Option<VertexResult> {
-        self.index.slot(id).map(|slot| self.result(slot))
+        self.index.find(id).map(|slot| self.result(slot))
+    }
+
+    /// The slots in use, from `first` upwards. Those that are passed over are checked too, and so is each id, since a
+    /// scan may leave a slot out for that alone.
+    pub(crate) fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        (first..self.index.slot_count()).filter(|&slot| {
+            let (is_used, record) = (self.index.is_used(slot), self.record(slot));
+            ensure_whole(if is_used { is_sealed(self.index.id(slot), record) } else { is_vacant(record) });
+            is_used
+        })
     }
 
     pub(crate) fn result(&self, slot: Slot) -> VertexResult {
-        let owner = Rank::from(u16::from_le_bytes([self.record(slot)[0], self.record(slot)[1]]));
-        let rows = (0..self.fields.len()).map(|program| self.row(slot, program)).collect();
-        VertexResult { id: self.index.id(slot), owner, rows }
-    }
-
-    pub(crate) fn row(&self, slot: Slot, program: usize) -> Row {
-        self.layout.schemas[program].unpack(self.packed_row(slot, program))
+        let record = self.checked_record(slot);
+        let owner = Rank::from(u16::from_le_bytes([record[0], record[1]]));
+        let rows = self.layout.schemas.iter().zip(&self.fields).map(|(schema, it)| schema.unpack(&record[it.clone()]));
+        VertexResult { id: self.index.id(slot), owner, rows: rows.collect() }
     }
 
     /// A way to read one column of any slot, without unpacking its row.
@@ -108,19 +116,19 @@ impl Table {
         let (before, rest) = self.layout.schemas.get(program)?.columns.split_at_checked(column)?;
         let start = before.iter().map(|column| column.bytes).sum::<usize>();
         let end = start + rest.first()?.bytes;
-        let bytes = move |slot| &self.packed_row(slot, program)[start..end];
+        let bytes = move |slot| &self.checked_record(slot)[self.fields[program].start..][start..end];
         Some(move |slot| bytes(slot).iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)))
     }
 
     /// This walks the ranking, which is kept in the order of rank.
     pub(crate) fn ranked_group(&self, program: usize, key: u64) -> Option<Row> {
-        let (_, group) = self.rankings.get(program)?.iter().find(|((_, found), _)| *found == key)?;
-        Some(self.summary(key, group))
+        let mut groups = self.rankings.get(program)?.iter().map(|group| (group.0.1, checked_summary(group)));
+        groups.find(|&(found, _)| found == key).map(|(_, summary)| summary)
     }
 
     pub(crate) fn ranking(&self, program: usize, limit: usize) -> Vec<Row> {
         let groups = self.rankings.get(program).into_iter().flatten().take(limit);
-        groups.map(|(&(_, key), group)| self.summary(key, group)).collect()
+        groups.map(checked_summary).collect()
     }
 
     /// Takes in the last of a superstep's changes.
@@ -155,7 +163,7 @@ impl Table {
                 self.absorb_rows(program, body)?;
             }
             for item in inbox.items(Channel::Ranks(program as u8)) {
-                self.rank(program, item?.1);
+                self.rank(program, item?.1)?;
             }
         }
         Ok(())
@@ -163,20 +171,27 @@ impl Table {
 
     fn hold(&mut self, id: VertexId, owner: Rank) {
         let (slot, is_new) = self.index.insert(id);
-        self.record_mut(slot)[..OWNER_BYTES].copy_from_slice(&(owner as u16).to_le_bytes());
-        if is_new && self.sealer.bytes() > 0 {
-            (0..self.fields.len()).for_each(|program| self.put(id, slot, program, self.zeros(program)));
-        }
+        let record = self.record_mut(slot);
+        ensure_whole(if is_new { is_vacant(record) } else { is_sealed(id, record) });
+        put(id, record, 0..OWNER_BYTES, &(owner as u16).to_le_bytes());
     }
 
-    fn rank(&mut self, program: usize, RankChange { key, old_rank, new_rank, summary }: RankChange) {
-        let before = self.rankings[program].get(&(Reverse(old_rank), key)).map(|it| self.summary(key, it));
-        self.digest.note_group(program, key, before.as_ref(), (new_rank > 0).then_some(&summary));
-        self.rankings[program].remove_mut(&(Reverse(old_rank), key));
-        if new_rank > 0 {
-            let seal = self.sealer.seal(key, bytemuck::bytes_of(&summary));
-            self.rankings[program].insert_mut((Reverse(new_rank), key), (summary, seal));
+    fn rank(&mut self, program: usize, change: RankChange) -> Result<(), EpochError> {
+        let RankChange { key, old_rank, new_rank, summary } = change;
+        let (ranking, old, new) = (&mut self.rankings[program], (Reverse(old_rank), key), (Reverse(new_rank), key));
+        let before = ranking.get_key_value(&old).map(checked_summary);
+        if before.is_none() && old_rank > 0 {
+            return Err(EpochError::Inconsistent("a group is not in the ranking where it was put"));
         }
+        self.digest.note_group(program, key, before.as_ref(), (new_rank > 0).then_some(&summary));
+        ranking.remove_mut(&old);
+        if new_rank > 0 {
+            // A search that a spoilt rank leads astray ends beside that group, which a short list might never reach.
+            let beside = [ranking.range(..new).next_back(), ranking.range(new..).next()];
+            beside.into_iter().flatten().for_each(|group| _ = checked_summary(group));
+            ranking.insert_mut(new, (summary, group_seal(new, &summary)));
+        }
+        Ok(())
     }
 
     fn shrink(&mut self) {
@@ -218,40 +233,21 @@ impl Table {
 
     /// Every read of a vertex's results comes through here.
     #[inline]
-    fn packed_row(&self, slot: Slot, program: usize) -> &[u8] {
-        let (record, field) = (self.record(slot), &self.fields[program]);
-        if self.sealer.bytes() > 0 {
-            self.sealer.check(self.index.id(slot), &record[field.clone()], &record[field.end..][..self.sealer.bytes()]);
-        }
-        &record[field.clone()]
-    }
-
-    /// And every read of a group's through here.
-    fn summary(&self, key: u64, (summary, seal): &(Row, Seal)) -> Row {
-        self.sealer.check(key, bytemuck::bytes_of(summary), seal);
-        *summary
+    fn checked_record(&self, slot: Slot) -> &[u8] {
+        let record = self.record(slot);
+        ensure_whole(is_sealed(self.index.id(slot), record));
+        record
     }
 
     #[inline]
     fn write(&mut self, id: VertexId, slot: Slot, program: usize, row: &[u8]) {
-        let (page, field) = (slot as usize / PAGE_RECORDS, self.fields[program].clone());
-        let record = &self.pages[page][slot as usize % PAGE_RECORDS * self.record_bytes..];
-        let before = &record[field.clone()];
-        // A spoilt row would otherwise pass into the history, and might raise an alert or hide one.
-        self.sealer.check(id, before, &record[field.end..][..self.sealer.bytes()]);
-        self.history.note(id, program, before, row);
-        self.digest.note_row(program, id, before, row);
-        self.put(id, slot, program, row);
-    }
-
-    #[inline]
-    fn put(&mut self, id: VertexId, slot: Slot, program: usize, row: &[u8]) {
-        let (sealer, field) = (self.sealer, self.fields[program].clone());
-        let record = self.record_mut(slot);
-        if sealer.bytes() > 0 {
-            record[field.end..][..size_of::<Seal>()].copy_from_slice(&sealer.seal(id, row));
-        }
-        record[field].copy_from_slice(row);
+        let (page, field) = (self.pages.edit(slot as usize / PAGE_RECORDS), self.fields[program].clone());
+        let record = &mut page[slot as usize % PAGE_RECORDS * self.record_bytes..][..self.record_bytes];
+        // A spoilt row would otherwise pass into the history, and the rest of the record would get a new seal.
+        ensure_whole(is_sealed(id, record));
+        self.history.note(id, program, &record[field.clone()], row);
+        self.digest.note_row(program, id, &record[field.clone()], row);
+        put(id, record, field, row);
     }
 
     fn zeros(&self, program: usize) -> &'static [u8] {
@@ -263,7 +259,8 @@ impl Table {
         for program in 0..self.fields.len() {
             self.write(id, slot, program, self.zeros(program));
         }
-        self.index.remove(slot);
+        self.record_mut(slot).fill(0);
+        self.index.remove(id, slot);
     }
 
     fn record_mut(&mut self, slot: Slot) -> &mut [u8] {
@@ -275,6 +272,33 @@ impl Table {
     }
 }
 
+#[inline]
+fn is_sealed(id: VertexId, record: &[u8]) -> bool {
+    record.split_last_chunk().is_some_and(|(contents, found)| seal(id, contents) == *found)
+}
+
+fn is_vacant(record: &[u8]) -> bool {
+    record.iter().all(|&byte| byte == 0)
+}
+
+/// Changes one field of a record, and seals it again.
+#[inline]
+fn put(id: VertexId, record: &mut [u8], field: Range<usize>, bytes: &[u8]) {
+    let (contents, place) = record.split_last_chunk_mut().expect("a record ends in its seal");
+    contents[field].copy_from_slice(bytes);
+    *place = seal(id, contents);
+}
+
+fn group_seal((Reverse(rank), key): Standing, summary: &Row) -> Seal {
+    seal(mix_all([rank, key]), bytemuck::bytes_of(summary))
+}
+
+/// Every read of a group comes through here.
+fn checked_summary((&standing, (summary, found)): (&Standing, &(Row, Seal))) -> Row {
+    ensure_whole(group_seal(standing, summary) == *found);
+    *summary
+}
+
 #[cfg(test)]
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -284,15 +308,15 @@ mod tests {
     use super::*;
     use crate::Epoch;
 
-    /// One of two replicas, with two programs. The second has a result for vertex 7, in slot 0, and ranks group 9.
+    /// A lone replica's, with two programs. The second has a result for vertex 7, in slot 0, and ranks group 9.
     fn table() -> Table {
-        let epoch = Arc::new(Epoch { replicas: 2, ..Epoch::on_machines(["m"]) });
+        let epoch = Arc::new(Epoch::on_machines(["m"]));
         let columns = vec![Column::new("label", Meaning::Id, 1), Column::new("level", Meaning::Number, 1)];
         let schema = Schema { name: "levels".into(), rounds: 1, columns, group_columns: Vec::new() };
         let mut table = Table::new(&Arc::new(Layout { epoch, schemas: vec![schema; 2] }), 0);
         table.hold(7, 0);
         table.write(7, 0, 1, &[3, 4]);
-        table.rank(1, RankChange { key: 9, old_rank: 0, new_rank: 5, summary: row([9, 5]) });
+        table.rank(1, RankChange { key: 9, old_rank: 0, new_rank: 5, summary: row([9, 5]) }).unwrap();
         table
     }
 
@@ -308,13 +332,16 @@ mod tests {
 
     #[test]
     fn a_row_that_is_spoilt_in_memory_is_neither_read_nor_replaced() {
-        let uses: [fn(&mut Table); 4] = [
+        let uses: [fn(&mut Table); 7] = [
+            |table| _ = table.slots_from(0).count(),
+            |table| table.hold(7, 1),
+            |table| table.write(7, 0, 0, &[3, 5]),
             |table| _ = table.get(7),
             |table| _ = table.column(1, 1).unwrap()(0),
             |table| table.write(7, 0, 1, &[3, 5]),
             |table| table.remove(7, 0),
         ];
-        for byte in table().fields[1].start..table().record_bytes {
+        for byte in 0..table().record_bytes {
             assert_noticed(|table| table.record_mut(0)[byte] ^= 1, &uses);
         }
         assert_noticed(|table| table.record_mut(0).fill(0), &uses);
@@ -325,9 +352,39 @@ mod tests {
         let uses: [fn(&mut Table); 3] = [
             |table| _ = table.ranking(1, 1),
             |table| _ = table.ranked_group(1, 9),
-            |table| table.rank(1, RankChange { key: 9, old_rank: 5, new_rank: 0, summary: Row::default() }),
+            |table| _ = table.rank(1, RankChange { key: 9, old_rank: 5, new_rank: 0, summary: Row::default() }),
         ];
         assert_noticed(|table| table.rankings[1].get_mut(&(Reverse(5), 9)).unwrap().0[1] ^= 1, &uses);
+    }
+
+    #[test]
+    fn a_group_whose_rank_or_key_is_spoilt_is_not_denied_and_misplaces_no_other() {
+        for (rank, key) in [(5 | 1 << 40, 9), (1, 9), (5, 8)] {
+            let spoil = |table: &mut Table| {
+                let group = table.rankings[1][&(Reverse(5), 9)];
+                table.rankings[1] = Ranking::from_iter([((Reverse(rank), key), group)]);
+            };
+            let uses: [fn(&mut Table); 2] = [
+                |table| _ = table.ranked_group(1, 9),
+                |table| _ = table.rank(1, RankChange { key: 3, old_rank: 0, new_rank: 4, summary: row([3, 4]) }),
+            ];
+            assert_noticed(spoil, &uses);
+            let mut spoilt = table();
+            spoil(&mut spoilt);
+            let leaving = RankChange { key: 9, old_rank: 5, new_rank: 0, summary: Row::default() };
+            assert!(spoilt.rank(1, leaving).is_err(), "it would have stayed in the ranking");
+        }
+    }
+
+    #[test]
+    fn a_scan_notices_a_slot_that_has_come_to_look_free_or_used() {
+        let scan: fn(&mut Table) = |table| _ = table.slots_from(0).count();
+        assert_noticed(|table| table.index.remove(7, 0), &[scan, |table| table.hold(8, 0)]);
+        let revive = |table: &mut Table| {
+            table.remove(7, 0);
+            table.index.insert(7);
+        };
+        assert_noticed(revive, &[scan, |table| _ = table.get(7)]);
     }
 
     #[test]

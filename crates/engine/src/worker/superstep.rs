@@ -164,6 +164,7 @@ impl<'a> Driver<'a> {
         };
         let changed = shard.commit();
         migrator.notice(shard, changed, migration);
+        checkpointer.check()?;
         if let Some(barrier) = plan.barrier {
             checkpointer.save(barrier, shard, leader.as_ref().map(Leader::sequencer));
         }

@@ -8,8 +8,10 @@ use tidewater_model::Rank;
 use super::columns::{Column, Writer};
 use crate::adjacency::Adjacency;
 use crate::clock::TimedWeight;
+use crate::counts::Sign;
+use crate::index::Ids;
 use crate::marks::Marks;
-use crate::{IdIndex, Neighbour, Place, Slot, VertexRef};
+use crate::{Counts, IdIndex, Neighbour, Place, Slot, VertexRef};
 
 /// Each slot's number in the base, which has no free slots. Every neighbour's is looked up, and at two bits a slot that
 /// seldom misses the cache.
@@ -49,8 +51,11 @@ impl DenseNumbers {
 }
 
 /// Yields the parts of a base, and frees each page of adjacency lists once it is written.
-pub(crate) struct Encoder {
+pub struct Encoder {
     writer: Writer,
+    /// Of the marks and edges that have been written.
+    written: Counts,
+    ids: Ids,
     adjacency: Adjacency,
     owned: FixedBitSet,
     dense: DenseNumbers,
@@ -60,7 +65,7 @@ pub(crate) struct Encoder {
 }
 
 impl Encoder {
-    /// Writes the vertices at once, so that only their edges need be kept.
+    /// Writes the vertices at once, so that only their ids and edges need be kept.
     pub(crate) fn new(
         rank: Rank,
         index: &IdIndex,
@@ -70,7 +75,7 @@ impl Encoder {
         adjacency: Adjacency,
         part_bytes: usize,
     ) -> Self {
-        let mut writer = Writer::new(part_bytes);
+        let (mut writer, mut written) = (Writer::new(part_bytes), Counts::default());
         let dense = DenseNumbers::of(index);
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
@@ -79,21 +84,34 @@ impl Encoder {
         }
         for mark in Marks::KINDS {
             writer.put(Column::Other, marks.slots(mark).count() as u32);
-            marks.slots(mark).for_each(|slot| writer.put(Column::Other, dense.get(slot)));
+            for slot in marks.slots(mark) {
+                writer.put(Column::Other, dense.get(slot));
+                written.count_mark(Sign::ADD, index.id(slot), Some(mark));
+            }
         }
-        Self { writer, adjacency, owned, unwritten: 0..index.slot_count(), dense, list: Vec::new() }
+        let (ids, unwritten) = (index.ids().clone(), 0..index.slot_count());
+        Self { writer, written, ids, adjacency, owned, unwritten, dense, list: Vec::new() }
+    }
+
+    /// Once all parts have been taken, the [seal](Counts::seal) of what is in them.
+    pub fn seal(&self) -> u64 {
+        self.written.seal()
     }
 
     fn write_list(&mut self, slot: Slot) {
-        let Self { writer, adjacency, owned, dense, list, .. } = self;
+        let Self { writer, written, ids, adjacency, owned, dense, list, .. } = self;
         // In the order in which the decoder comes by them: those written here, and then those written at their other
         // end.
         let is_written = |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other as usize);
         list.clear();
         adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
+        list.iter().for_each(|neighbour| ids.prefetch(neighbour.other));
         list.sort_unstable_by_key(|neighbour| (is_written(neighbour), neighbour.other.wrapping_sub(slot)));
         write_neighbours(writer, slot, &list[..list.partition_point(|neighbour| !is_written(neighbour))], dense);
-        list.iter().for_each(|neighbour| write_times(writer, neighbour.edges.made));
+        for &Neighbour { other, edges } in list.iter() {
+            write_times(writer, edges.made);
+            written.count_edges(Sign::ADD, ids.get(slot), ids.get(other), edges, false);
+        }
     }
 }
 

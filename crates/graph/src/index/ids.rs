@@ -15,7 +15,7 @@ const WORD_BYTES: usize = size_of::<VertexId>();
 
 /// A page's length tells its width. It ends in padding, so that a whole word can be read at every id.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Ids(Pages<u8>);
+pub(crate) struct Ids(Pages<u8>);
 
 impl Ids {
     pub(super) fn new(mut source: impl Iterator<Item = VertexId>) -> Self {
@@ -29,12 +29,12 @@ impl Ids {
     }
 
     #[inline]
-    pub(super) fn get(&self, slot: Slot) -> VertexId {
+    pub(crate) fn get(&self, slot: Slot) -> VertexId {
         read(&self.0[slot as usize / PAGE_IDS], slot as usize % PAGE_IDS)
     }
 
     #[inline]
-    pub(super) fn prefetch(&self, slot: Slot) {
+    pub(crate) fn prefetch(&self, slot: Slot) {
         let page = &self.0[slot as usize / PAGE_IDS];
         let start = slot as usize % PAGE_IDS * width(page);
         // One word in nine lies across two cache lines.

@@ -26,6 +26,7 @@ mod restore;
 mod security;
 mod shadows;
 mod sources;
+mod spoilt_memory;
 mod trimming;
 mod verify;
 mod writes;

@@ -8,15 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_harness::wait_for;
-use tidewater_model::hash::checksum;
+use tidewater_model::hash::{checksum, mix_all};
 
 use super::*;
 
-const FLAGGED: u64 = 447_700_900_123;
+pub const FLAGGED: u64 = 447_700_900_123;
 const OPTIONS: [&str; 2] = ["--programs", "fraud"];
 
 /// Replaces some bytes wherever they are in a node's memory.
-fn spoil(cluster: &Cluster, name: &str, old: &[u8], new: &[u8]) {
+pub fn spoil(cluster: &Cluster, name: &str, old: &[u8], new: &[u8]) {
     // Frozen, so that it makes no copy of a page behind the search.
     let node = cluster.node(name);
     node.freeze();
@@ -45,17 +45,19 @@ fn row(score: u16) -> Vec<u8> {
     [&FLAGGED.to_le_bytes()[..], &1000_u16.to_le_bytes(), &score.to_le_bytes(), &[1]].concat()
 }
 
-/// Among replicas, a row is followed by the seal of the score that was written there.
-fn sealed_row(score: u16, written: u16) -> Vec<u8> {
-    [&row(score)[..], &checksum(FLAGGED, &row(written)).to_le_bytes()[..4]].concat()
+/// A record of the table of results: the owner, the row, and the seal of the score that was written there.
+pub fn sealed_row(owner: u16, score: u16, written: u16) -> Vec<u8> {
+    let contents = |score| [&owner.to_le_bytes()[..], &row(score)].concat();
+    [&contents(score)[..], &checksum(FLAGGED, &contents(written)).to_le_bytes()[..4]].concat()
 }
 
+/// With a seal to match, as if a bug had written it. Nothing but `verify` can then find it.
 fn spoil_score(cluster: &Cluster, name: &str) {
-    spoil(cluster, name, &row(1000), &row(7));
+    (0..2).for_each(|owner| spoil(cluster, name, &sealed_row(owner, 1000, 1000), &sealed_row(owner, 7, 7)));
 }
 
 /// Every replica has had the flag.
-async fn start_with_a_flag(options: &[&str]) -> Cluster {
+pub async fn start_with_a_flag(options: &[&str]) -> Cluster {
     let cluster = start(&[&OPTIONS, options].concat()).await;
     let position = apply(&cluster, "a", &[Change::Flag(FLAGGED)]).await;
     eventually("all replicas", async || {
@@ -100,8 +102,7 @@ async fn assert_both_fail(cluster: &Cluster, harm: impl Fn(), words: [&str; 2]) 
 async fn a_wrong_score_is_found_in_either_replica() {
     let cluster = start_with_a_flag(&["--workers", "1", "--replicas", "2"]).await;
     for replica in 0..2 {
-        // With a seal to match, as if a bug had written it. Nothing but `verify` can then find it.
-        let harm = || spoil(&cluster, &format!("worker-{replica}"), &sealed_row(1000, 1000), &sealed_row(7, 7));
+        let harm = || spoil_score(&cluster, &format!("worker-{replica}"));
         assert_both_fail(&cluster, harm, ["is WRONG", &format!("wrong in replica {replica}")]).await;
     }
 }
@@ -113,7 +114,7 @@ async fn among_replicas_a_score_that_is_spoilt_in_memory_is_never_served() {
     // Both, since a read may go to either. A slow machine may cause a recovery first, and then it is done again.
     eventually("a worker to notice", async || {
         for name in workers {
-            spoil(&cluster, name, &sealed_row(1000, 1000), &sealed_row(7, 1000));
+            spoil(&cluster, name, &sealed_row(0, 1000, 1000), &sealed_row(0, 7, 1000));
         }
         assert_eq!(cluster.client().subscriber(FLAGGED, Wanted::LATEST).await.unwrap().value.unwrap().score, 1000);
         workers.iter().any(|name| cluster.log(name).contains("has changed in memory"))
@@ -150,7 +151,13 @@ async fn a_wrong_ring_list_is_found_by_a_full_run() {
     let calls = members().flat_map(|src| members().map(move |dst| insert(src, dst, 3, 0)));
     apply(&cluster, "b", &Vec::from_iter(calls)).await;
     let ring = cluster.client().rings(1, Wanted::LATEST).await.unwrap().value[0];
-    let summary = |score| [ring.label, score, ring.size].map(u64::to_le_bytes).concat();
+    let parts = cluster.client().ring(ring.label, 1, Wanted::LATEST).await.unwrap().value.unwrap().ring.unwrap();
+    // With a seal to match.
+    let summary = |score| {
+        let row =
+            [ring.label, score, ring.size, parts.flagged, parts.inside, parts.total].map(u64::to_le_bytes).concat();
+        [&row[..], &checksum(mix_all([ring.score, ring.label]), &row).to_le_bytes()[..4]].concat()
+    };
     let harm = || spoil(&cluster, "worker-0", &summary(ring.score), &summary(7));
     assert_both_fail(&cluster, harm, ["ring list", "the incremental results were wrong"]).await;
 }
