@@ -1,25 +1,36 @@
-# In the local log, one flipped bit can still stop the cluster until an operator mends it
+# In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can
 
 ## How it showed
 
 - `damage_at_a_checkpoints_cutoff_halts`: the record at the newest checkpoint's cutoff is damaged. The next recovery halts, though the checkpoint holds that record, and `skip` refuses.
 - `one_bit_in_the_control_log_stops_up`: a record of the control log is damaged, and `up` ends with an error that names it.
 
-Each passes its control. None gave a wrong answer.
+Each flipped one bit, and passed its control. None gave a wrong answer.
 
 ## Cause
 
 The local log has one copy. A recovery reads the last applied record again to see that the log has not been replaced, and every node needs each control record since the last snapshot.
 
+## Fix
+
+A reader now puts right one flipped bit in any record or header (`crates/storage/src/folder/frame.rs`), and warns once for each file. The checksum is not linear, so finding the bit from it alone would take
+sixteen million tries for the largest record. Each record therefore has a *locator*, the exclusive or of the numbers of its payload's set bits, which names the one bit to try. The bits of the length, the checksum and the header are few
+enough to try them all. A guess counts only if the 64-bit checksum then matches, and there are at most 97 for a record. The file is not written to, since a reader holds no lock and an operator may be putting a copy back.
+
 ## What was tried
 
-They were reproduced, and no cure was built. To step over the record at the cutoff would give up the only check that the log is the checkpoint's own. To step over a control record could
-give out an epoch's or a superstep's number twice. The halt now at least [ends when the record is put back](halt-outlasts-a-log-that-is-put-back.md).
+Damage to more than one bit of a record still stops the cluster as before, and the two scripts now invert a byte. The second is now `damage_in_the_control_log_stops_up`. Nothing was built for that.
+To step over the record at the cutoff would give up the only check that the log is the checkpoint's own. To step over a control record could give out an epoch's or a superstep's number twice.
+The halt [ends when the record is put back](halt-outlasts-a-log-that-is-put-back.md).
 
 ## Test
 
-The two scripts, which are expected to fail.
+`a_flipped_bit_anywhere_costs_no_record_and_stops_no_writer` and `one_flipped_bit_is_put_right_in_a_record_of_any_length` failed with the mending of records switched off. `two_flipped_bits_never_give_another_record` tries every pair.
+With one bit flipped, both scripts exit 0.
+
+Three tests of damage that must be refused flipped one bit, and now flip two: `any_changed_byte_is_noticed`, `damage_stops_only_the_readers_that_want_the_damaged_record` and
+`a_halt_on_a_damaged_update_log_ends_when_the_log_is_put_back`. The script `halt_of_replicas_outlasts_a_restart` flips one bit too, and so can no longer set its scene. A copy that flips two exits 0.
 
 ## Cost
 
-None.
+Four bytes a record, and one more pass over a payload when it is written. The time was not measured. Segments have format version 3, and earlier ones are refused.

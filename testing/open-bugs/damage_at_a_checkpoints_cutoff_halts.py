@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""In the local log, one flipped bit in the record at the newest checkpoint's cutoff halts the next recovery, though the checkpoint holds that record.
+"""In the local log, damage to more than one bit of the record at the newest checkpoint's cutoff halts the next recovery, though the checkpoint holds that record.
 
 A recovery reads that record again to see whether the log has been replaced, and takes damage for a replacement. `skip` refuses the position.
-docs/checker.md promises that after a fault the cluster carries on. With --control no bit is flipped.
+docs/checker.md promises that after a fault the cluster carries on. With --control nothing is damaged.
 """
 from brokers import *
 
@@ -11,7 +11,7 @@ with Cluster("--workers", 2, "--checkpoint-interval", "300ms") as cluster:
     assert cluster.status(position) and until(lambda: cluster.metric("checkpoint_cutoff") == position, 60)
     cluster.stop()
     segment = next(path for path in (cluster.dir / "data/log/updates").glob("*.log") if b"marked-source" in path.read_bytes())
-    IS_CONTROL or flip_bit(segment, segment.read_bytes().index(b"marked-source"))
+    IS_CONTROL or invert_byte(segment, segment.read_bytes().index(b"marked-source"))
     cluster.start(wait=False)
     has_halted = lambda: "halted" in str(cluster.call("/readyz")[1])
     assert until(lambda: has_halted() or cluster.status(position, 1), 120)

@@ -10,8 +10,9 @@
 //! has written, and acknowledges only what lies before that end. So a holder that thaws writes where nobody reads.
 //!
 //! The mark also tells accidents from damage. A broken record above it was never acknowledged and is cut off. A broken
-//! record below it was, and the log says that it cannot be trusted.
+//! record below it was, and the log says that it cannot be trusted. One flipped bit does not break a record or a header.
 
+mod frame;
 mod reader;
 mod segment;
 mod segments;

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! header:  magic (8)  version (8)  position before (8)  full at (8)  mark's offset (8)  mark's position (8)  checksum (8)
-//! record:  length (4)  checksum of the payload, seeded with the position (8)  payload
 //! ```
 //!
-//! Numbers are little-endian. The header lies within one sector, so a power cut leaves the old one or the new one. A
+//! Its [records](super::frame) follow. Numbers are little-endian. The header lies within one sector, so a power cut leaves the old one or the new one. A
 //! segment whose records reach its *full at* offset takes no more. Sealing changes the last byte of the magic, which
 //! nothing else writes and the checksum does not cover.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -16,18 +16,19 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 use tidewater_model::hash::checksum;
 
+use super::frame::{FRAME_BYTES, encode_records, take_mended_record, take_record};
 use crate::RECORD_BYTES_MAX;
 
 const MAGIC: [u8; 8] = *b"TIDELOG\n";
 const SEALED_MAGIC: [u8; 8] = *b"TIDELOG!";
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
 const HEADER_BYTES: usize = 56;
-const FRAME_BYTES: usize = 12;
 /// One read always holds a whole record.
 const READ_BYTES_MAX: u64 = (FRAME_BYTES + RECORD_BYTES_MAX) as u64;
 /// In a search for a record, so many lengths in a row must fit before a checksum is worth computing.
@@ -232,11 +233,17 @@ impl Segment {
         Ok((end, length))
     }
 
-    /// The whole, undamaged records that one read finds between `from` and `limit`, and the place after them.
+    /// The whole records that one read finds between `from` and `limit`, and the place after them. Only the first is
+    /// mended, since a later one may just have been cut off by the end of the read.
     fn read(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
         let buffer = self.read_at(from.offset, (limit - from.offset).min(READ_BYTES_MAX) as usize)?;
         let (mut rest, mut entries, mut end) = (Bytes::from(buffer), Vec::new(), from);
-        while let Some(payload) = take_record(&mut rest, end.position + 1) {
+        let mend = |rest: &mut Bytes, position| {
+            take_mended_record(rest, position).inspect(|_| self.warn_of_flipped_bit(&format!("record {position}")))
+        };
+        while let Some(payload) = take_record(&mut rest, end.position + 1)
+            .or_else(|| if end == from { mend(&mut rest, end.position + 1) } else { None })
+        {
             end = Place { offset: end.offset + (FRAME_BYTES + payload.len()) as u64, position: end.position + 1 };
             entries.push(Entry { position: end.position, payload });
         }
@@ -244,20 +251,37 @@ impl Segment {
     }
 
     fn header_now(&self) -> Result<Header, LogError> {
-        let header = self.read_at(0, HEADER_BYTES)?;
+        let mut header = self.read_at(0, HEADER_BYTES)?;
         if header.len() < HEADER_BYTES {
             return Err(self.untrustworthy("it has been cut short"));
         }
+        if !is_sound(&header)
+            && let Some(mended) = mend_header(header.clone())
+        {
+            self.warn_of_flipped_bit("its header");
+            header = mended;
+        }
         let (magic, mut words) = header.split_at(MAGIC.len());
-        let is_ours = magic == MAGIC || magic == SEALED_MAGIC;
-        let [version, before, full_at, offset, position, sum] = std::array::from_fn(|_| words.get_u64_le());
-        if is_ours && version != VERSION {
+        let [version, before, full_at, offset, position] = std::array::from_fn(|_| words.get_u64_le());
+        if is_ours(&header) && version != VERSION {
             return Err(self.untrustworthy(&format!("it has format version {version}, and this build reads {VERSION}")));
         }
-        if !is_ours || sum != checksum(0, &header[MAGIC.len()..HEADER_BYTES - 8]) {
+        if !is_sound(&header) {
             return Err(self.untrustworthy("its header is damaged"));
         }
         Ok(Header { before, full_at, mark: Place { offset, position }, is_sealed: magic == SEALED_MAGIC })
+    }
+
+    /// The file is left as it is, since a reader holds no lock and someone may be putting a copy back. So the bit is
+    /// met again and again, and a process tells of each file once.
+    fn warn_of_flipped_bit(&self, part: &str) {
+        static TOLD_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+        if TOLD_OF.lock().insert(self.path.clone()) {
+            let path = self.path.display();
+            tracing::warn!(
+                "{path}: {part} has a flipped bit, which is put right as it is read; the disk may be failing"
+            );
+        }
     }
 
     /// So many bytes, or as many as the file has.
@@ -330,20 +354,23 @@ fn encode_header(before: Position, full_at: u64, mark: Place) -> Vec<u8> {
     [&MAGIC[..], &words, &checksum(0, &words).to_le_bytes()].concat()
 }
 
-fn encode_records(before: Position, payloads: &[Bytes]) -> Vec<u8> {
-    let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
-    for (payload, position) in payloads.iter().zip(before + 1..) {
-        frames.put_u32_le(payload.len() as u32);
-        frames.put_u64_le(checksum(position, payload));
-        frames.put_slice(payload);
-    }
-    frames
+/// A header as it was written, if it has one flipped bit. The two magics are four bits apart.
+fn mend_header(mut header: Vec<u8>) -> Option<Vec<u8>> {
+    (0..HEADER_BYTES * 8).find_map(|bit| {
+        header[bit / 8] ^= 1 << (bit % 8);
+        let mended = is_sound(&header).then(|| header.clone());
+        header[bit / 8] ^= 1 << (bit % 8);
+        mended
+    })
 }
 
-fn take_record(bytes: &mut Bytes, position: Position) -> Option<Bytes> {
-    let (length, sum) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u64_le().ok()?);
-    let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-    (checksum(position, &payload) == sum).then_some(payload)
+fn is_sound(header: &[u8]) -> bool {
+    let (words, sum) = header[MAGIC.len()..].split_at(HEADER_BYTES - MAGIC.len() - size_of::<u64>());
+    is_ours(header) && sum == checksum(0, words).to_le_bytes()
+}
+
+fn is_ours(header: &[u8]) -> bool {
+    header.starts_with(&MAGIC) || header.starts_with(&SEALED_MAGIC)
 }
 
 #[cfg(test)]

@@ -100,18 +100,54 @@ async fn a_reader_notices_that_its_file_has_been_replaced_by_a_shorter_or_a_diff
     }
 }
 
+/// Whether this byte of a file of [`fill`]'s first ten records is in a locator, which a sound record has no need of.
+fn is_in_locator(index: usize) -> bool {
+    index.checked_sub(HEADER_BYTES).is_some_and(|offset| (12..16).contains(&(offset % 24)))
+}
+
+async fn assert_reads(log: &dyn Log, entries: &[Entry]) {
+    let mut reader = log.read_after(entries[0].position - 1);
+    for entry in entries {
+        assert_eq!(reader.next().await.as_ref(), Ok(entry));
+    }
+}
+
 #[tokio::test]
 async fn any_changed_byte_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
-    fill(&*open(folder.path(), 50), 5).await;
+    let entries = fill(&*open(folder.path(), 50), 5).await;
     for path in segments(folder.path()) {
         for index in 0..fs::read(&path).unwrap().len() {
-            edit(&path, |bytes| bytes[index] ^= 4);
-            let reason = complaint(&*open(folder.path(), 50), 5).await;
-            assert_eq!(reason.contains("format version"), (8..16).contains(&index), "{reason}");
-            edit(&path, |bytes| bytes[index] ^= 4);
+            // One bit would be put right.
+            edit(&path, |bytes| bytes[index] ^= 6);
+            if is_in_locator(index) {
+                assert_reads(&*open(folder.path(), 50), &entries).await;
+            } else {
+                let reason = complaint(&*open(folder.path(), 50), 5).await;
+                assert_eq!(reason.contains("format version"), (8..16).contains(&index), "{reason}");
+            }
+            edit(&path, |bytes| bytes[index] ^= 6);
         }
     }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_anywhere_costs_no_record_and_stops_no_writer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut entries = fill(&*open(folder.path(), 50), 5).await;
+    for path in segments(folder.path()) {
+        for index in 0..fs::read(&path).unwrap().len() {
+            edit(&path, |bytes| bytes[index] ^= 1 << (index % 7));
+            assert_reads(&*open(folder.path(), 50), &entries).await;
+            edit(&path, |bytes| bytes[index] ^= 1 << (index % 7));
+        }
+    }
+    // In the mark and in the last record.
+    edit(&segments(folder.path())[1], |bytes| [32, bytes.len() - 1].into_iter().for_each(|index| bytes[index] ^= 1));
+    let log = open(folder.path(), 50);
+    entries.extend(fill(&*log, 2).await);
+    assert_eq!(entries[6].position, 7);
+    assert_reads(&*log, &entries).await;
 }
 
 #[tokio::test]
@@ -300,8 +336,8 @@ async fn damage_stops_only_the_readers_that_want_the_damaged_record() {
     let sound = fs::read(&segment).unwrap();
     let record_bytes = (sound.len() - HEADER_BYTES) / entries.len();
     let third = HEADER_BYTES + 2 * record_bytes;
-    // One bit of each byte of the third record, its length included, and then all of it and half of the next.
-    let flips = (third..third + record_bytes).map(|at| (at..at + 1, sound[at] ^ 1));
+    // Two bits of each byte of the third record, its length included, and then all of it and half of the next.
+    let flips = (third..third + record_bytes).filter(|&at| !is_in_locator(at)).map(|at| (at..at + 1, sound[at] ^ 3));
     for (range, byte) in flips.chain([(third..third + record_bytes * 3 / 2, 0)]) {
         fs::write(&segment, &sound).unwrap();
         edit(&segment, |bytes| bytes[range].fill(byte));

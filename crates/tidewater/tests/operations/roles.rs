@@ -266,7 +266,8 @@ async fn a_halt_on_a_damaged_update_log_ends_when_the_log_is_put_back() {
     let path = segments.map(|segment| segment.path()).filter(has_records).max().unwrap();
     let (sound, segment) = (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(&path).unwrap());
     let set_last_byte = |flipped: u8| segment.write_all_at(&[sound[sound.len() - 1] ^ flipped], sound.len() as u64 - 1);
-    set_last_byte(1).unwrap();
+    // One bit would be put right.
+    set_last_byte(3).unwrap();
     let second = site.start(&["worker"]);
     await_output(&second, "waiting for the update log to be put back");
     await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the cluster has halted");
