@@ -16,7 +16,7 @@ other records, it says so in its heartbeats, and the coordinator begins an epoch
 The first version took any look that got further for a change. A log that had only been slow to give its first records, or that grew while it was still short, then caused an attempt, and writes
 that were acknowledged during it would have gone when the log was put back. The first look is now repeated until it reaches the log's end or is refused.
 
-It sees no change that was made before its first look, which takes a few seconds or as long as the log is out of reach, or that lies before the newest checkpoint. A restart of a worker still lifts those halts.
+That saw no change that was made before its first look, which [has since been mended](halt-outlasts-a-log-that-is-put-back-unseen.md).
 
 ## Test
 

@@ -4,7 +4,7 @@ use tidewater_host::{LogError, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Omission, Position, Rank};
 
-use crate::{CatalogError, ControlError, Halt, SwitchOff};
+use crate::{CatalogError, ControlError, Flaw, Halt, SwitchOff};
 
 /// How the reason for an epoch shows that the one before it ran out of memory.
 pub(crate) const OUT_OF_MEMORY: &str = "it is out of memory";
@@ -45,7 +45,7 @@ pub enum EpochError {
     #[error(transparent)]
     Program(#[from] CatalogError),
     #[error("the update log is not what it was: {0}")]
-    LogChanged(String),
+    LogChanged(String, Flaw),
     #[error("position {0} of the update log cannot be read: {reason}; see `tidewater skip --help`", reason = .1.reason)]
     Unreadable(Position, Omission),
     #[error(transparent)]
@@ -55,7 +55,7 @@ pub enum EpochError {
 impl EpochError {
     /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
     pub(crate) fn is_fatal(&self) -> bool {
-        matches!(self, Self::LogChanged(_) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
+        matches!(self, Self::LogChanged(..) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
     }
 
     /// The program to switch off, if one is at fault.
@@ -75,7 +75,7 @@ impl EpochError {
         self.is_fatal().then(|| Halt {
             reason: self.to_string(),
             unreadable,
-            is_shared: matches!(self, Self::LogChanged(_)),
+            is_shared: matches!(self, Self::LogChanged(..)),
         })
     }
 }
@@ -84,7 +84,7 @@ impl From<LogError> for EpochError {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Trimmed(position) => Self::Trimmed(position),
-            LogError::Untrustworthy(reason) => Self::LogChanged(reason),
+            LogError::Untrustworthy(reason) => Self::LogChanged(reason, Flaw::OfAppend),
             LogError::Unavailable(_) => Self::Control(error.into()),
         }
     }

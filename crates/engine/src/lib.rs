@@ -24,6 +24,7 @@ mod coordinator;
 mod epoch;
 mod error;
 mod fenced_log;
+mod flaw;
 mod graph_sketch;
 mod health;
 mod in_memory;
@@ -61,6 +62,7 @@ pub use control::{
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
+pub use flaw::{Flaw, Stretch};
 pub use graph_sketch::GraphSketch;
 pub use health::{Dependency, Health, Monitor};
 pub use in_memory::example_cluster;

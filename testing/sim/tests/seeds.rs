@@ -385,6 +385,16 @@ fn a_changed_or_truncated_update_log_halts_the_cluster() {
 }
 
 #[test]
+fn a_halt_ends_though_the_log_was_put_back_while_it_was_out_of_reach() {
+    passes(Scenario::MendedUnseen, 20, &[]);
+}
+
+#[test]
+fn a_halt_ends_though_what_was_put_back_is_later_than_its_epochs_start() {
+    passes(Scenario::MendedBeyondCutoff, 20, &[]);
+}
+
+#[test]
 fn a_missing_import_halts_the_cluster() {
     passes(Scenario::LostImport, 10, &[]);
 }

@@ -17,7 +17,7 @@ use crate::error::EpochError;
 use crate::peers::SendBuffers;
 use crate::shard::{RoutedUpdate, read_chunk};
 use crate::tasks::RETRY_PAUSE;
-use crate::{ControlState, Declaration, Epoch, Landmark, SourceFigures, StreamTime};
+use crate::{ControlState, Epoch, Flaw, Landmark, SourceFigures, StreamTime, Stretch};
 
 /// A log's end may briefly seem to go back.
 /// One that stays short for this many checks, a second apart, has lost records.
@@ -30,8 +30,10 @@ const SHORT_LOG_CHECKS_MAX: usize = 30;
 pub(super) struct LogApplier {
     host: Host,
     epoch: Arc<Epoch>,
-    /// The last superstep that an earlier epoch declared. The first of this epoch must reach as far.
-    inherited: Declaration,
+    /// The records from the checkpoint to the last superstep that an earlier epoch declared. The first of this epoch must
+    /// reach as far.
+    inherited: Stretch,
+    inherited_landmark: Option<Landmark>,
     /// A position that is known to be in the log, and that the next superstep must reach.
     cutoff_min: Position,
     read_ahead: ReadAhead,
@@ -94,7 +96,12 @@ impl LogApplier {
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
-            inherited: control.declared,
+            inherited: Stretch {
+                until: control.declared.cutoff,
+                checksum: control.declared.log_checksum,
+                ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
+            },
+            inherited_landmark: control.declared.landmark,
             cutoff_min: control.declared.cutoff,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
@@ -161,7 +168,9 @@ impl LogApplier {
             short_checks =
                 if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
             if short_checks > SHORT_LOG_CHECKS_MAX {
-                return Err(EpochError::LogChanged(format!("it ends before position {cutoff}, which has been served")));
+                let flaw = if cutoff == self.inherited.until { Flaw::Lacks(self.inherited) } else { Flaw::OfAppend };
+                let how = format!("it ends before position {cutoff}, which has been served");
+                return Err(EpochError::LogChanged(how, flaw));
             }
         }
     }
@@ -249,9 +258,9 @@ impl LogApplier {
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
             self.taken.note(&logged);
             self.sequencer.enter(&mut logged);
-            if logged.position == self.inherited.cutoff && self.sequencer.log_checksum() != self.inherited.log_checksum
-            {
-                return Err(EpochError::LogChanged(format!("the records up to position {} differ", logged.position)));
+            if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
+                let how = format!("the records up to position {} differ", logged.position);
+                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.inherited)));
             }
             if let Some(full_run) = &mut self.full_run {
                 let effective = self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
@@ -313,7 +322,7 @@ impl LogApplier {
         Applied {
             cutoff: sequencer.position(),
             log_checksum: sequencer.log_checksum(),
-            landmark: sequencer.landmark().or(self.inherited.landmark),
+            landmark: sequencer.landmark().or(self.inherited_landmark),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
             stream_time: StreamTime { time: sequencer.stream_time(), is_advanced: sequencer.is_advanced() },
             is_full_run: full_run.is_some(),
@@ -340,6 +349,7 @@ mod tests {
     use tidewater_model::{BulkChunk, Import, Source, SourceChange};
 
     use super::*;
+    use crate::Declaration;
 
     fn chunk(seq: u64) -> Record {
         Record::Bulk(BulkChunk { rows: 1, ..BulkChunk::pack(Source::new("import").unwrap(), seq, &[]).0 })
@@ -492,7 +502,7 @@ mod tests {
         let declared = Declaration { superstep: 1, cutoff, log_checksum, landmark: None };
         assert_eq!(first_superstep(&[0, 1, 2].map(chunk), declared).unwrap().1.cutoff, 3);
         for changed in [&[chunk(0)][..], &[chunk(7), chunk(1)]] {
-            assert!(matches!(first_superstep(changed, declared), Err(EpochError::LogChanged(_))));
+            assert!(matches!(first_superstep(changed, declared), Err(EpochError::LogChanged(..))));
         }
     }
 }

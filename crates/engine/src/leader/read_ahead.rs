@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tidewater_host::{Entry, Host, LogReader};
+use tidewater_host::{Entry, Host, LogError, LogReader};
 use tidewater_model::hash::checksum;
 use tidewater_model::{Attributed, BulkChunk, Omission, Position, Record, Update};
 
@@ -13,7 +13,7 @@ use super::Sequencer;
 use crate::error::EpochError;
 use crate::tasks::Task;
 use crate::watched::Watched;
-use crate::{ControlState, Landmark, Skips};
+use crate::{ControlState, Flaw, Landmark, Skips, Stretch};
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
 const LANDMARK_LIMIT: Duration = Duration::from_secs(10);
@@ -128,7 +128,7 @@ impl Decoder {
         let position = entry.position;
         self.skips.decode(entry).map_err(|error| match position <= self.declared {
             // An earlier epoch could read it.
-            true => EpochError::LogChanged(format!("at position {position}, {error}")),
+            true => EpochError::LogChanged(format!("at position {position}, {error}"), unwanted(position - 1, entry)),
             false => EpochError::Unreadable(position, Omission::of_record(&error)),
         })
     }
@@ -139,13 +139,26 @@ impl Decoder {
 async fn check_landmark(host: Host, landmark: Option<Landmark>) -> Result<(), EpochError> {
     let Some(landmark) = landmark else { return Ok(()) };
     match host.runtime.within(LANDMARK_LIMIT, landmark.is_in(&*host.updates)).await {
-        Some(Ok(false)) => Err(not_checkpointed(landmark.position)),
+        Some(Ok(false)) => Err(not_checkpointed(landmark)),
         _ => Ok(()),
     }
 }
 
-fn not_checkpointed(position: Position) -> EpochError {
-    EpochError::LogChanged(format!("position {position} is not the record that was checkpointed"))
+fn not_checkpointed(record: Landmark) -> EpochError {
+    let how = format!("position {} is not the record that was checkpointed", record.position);
+    EpochError::LogChanged(how, Flaw::Lacks(Stretch::of(record)))
+}
+
+fn unwanted(after: Position, entry: &Entry) -> Flaw {
+    Flaw::Has { after, record: Landmark::new(entry.position, &entry.payload) }
+}
+
+/// A log that refuses to go on has not been put back until it has the records that were `seen` just before.
+async fn next(reader: &mut dyn LogReader, seen: Stretch) -> Result<Entry, EpochError> {
+    reader.next().await.map_err(|error| match error {
+        LogError::Untrustworthy(how) => EpochError::LogChanged(how, Flaw::Lacks(seen)),
+        error => error.into(),
+    })
 }
 
 /// Starts by reading the last applied record again: if the log has been replaced, that is where it shows.
@@ -156,22 +169,30 @@ async fn fill(
     (mut position, last_checksum): (Position, Option<u64>),
     bytes_max: u64,
 ) -> Result<std::convert::Infallible, EpochError> {
-    if let Some(expected) = last_checksum
-        && checksum(0, &reader.next().await?.payload) != expected
+    let last = last_checksum.map(|checksum| Landmark { position, checksum });
+    // From the last record with updates, since any log could have the others.
+    let mut seen = last.map_or(Stretch::empty(position, 0), Stretch::of);
+    if let Some(last) = last
+        && checksum(0, &next(&mut *reader, seen).await?.payload) != last.checksum
     {
-        return Err(not_checkpointed(position));
+        return Err(not_checkpointed(last));
     }
     queue.update(|queue| queue.reached = Some(position));
     loop {
         queue.until(|queue| (queue.bytes < bytes_max).then_some(())).await;
-        let entry = reader.next().await?;
+        let entry = next(&mut *reader, seen).await?;
         position += 1;
         if entry.position != position {
-            return Err(EpochError::LogChanged(format!("position {position} is missing")));
+            return Err(EpochError::LogChanged(
+                format!("position {position} is missing"),
+                unwanted(position - 1, &entry),
+            ));
         }
         let Attributed { record, token } = decoder.decode(&entry)?;
         let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
-        let logged = Logged { position, checksum: checksum(0, &entry.payload), record, token, bytes };
+        let landmark = Landmark::new(position, &entry.payload);
+        seen = if record.updates() > 0 { Stretch::of(landmark) } else { seen.and(landmark) };
+        let logged = Logged { position, checksum: landmark.checksum, record, token, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
             queue.bytes += bytes;

@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::hash::mix_all;
 use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
 
 use super::read_ahead::Logged;
+use crate::flaw::running_checksum;
 use crate::sources::{OpenImport, Sources};
 use crate::{Landmark, Limits};
 
@@ -133,7 +133,7 @@ impl Sequencer {
     /// Moves on to the next record, whose bytes have this checksum.
     pub fn reach(&mut self, position: Position, checksum: u64) {
         (self.position, self.last_checksum) = (position, checksum);
-        self.log_checksum = mix_all([self.log_checksum, position, checksum]);
+        self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
     /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources.

@@ -9,6 +9,7 @@ use tidewater_model::{Position, Record};
 use super::read_ahead::Logged;
 use crate::control::WaitingWrites;
 use crate::error::EpochError;
+use crate::{Flaw, Stretch};
 
 /// A gateway's note may come after its record's place has been taken, so this many are remembered.
 const REMEMBERED: usize = 1024;
@@ -39,10 +40,8 @@ impl TakenRecords {
         let first = self.last + 1 - self.checksums.len() as Position;
         for write in writes.among(first..=self.last) {
             if self.checksums[(write.position - first) as usize].is_some_and(|taken| taken != write.checksum) {
-                let position = write.position;
-                return Err(EpochError::LogChanged(format!(
-                    "position {position} is not the record that was acknowledged"
-                )));
+                let how = format!("position {} is not the record that was acknowledged", write.position);
+                return Err(EpochError::LogChanged(how, Flaw::Lacks(Stretch::of(write))));
             }
         }
         self.checksums.drain(..self.checksums.len().saturating_sub(REMEMBERED));

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tidewater_host::{Host, LogError};
 use tidewater_model::Position;
-use tidewater_model::hash::checksum;
+
+use crate::{Flaw, Landmark, Stretch};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(16);
@@ -16,61 +17,76 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// What one reading of a stretch of the log came to.
 #[derive(Clone, Copy)]
 struct Look {
-    reached: Position,
-    checksum: u64,
+    read: Stretch,
     /// Whether the log said that the next record is damaged or gone.
     is_refused: bool,
 }
 
-/// Waits until the log, from the last record that was `applied`, reads as far as is `known` to the control log, and otherwise than it does now.
+/// Waits until the log, from the last record that was `applied`, reads as far as is `known` to the control log, and either
+/// no longer has the `flaw`, or reads otherwise than it does now. It may have been put back before it is first seen.
 ///
 /// Records beyond that count only if one of them is damaged, since a log may grow without being mended.
-pub(super) async fn await_change(host: &Host, applied: Position, known: Position) {
-    let (after, mut until) = (applied.saturating_sub(1), applied.max(known));
-    let mut first = sure_look(host, after, until).await;
-    if first.reached == until {
-        let whole = look(host, after, Position::MAX).await;
+pub(super) async fn await_change(host: &Host, applied: Position, known: Position, flaw: Flaw) {
+    let (start, mut until) = (Stretch::empty(applied.saturating_sub(1), 0), applied.max(known));
+    let mut first = sure_look(host, start, until).await;
+    if first.read.until == until {
+        let whole = look(host, start, Position::MAX).await;
         if whole.is_refused {
-            (first, until) = (whole, whole.reached + 1);
+            (first, until) = (whole, whole.read.until + 1);
         }
     }
     tracing::info!("waiting for the update log to be put back");
     let mut pause = PAUSE_MIN;
     loop {
         host.runtime.sleep(pause).await;
-        let Look { reached, checksum, .. } = look(host, after, until).await;
-        if reached == until && (first.reached < until || checksum != first.checksum) {
+        let Look { read, .. } = look(host, start, until).await;
+        if read.until == until && (read != first.read || is_gone(host, flaw, start).await) {
             return tracing::info!("the update log has changed again");
         }
         pause = PAUSE_MAX.min(pause * 2);
     }
 }
 
+/// Whether the log passes the test that it failed, and refuses no record from there, or from `start`, to its end.
+async fn is_gone(host: &Host, flaw: Flaw, start: Stretch) -> bool {
+    let (passes, tested) = match flaw {
+        Flaw::Lacks(wanted) => {
+            let Look { read, .. } =
+                look(host, Stretch::empty(wanted.after, wanted.checksum_before), wanted.until).await;
+            (read == wanted, wanted.until)
+        }
+        Flaw::Has { after, record } => {
+            let Look { read, .. } = look(host, Stretch::empty(after, 0), after + 1).await;
+            (read.until == after + 1 && read != Stretch::of(record), after)
+        }
+        Flaw::OfAppend => return false,
+    };
+    passes && !sure_look(host, Stretch::empty(tested.min(start.until), 0), Position::MAX).await.is_refused
+}
+
 /// A look that was not cut short by a slow log, after which the next would seem to have found a change.
-async fn sure_look(host: &Host, after: Position, until: Position) -> Look {
+async fn sure_look(host: &Host, start: Stretch, until: Position) -> Look {
     loop {
         let end = host.updates.end().await.unwrap_or(until);
-        let look = look(host, after, until).await;
-        if look.is_refused || look.reached >= until.min(end) {
+        let look = look(host, start, until).await;
+        if look.is_refused || look.read.until >= until.min(end) {
             return look;
         }
         host.runtime.sleep(PAUSE_MIN).await;
     }
 }
 
-async fn look(host: &Host, after: Position, until: Position) -> Look {
-    let mut reader = host.updates.read_after(after);
-    let mut look = Look { reached: after, checksum: 0, is_refused: false };
-    while look.reached < until {
+/// Extends a stretch as far as `until`, if the log lets it.
+async fn look(host: &Host, mut read: Stretch, until: Position) -> Look {
+    let mut reader = host.updates.read_after(read.until);
+    while read.until < until {
         match host.runtime.within(SILENCE, reader.next()).await {
-            Some(Ok(entry)) => {
-                (look.reached, look.checksum) = (entry.position, checksum(look.checksum, &entry.payload))
-            }
-            Some(Err(LogError::Untrustworthy(_) | LogError::Trimmed(_))) => return Look { is_refused: true, ..look },
+            Some(Ok(entry)) => read = read.and(Landmark::new(entry.position, &entry.payload)),
+            Some(Err(LogError::Untrustworthy(_) | LogError::Trimmed(_))) => return Look { read, is_refused: true },
             Some(Err(LogError::Unavailable(_))) | None => break,
         }
     }
-    look
+    Look { read, is_refused: false }
 }
 
 #[cfg(test)]
@@ -127,13 +143,33 @@ mod tests {
             host.runtime.sleep(LONG / 2).await;
             append(added).await;
         };
-        cluster.block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5)), adding)).0.is_some()
+        cluster.block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::OfAppend)), adding)).0.is_some()
     }
 
     #[test]
     fn a_log_that_was_only_slow_to_answer_has_not_changed() {
         assert!(!is_reported(true, 5, 0));
         assert!(is_reported(true, 3, 2));
+    }
+
+    #[test]
+    fn a_log_that_never_changes_is_reported_only_if_it_lacks_the_flaw_that_was_found() {
+        let [present, other] = [b"record", b"others"].map(|payload| Landmark::new(3, payload));
+        let beyond = Stretch::of(Landmark::new(6, b"record"));
+        for (flaw, is_gone) in [
+            (Flaw::Lacks(Stretch::of(present)), true),
+            (Flaw::Lacks(Stretch::of(other)), false),
+            (Flaw::Lacks(beyond), false),
+            (Flaw::Has { after: 2, record: other }, true),
+            (Flaw::Has { after: 2, record: present }, false),
+            (Flaw::Has { after: 5, record: Landmark::new(6, b"others") }, false),
+        ] {
+            let cluster = MemoryCluster::default();
+            let host = cluster.host();
+            (0..5).for_each(|_| _ = cluster.block_on(host.updates.append("record".into())).unwrap());
+            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, flaw)));
+            assert_eq!(outcome.is_some(), is_gone, "{flaw:?}");
+        }
     }
 
     #[test]

@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::join;
 use tidewater_graph::Partition;
 use tidewater_host::{Address, Host, Service, Store};
-use tidewater_model::Rank;
+use tidewater_model::{Position, Rank};
 use tidewater_placement::Policy;
 
 use self::checks::SelfChecks;
@@ -251,7 +251,7 @@ impl Worker {
         let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
         let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
-        let known = control.declared.cutoff.max(control.acknowledged());
+        let known = known_end(&control);
         let outcome = contain_async(Driver::run(state, peers, control)).await;
         let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
         // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
@@ -271,16 +271,26 @@ impl Worker {
             }
         }
         state.status.give_up(&epoch, &error);
-        if matches!(error, EpochError::LogChanged(_)) {
+        if let EpochError::LogChanged(_, flaw) = error {
             let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
-            log_watch::await_change(&host, applied.unwrap_or(saved), known).await;
+            // Writes may have been noted since the epoch began, and other replicas have gone on.
+            let known = connect(&state.host).await.map_or(known, |control| control.read(known_end));
+            log_watch::await_change(&host, applied.unwrap_or(saved), known, flaw).await;
             state.status.note_regained_object(&epoch);
         }
     }
 }
 
+/// How far the update log is known to have reached.
+fn known_end(control: &ControlState) -> Position {
+    control.declared.cutoff.max(control.acknowledged())
+}
+
 /// False if the control log does not answer in time.
 async fn has_ended(host: &Host, epoch: &Epoch) -> bool {
-    let Some(Ok(control)) = host.runtime.within(CONTROL_LOG_LIMIT, Control::connect(host)).await else { return false };
-    control.read(|state| !state.replica(epoch.replica).is_running(epoch.number))
+    connect(host).await.is_some_and(|it| it.read(|state| !state.replica(epoch.replica).is_running(epoch.number)))
+}
+
+async fn connect(host: &Host) -> Option<Control> {
+    host.runtime.within(CONTROL_LOG_LIMIT, Control::connect(host)).await?.ok()
 }

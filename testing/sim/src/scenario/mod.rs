@@ -16,6 +16,7 @@ use tidewater_engine::Limits;
 use tidewater_model::hash::mix_all;
 
 use self::scripted::floors;
+use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
 use self::scripted::{
     feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns,
@@ -227,6 +228,10 @@ pub enum Scenario {
     LostYoungWrite,
     /// The loss of the last superstep is noticed though every worker's disk is lost with it
     ShortRollback,
+    /// A halt on a changed update log ends though the log was put back while it was out of reach
+    MendedUnseen,
+    /// A halt on the loss of a write that came during the epoch ends when the log is put back
+    MendedBeyondCutoff,
 }
 
 impl Scenario {
@@ -330,6 +335,8 @@ impl Scenario {
             Self::ReadOnACopy => logs::read_on_a_copy(load).await,
             Self::LostYoungWrite => logs::lost_young_write(load).await,
             Self::ShortRollback => logs::short_rollback(load).await,
+            Self::MendedUnseen => mended_logs::unseen(load).await,
+            Self::MendedBeyondCutoff => mended_logs::beyond_cutoff(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -405,6 +412,7 @@ impl Scenario {
             Self::LostWaitingWrite | Self::LostYoungWrite | Self::FilledPlace => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
+            Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {
