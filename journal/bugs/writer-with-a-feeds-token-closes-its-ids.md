@@ -21,11 +21,9 @@ Refusing every name that begins with `kafka:` would have needed no question to t
 
 ## What was tried
 
-Three things are left. Whoever has the feed's token can send the header, and no cluster could tell that from the feed. And a write that is on its way as a topic's very first feed starts is judged before the
-mark exists, and can be logged after the feed has looked for used ids. `write_on_its_way_takes_a_new_feeds_ids` shows that, and it was not mended. No check in a gateway can mend it, as
-[with handovers](write-on-its-way-passes-a-handover.md). The leader would have to pass over such a write once a feed has announced itself, and the gateway to ask it again after each append.
+Whoever has the feed's token can send the header, and no cluster could tell that from the feed. [A write on its way as a topic's first feed starts](write-on-its-way-takes-a-new-feeds-ids.md) was mended later.
 
-The third came with the fix. Any writer can send the header and make a topic's mark, and another token that owns a source of that topic then gets 403, as `false_feed_shuts_out_a_writer` shows.
+Another bug came with the fix. Any writer can send the header and make a topic's mark, and another token that owns a source of that topic then gets 403, as `false_feed_shuts_out_a_writer` shows.
 No cure was built. It loses nothing, and the owner can send the header too. Passing over a mark that is another token's would open a real feed's ids to writers with other tokens, in partitions that it has yet to claim.
 
 ## Test

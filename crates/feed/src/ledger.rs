@@ -10,14 +10,14 @@
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 //!
-//! Once the first partition has its `:read` mark, the cluster lets nothing but a feed use any of these.
+//! Once the first partition has its `:lost` or `:read` mark, the cluster lets nothing but a feed use any of these.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, SourceStatus};
-use tidewater_model::{BATCH_UPDATES_MAX, Source};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, Source};
 
 use crate::fingerprint::Fingerprint;
 use crate::topic::TopicId;
@@ -81,6 +81,25 @@ impl<'a> Ledger<'a> {
     /// writer's, whoever owns the source by now, and the records at those offsets would be passed over.
     pub async fn claim(&self, partitions: &[i32]) -> Result<(), Error> {
         let listed = self.list().await?;
+        self.ensure_unused(partitions, &listed)?;
+        // Another writer may use an id until the first mark is closed, so only a look after that is sure. The one before
+        // spares a writer that has these names from being shut out by a feed that cannot run.
+        if partitions.iter().any(|&partition| !listed.contains_key(&self.read_mark(partition))) {
+            let announced = persist(|| self.client.close(self.lost_mark(0), 0)).await;
+            let announced = announced.map_err(|error| self.explain_foreign(error.into(), partitions, &listed))?;
+            self.ensure_unused(partitions, &self.list_from(announced).await?)?;
+        }
+        let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
+            let marks = [Self::calls, Self::lost_mark, Self::last_mark, Self::void_mark, Self::read_mark];
+            for source in marks.map(|mark| mark(self, partition)) {
+                self.close_below(source, 0).await?;
+            }
+            Ok::<_, Error>(())
+        });
+        claims.await.map_err(|error| self.explain_foreign(error, partitions, &listed))
+    }
+
+    fn ensure_unused(&self, partitions: &[i32], listed: &BTreeMap<Source, SourceStatus>) -> Result<(), Error> {
         for &partition in partitions.iter().filter(|&&it| !listed.contains_key(&self.read_mark(it))) {
             let (calls, mark) = (self.calls(partition), self.read_mark(partition));
             if let Some(highest) = listed.get(&calls).and_then(|status| status.highest) {
@@ -91,14 +110,7 @@ impl<'a> Ledger<'a> {
                 )));
             }
         }
-        let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
-            let marks = [Self::calls, Self::lost_mark, Self::last_mark, Self::void_mark, Self::read_mark];
-            for source in marks.map(|mark| mark(self, partition)) {
-                self.close_below(source, 0).await?;
-            }
-            Ok::<_, Error>(())
-        });
-        claims.await.map_err(|error| self.explain_foreign(error, partitions, &listed))
+        Ok(())
     }
 
     /// The cluster's own advice is a handover. But any writer can leave marks like a feed's, and only an operator knows
@@ -188,11 +200,55 @@ impl<'a> Ledger<'a> {
     }
 
     async fn list(&self) -> Result<BTreeMap<Source, SourceStatus>, Error> {
-        let listed = persist(|| self.client.sources(Some(self.topic.clone()), 0)).await?;
+        self.list_from(0).await
+    }
+
+    /// As of this position or a later one.
+    async fn list_from(&self, position: Position) -> Result<BTreeMap<Source, SourceStatus>, Error> {
+        let listed = persist(|| self.client.sources(Some(self.topic.clone()), position)).await?;
         Ok(listed.into_iter().map(|status| (status.source.clone(), status)).collect())
     }
 
     fn source(&self, partition: i32, suffix: &str) -> Source {
         Source::new(format!("{}:{partition}{suffix}", self.topic)).expect("the longest name was tried")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::sync::mpsc;
+
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A gateway whose log has another writer's call at position 1, which the leader has yet to read.
+    fn answer(mut stream: &TcpStream, closed: &mpsc::Sender<String>) {
+        let mut request = BufReader::new(stream);
+        let head = Vec::from_iter(request.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let body = if let Some(length) = head.iter().find_map(|line| line.strip_prefix("content-length: ")) {
+            let closing: Value = serde_json::from_reader(request.take(length.parse().unwrap())).unwrap();
+            closed.send(closing["source"].as_str().unwrap().into()).unwrap();
+            json!({ "position": 2 })
+        } else if head.iter().any(|line| line.contains("min_cutoff=2")) {
+            let used = json!({ "source": "kafka:calls:1", "lowest_open": 1, "highest": 0, "gaps": 0, "repeats": 0 });
+            json!({ "position": 2, "sources": [used] })
+        } else {
+            json!({ "position": 0, "sources": [] })
+        };
+        drop(write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}"));
+    }
+
+    #[tokio::test]
+    async fn a_feed_finds_ids_that_were_used_between_its_first_look_and_its_first_mark() {
+        let (listener, (closed, closings)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+        let client = Client::new([&format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| answer(&stream, &closed)));
+        let error = Ledger::new(&client, "calls").unwrap().claim(&[0, 1]).await.unwrap_err().to_string();
+        assert!(error.contains("has used or closed ids of kafka:calls:1"), "{error}");
+        // After a `:read` mark, the next start would take those ids for its own.
+        assert!(closings.try_iter().all(|source| source == "kafka:calls:0:lost"));
     }
 }

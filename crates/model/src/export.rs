@@ -23,6 +23,8 @@ pub struct LogEntry {
     pub record: Record,
     /// The name of the token that it is [attributed](Attributed) to.
     pub token: Option<String>,
+    /// Whether it [yields to feeds](Attributed::yields_to_feeds).
+    pub yields_to_feeds: bool,
     /// The record as it was logged.
     pub bytes: Bytes,
     /// The object that it names, if it is a bulk chunk.
@@ -64,19 +66,21 @@ impl Decoder {
 
     /// The next position, if all of it has come.
     pub fn entry(&mut self) -> Result<Option<LogEntry>, FormatError> {
-        let (Attributed { record, token }, bytes) = match self.begun.take() {
+        let (attributed, bytes) = match self.begun.take() {
             Some(begun) => begun,
             None => match self.frame() {
                 Some(bytes) => (Attributed::decode(&bytes)?, bytes),
                 None => return Ok(None),
             },
         };
-        let Record::Bulk(_) = record else { return Ok(Some(LogEntry { record, token, bytes, object: None })) };
-        let Some(object) = self.frame() else {
-            self.begun = Some((Attributed { record, token }, bytes));
+        let has_object = matches!(attributed.record, Record::Bulk(_));
+        let object = if has_object { self.frame() } else { None };
+        if has_object && object.is_none() {
+            self.begun = Some((attributed, bytes));
             return Ok(None);
-        };
-        Ok(Some(LogEntry { record, token, bytes, object: Some(object) }))
+        }
+        let Attributed { record, token, yields_to_feeds } = attributed;
+        Ok(Some(LogEntry { record, token, yields_to_feeds, bytes, object }))
     }
 }
 

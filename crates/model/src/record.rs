@@ -52,9 +52,22 @@ pub enum Record {
 pub struct Attributed {
     pub record: Record,
     pub token: Option<String>,
+    /// Its writer is no feed, and has used a name like a feed's. Then the record has no effect at all if a feed has
+    /// announced itself for one of its sources, by a [closing](SourceChange::Close) of its first partition's mark.
+    pub yields_to_feeds: bool,
 }
 
 impl Attributed {
+    /// The record as it is logged. If it yields to feeds, a flag follows the name, which is empty without a token.
+    pub fn encode(&self) -> Bytes {
+        let token = self.token.as_deref();
+        if self.yields_to_feeds {
+            RECORD.encode(&(&self.record, token.unwrap_or_default(), true))
+        } else {
+            self.record.encode_for(token)
+        }
+    }
+
     /// Reads and checks a logged record. A position with no bytes at all reads as a record that changes nothing.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if bytes.is_empty() {
@@ -68,14 +81,15 @@ impl Attributed {
             Record::Bulk(chunk) if chunk.seqs().is_none() => return Err(malformed()),
             record => record,
         };
-        let token = if rest.is_empty() { None } else { Some(take(rest).map_err(|_| malformed())?) };
-        Ok(Self { record, token })
+        let token: Option<String> = if rest.is_empty() { None } else { Some(take(rest).map_err(|_| malformed())?) };
+        let yields_to_feeds = !rest.is_empty() && take(rest).map_err(|_| malformed())?;
+        Ok(Self { record, token: token.filter(|name| !name.is_empty()), yields_to_feeds })
     }
 }
 
 impl From<Record> for Attributed {
     fn from(record: Record) -> Self {
-        Self { record, token: None }
+        Self { record, token: None, yields_to_feeds: false }
     }
 }
 
@@ -348,8 +362,17 @@ mod tests {
             assert_eq!(RECORD.open(&bytes).unwrap(), payload);
             assert_eq!(
                 Attributed::decode(&bytes),
-                Ok(Attributed { record: record.clone(), token: token.map(Into::into) })
+                Ok(Attributed { record: record.clone(), token: token.map(Into::into), yields_to_feeds: false })
             );
+        }
+    }
+
+    #[test]
+    fn a_record_that_yields_to_feeds_keeps_its_layout() {
+        for (token, payload) in [(None, &[2, 7, 0, 1][..]), (Some("t".into()), &[2, 7, 1, b't', 1])] {
+            let attributed = Attributed { record: Record::Advance(7), token, yields_to_feeds: true };
+            assert_eq!(RECORD.open(&attributed.encode()).unwrap(), payload);
+            assert_eq!(Attributed::decode(&attributed.encode()), Ok(attributed));
         }
     }
 

@@ -15,7 +15,7 @@ const _: () = assert!((RESERVED_IDS_MAX as u64) < RESERVATION_BLOCK);
 /// A record about sources.
 ///
 /// Owners and budgets decide only what gateways take. An update that is in the log applies, whoever sent it, unless
-/// that token has been [shut out](Self::ShutOut).
+/// that token has been [shut out](Self::ShutOut), or the record [yields to a feed](crate::Attributed::yields_to_feeds).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum SourceChange {

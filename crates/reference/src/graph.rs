@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Change, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
+use tidewater_model::{Attributed, Change, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
 
 use crate::Snapshot;
 use crate::fraud::hash;
@@ -89,9 +89,17 @@ impl Graph {
         }
     }
 
-    /// [Applies](Self::apply) a record that may be attributed to a token, unless that has been shut out.
-    pub fn apply_for(&mut self, token: Option<&str>, record: &Record, chunk_edges: &[Edge]) {
-        if token.is_some_and(|token| self.ids.is_shut_out(token, record)) {
+    /// Takes note that a feed announced itself there, by closing this mark.
+    pub fn note_feed(&mut self, mark: &Source) {
+        self.ids.apply(self.position, &SourceChange::Close { source: mark.clone(), below: 0 });
+    }
+
+    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out.
+    pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_edges: &[Edge]) {
+        let Attributed { record, token, yields_to_feeds } = attributed;
+        if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
+            || (*yields_to_feeds && self.ids.meets_a_feed(record))
+        {
             self.position += 1;
         } else {
             self.apply(record, chunk_edges);

@@ -1,6 +1,6 @@
 //! Which ids have been seen: a bit for each one that an update had, and ranges for those that no update may have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::hash::Map;
 use tidewater_model::{Position, Record, Source, SourceChange, reserved_ids};
@@ -8,6 +8,8 @@ use tidewater_model::{Position, Record, Source, SourceChange, reserved_ids};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids {
     sources: Map<Source, Numbers>,
+    /// The `kafka:NAME` of each topic whose feed has announced itself.
+    fed_topics: BTreeSet<String>,
     pub repeats: u64,
 }
 
@@ -35,21 +37,23 @@ impl Ids {
 
     /// Whether a token has lost a source whose ids this record would take.
     pub(crate) fn is_shut_out(&self, token: &str, record: &Record) -> bool {
-        let has_lost = |source| {
+        takes_ids_of(record, |source| {
             self.sources.get(source).is_some_and(|Numbers { heirs, completed, .. }| {
                 completed.is_some_and(|since| !heirs.range(since..).any(|(_, heir)| heir == token))
             })
-        };
-        match record {
-            Record::Batch(batch) => batch.updates.iter().any(|it| has_lost(&batch.sources[usize::from(it.source)])),
-            Record::Bulk(chunk) => has_lost(&chunk.source),
-            Record::Source(
-                SourceChange::Close { source, .. }
-                | SourceChange::CloseRuns { source, .. }
-                | SourceChange::Reserve { source, .. },
-            ) => has_lost(source),
+        })
+    }
+
+    /// Whether this record would take ids of a topic whose feed has announced itself.
+    pub(crate) fn meets_a_feed(&self, record: &Record) -> bool {
+        let is_partition = |rest: &str| match Vec::from_iter(rest.split(':'))[..] {
+            ["", partition] | ["", partition, "read" | "last" | "void" | "lost"] => partition.parse::<u32>().is_ok(),
             _ => false,
-        }
+        };
+        takes_ids_of(record, |source| {
+            let mut rests = self.fed_topics.iter().filter_map(|topic| source.as_str().strip_prefix(topic));
+            rests.any(|rest| rest.is_empty() || is_partition(rest))
+        })
     }
 
     pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
@@ -61,6 +65,9 @@ impl Ids {
             SourceChange::Close { source, below } => {
                 let numbers = self.sources.entry(source.clone()).or_default();
                 numbers.closed_below = numbers.closed_below.max(*below);
+                let name = source.as_str();
+                let topic = name.strip_suffix(":0:read").or_else(|| name.strip_suffix(":0:lost"));
+                self.fed_topics.extend(topic.filter(|topic| topic.starts_with("kafka:")).map(Into::into));
             }
             SourceChange::CloseRuns { source, runs } => {
                 let numbers = self.sources.entry(source.clone()).or_default();
@@ -85,6 +92,19 @@ impl Ids {
             SourceChange::Claim { .. } => {}
             SourceChange::BeginImport(_) | SourceChange::EndImport { .. } | SourceChange::Files { .. } => {}
         }
+    }
+}
+
+fn takes_ids_of(record: &Record, is_meant: impl Fn(&Source) -> bool) -> bool {
+    match record {
+        Record::Batch(batch) => batch.updates.iter().any(|it| is_meant(&batch.sources[usize::from(it.source)])),
+        Record::Bulk(chunk) => is_meant(&chunk.source),
+        Record::Source(
+            SourceChange::Close { source, .. }
+            | SourceChange::CloseRuns { source, .. }
+            | SourceChange::Reserve { source, .. },
+        ) => is_meant(source),
+        _ => false,
     }
 }
 

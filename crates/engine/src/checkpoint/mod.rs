@@ -26,7 +26,7 @@ pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::restore::Restored;
 use crate::{Checkpoint, ControlState, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 6 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 7 };
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 

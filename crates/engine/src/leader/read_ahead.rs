@@ -24,6 +24,7 @@ pub(super) struct Logged {
     pub record: Record,
     /// The name of its writer's token.
     pub token: Option<String>,
+    pub yields_to_feeds: bool,
     /// What it takes of the memory.
     pub bytes: u64,
 }
@@ -188,11 +189,11 @@ async fn fill(
                 unwanted(position - 1, &entry),
             ));
         }
-        let Attributed { record, token } = decoder.decode(&entry)?;
+        let Attributed { record, token, yields_to_feeds } = decoder.decode(&entry)?;
         let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
         let landmark = Landmark::new(position, &entry.payload);
         seen = if record.updates() > 0 { Stretch::of(landmark) } else { seen.and(landmark) };
-        let logged = Logged { position, checksum: landmark.checksum, record, token, bytes };
+        let logged = Logged { position, checksum: landmark.checksum, record, token, yields_to_feeds, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
             queue.bytes += bytes;

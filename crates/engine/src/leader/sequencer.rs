@@ -115,6 +115,11 @@ impl Sequencer {
         self.sources.handovers()
     }
 
+    /// The marks by whose closing feeds have announced themselves.
+    pub fn announced_feeds(&self) -> impl Iterator<Item = &Source> {
+        self.sources.announced_feeds()
+    }
+
     /// The time from which the window is counted.
     pub fn stream_time(&self) -> Time {
         self.stream_time
@@ -136,10 +141,13 @@ impl Sequencer {
         self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
-    /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources.
+    /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources, by a handover
+    /// or by a feed.
     pub(super) fn enter(&mut self, logged: &mut Logged) {
         self.reach(logged.position, logged.checksum);
-        if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record)) {
+        if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
+            || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
+        {
             logged.record = Record::Advance(0);
         }
     }

@@ -1,13 +1,46 @@
 //! The names under which a feed of calls keeps a topic: `kafka:NAME`, `kafka:NAME:PARTITION`, and that with a mark's suffix.
 //!
-//! Owners cannot tell a feed from another writer that has its token, or in a cluster that has none.
+//! Owners cannot tell a feed from another writer that has its token, or in a cluster that has none. So two marks of the
+//! first partition are a feed's *signs*. Gateways refuse other writers once one exists. A write may be on its way by then,
+//! so once a sign has been closed, the log's order decides too.
 
-use tidewater_model::Source;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Record, Source};
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
+/// A feed closes the first before it looks for used ids, and the second when it has found none.
+const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 
-/// The sources of which one exists if this one is a feed's. A feed makes its first partition's `:read` mark when it
-/// starts. There can be two, since a topic's name may itself end like a partition.
+/// The signs that have been closed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct AnnouncedFeeds(BTreeSet<Source>);
+
+impl AnnouncedFeeds {
+    pub(super) fn note_closing(&mut self, source: &Source) {
+        if topic_of_sign(source).is_some() {
+            self.0.insert(source.clone());
+        }
+    }
+
+    /// Whether a record uses a source of one of them.
+    pub(super) fn meet(&self, record: &Record) -> bool {
+        record.sources().into_iter().flat_map(signs_of_a_feed).any(|sign| self.0.contains(&sign))
+    }
+
+    pub(super) fn signs(&self) -> impl Iterator<Item = &Source> {
+        self.0.iter()
+    }
+}
+
+/// The `kafka:NAME` of the topic whose sign this is, if it is one.
+pub(super) fn topic_of_sign(source: &Source) -> Option<&str> {
+    SIGNS.iter().find_map(|sign| source.as_str().strip_suffix(sign)).filter(|topic| topic.starts_with("kafka:"))
+}
+
+/// The sources of which one exists if this one is a feed's. They can be of two topics, since a topic's name may itself
+/// end like a partition.
 pub(super) fn signs_of_a_feed(source: &Source) -> impl Iterator<Item = Source> {
     let name = source.as_str().strip_prefix("kafka:");
     let topic = name.and_then(|name| {
@@ -15,5 +48,6 @@ pub(super) fn signs_of_a_feed(source: &Source) -> impl Iterator<Item = Source> {
         let (topic, partition) = unmarked.rsplit_once(':')?;
         partition.parse::<u32>().is_ok().then_some(topic)
     });
-    name.into_iter().chain(topic).filter_map(|topic| Source::new(format!("kafka:{topic}:0:read")).ok())
+    let signs = name.into_iter().chain(topic).flat_map(|topic| SIGNS.map(|sign| format!("kafka:{topic}{sign}")));
+    signs.filter_map(|sign| Source::new(sign).ok())
 }

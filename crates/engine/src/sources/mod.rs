@@ -19,6 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
 
+use self::feeds::AnnouncedFeeds;
 use self::heirs::Heirs;
 pub(crate) use self::imports::{Imports, OpenImport};
 use self::seen::Seen;
@@ -114,6 +115,7 @@ pub(crate) struct Sources {
     skipped_marks: SkippedMarks,
     imports: Imports,
     heirs: Heirs,
+    feeds: AnnouncedFeeds,
 }
 
 /// What one token has.
@@ -148,6 +150,15 @@ impl Sources {
         self.heirs.is_shut_out(token, record)
     }
 
+    /// Likewise for a record that yields to feeds.
+    pub(crate) fn meets_a_feed(&self, record: &Record) -> bool {
+        self.feeds.meet(record)
+    }
+
+    pub(crate) fn announced_feeds(&self) -> impl Iterator<Item = &Source> {
+        self.feeds.signs()
+    }
+
     /// Takes note of the ids of some updates. Returns the numbers that are not new, in order.
     pub(crate) fn admit(&mut self, source: &Source, seqs: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
         let (repeats, count) = self.edit(source, |entry| {
@@ -173,6 +184,7 @@ impl Sources {
         match change {
             SourceChange::Close { source, below } => {
                 self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
+                self.feeds.note_closing(&source);
             }
             SourceChange::CloseRuns { source, runs } => self.edit(&source, |Entry { seen, .. }| {
                 runs.into_iter().filter(|run| !run.is_empty()).for_each(|run| _ = seen.insert(run));

@@ -130,3 +130,14 @@ fn a_token_that_declares_many_imports_pushes_out_only_its_own() {
     }
     assert_eq!([1, 2, 999].map(|began| sources.imports().is_open(began)), [true, false, true]);
 }
+
+#[test]
+fn a_feed_that_has_announced_itself_is_saved() {
+    let mut sources = Sources::default();
+    let closing = |name| SourceChange::Close { source: source(name), below: 0 };
+    ["kafka:a:0:lost", "kafka:b:1:read"].into_iter().for_each(|name| sources.apply(1, closing(name)));
+    let sources: Sources = take(&mut &*saved(&sources)).unwrap();
+    let meets = |name| sources.meets_a_feed(&Record::Source(closing(name)));
+    assert_eq!(["kafka:a", "kafka:a:7", "kafka:a:7:void"].map(meets), [true; 3]);
+    assert_eq!(["kafka:ab:7", "kafka:a:b", "kafka:b:1"].map(meets), [false; 3]);
+}

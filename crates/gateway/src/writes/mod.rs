@@ -22,7 +22,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
 use tidewater_engine::{ControlState, GraphSketch, Intent};
-use tidewater_model::{BATCH_UPDATES_MAX, Position, Record, SourceChange};
+use tidewater_model::{Attributed, BATCH_UPDATES_MAX, Position, Record, SourceChange};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
@@ -93,12 +93,14 @@ pub struct Admitted<'a> {
     reservation: Option<Reservation<'a>>,
     /// As of which its sources were its token's.
     horizon: Option<Position>,
+    /// Its ids, if a feed may take their sources first.
+    yielding: Option<Intent>,
 }
 
 impl Admitted<'_> {
-    /// Logs it. It is durable when this returns, and no handover has shut its writer out before it.
+    /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
     pub async fn append(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation, horizon } = self;
+        let Self { writes, kind, record, updates, reservation, horizon, yielding } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.update_log().await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -111,6 +113,9 @@ impl Admitted<'_> {
         if let Some(horizon) = horizon {
             let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
             writes.grants.ensure_still(horizon, reader, log).await?;
+        }
+        if let Some(intent) = yielding {
+            grants::ensure_unfed(intent, writes.cluster.reader(START_WAIT).await?, position).await?;
         }
         Ok(position)
     }
@@ -194,7 +199,9 @@ impl Writes {
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
         spend_allowance(caller, &record)?;
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon })
+        let yielding = intent.may_meet_a_feed().then_some(intent);
+        let record = if yielding.is_some() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding })
     }
 
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets
@@ -216,15 +223,31 @@ impl Writes {
         let encoded = record.encode();
         let reservation = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
         caller.account.spend(Allowance::UpdateLog, ORDER_BYTES)?;
-        Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, updates: 0, reservation, horizon: None })
+        Ok(Admitted {
+            writes: self,
+            kind: Kind::Import,
+            record: encoded,
+            updates: 0,
+            reservation,
+            horizon: None,
+            yielding: None,
+        })
     }
 
     /// Logs the second record of an order that has been admitted. No budget may leave that half done.
     pub async fn complete_order(&self, record: &Record) -> Result<Position, Refusal> {
         let record = record.encode();
-        Admitted { writes: self, kind: Kind::Import, record, updates: 0, reservation: None, horizon: None }
-            .append()
-            .await
+        Admitted {
+            writes: self,
+            kind: Kind::Import,
+            record,
+            updates: 0,
+            reservation: None,
+            horizon: None,
+            yielding: None,
+        }
+        .append()
+        .await
     }
 
     /// Ends an import for the token that owns its sources.
@@ -330,6 +353,10 @@ impl Writes {
         }
         admission
     }
+}
+
+fn yield_to_feeds(record: &[u8]) -> Bytes {
+    Attributed { yields_to_feeds: true, ..Attributed::decode(record).expect("this gateway has encoded it") }.encode()
 }
 
 fn spend_allowance(caller: &Caller, record: &Bytes) -> Result<(), Refusal> {

@@ -10,6 +10,7 @@ mod builds;
 mod clocks;
 mod commands;
 mod every_route;
+mod feed_ids;
 mod feeds;
 mod floors;
 mod halts;

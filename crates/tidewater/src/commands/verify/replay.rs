@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error, Log};
 use tidewater_engine::{Checkpoint, Held};
 use tidewater_model::export::LogEntry;
-use tidewater_model::{Edge, Position, Record, Time};
+use tidewater_model::{Attributed, Edge, Position, Record, Time};
 use tidewater_reference::{Graph, Snapshot};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -66,6 +66,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         for (source, position, token, is_completed) in sequencer.handovers() {
             graph.note_handover(source, position, token, is_completed);
         }
+        sequencer.announced_feeds().for_each(|mark| graph.note_feed(mark));
         checkpoint.changes(&objects, window, |change| graph.change(change))?;
         Ok(graph)
     })
@@ -74,10 +75,10 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
 
 /// Applies the records after `position`. Returns the graph, and those of them that were skipped.
 async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
-    let (sender, mut receiver) = mpsc::channel::<Vec<(Option<String>, Record, Vec<Edge>)>>(2);
+    let (sender, mut receiver) = mpsc::channel::<Vec<(Attributed, Vec<Edge>)>>(2);
     let snapshot = spawn_blocking(move || {
         while let Some(records) = receiver.blocking_recv() {
-            records.iter().for_each(|(token, record, edges)| graph.apply_for(token.as_deref(), record, edges));
+            records.iter().for_each(|(record, edges)| graph.apply_attributed(record, edges));
         }
         graph.snapshot()
     });
@@ -85,14 +86,14 @@ async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result
     let mut updates = 0;
     while let Some(entry) = log.next_entry().await.context("cannot read the log")? {
         let chunk_edges = entry.edges().context("cannot read the log")?;
-        let LogEntry { record, token, .. } = entry;
+        let LogEntry { record, token, yields_to_feeds, .. } = entry;
         position += 1;
         if let Record::Omitted(omission) = &record {
             ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
             skipped.push(position);
         }
         updates += record.updates().max(1);
-        records.push((token, record, chunk_edges));
+        records.push((Attributed { record, token, yields_to_feeds }, chunk_edges));
         if updates >= UPDATES_PER_HANDOVER {
             sender.send(std::mem::take(&mut records)).await?;
             updates = 0;

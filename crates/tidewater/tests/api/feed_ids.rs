@@ -1,0 +1,56 @@
+//! Other writers under the names of a feed's sources. These tests make a feed's requests themselves, and need no Kafka.
+
+use tidewater_gateway::Role;
+use tidewater_model::{Attributed, Record, SourceChange};
+
+use super::admission::Site;
+use super::*;
+
+fn source(name: &str) -> Source {
+    Source::new(name).unwrap()
+}
+
+fn call(name: &str, caller: u64) -> Batch {
+    Batch::numbered(source(name), 0, [insert(caller, 9, 1, 0)])
+}
+
+/// A batch with a flag waits for the audit log after its source has been claimed, and that waits for the file's lock.
+#[tokio::test]
+async fn a_write_that_waited_while_a_feed_started_has_no_effect_and_is_not_acknowledged() {
+    let site = Site::start(&["--workers", "1"]).await;
+    let [other, feed] = [0, 1].map(|gateway| site.client(Role::Writer).for_each_gateway().nth(gateway).unwrap());
+    let (feed, calls) = (feed.for_feed(), source("kafka:calls:0"));
+    let audit = std::fs::File::open(site.cluster.dir().join("data/gateway-0.audit")).unwrap();
+    audit.lock().unwrap();
+    let late = Batch::numbered(calls.clone(), 0, [Change::Flag(1)]);
+    let (written, ()) = tokio::join!(other.write(&late), async {
+        eventually("the claim", async || !feed.sources(None, 0).await.unwrap().is_empty()).await;
+        feed.close(source("kafka:calls:0:lost"), 0).await.unwrap();
+        audit.unlock().unwrap();
+    });
+    let refusal = written.unwrap_err().to_string();
+    assert!(refusal.contains("belongs to a feed"), "{refusal}");
+    assert_eq!(feed.sources(Some(calls), site.log_end().await).await.unwrap()[0].highest, None);
+}
+
+/// A gateway that stalls in its append logs the very bytes that it would have, only later.
+#[tokio::test]
+async fn a_write_that_is_logged_after_a_feed_has_announced_itself_leaves_it_its_ids() {
+    let cluster = start(&["--workers", "1"]).await;
+    let (other, feed) = (cluster.client(), cluster.client().for_feed());
+    let first = other.write(&call("kafka:calls:5", 1)).await.unwrap();
+    let logged = other.log_after(first - 1, first).await.unwrap().next_entry().await.unwrap().unwrap();
+    feed.close(source("kafka:calls:0:read"), 0).await.unwrap();
+
+    let closing = Record::Source(SourceChange::Close { source: source("kafka:calls:1"), below: 99 });
+    for record in [Record::Batch(call("kafka:calls:0", 2)), closing, Record::Batch(call("kafka:calls2:0", 3))] {
+        let late = Attributed { record, token: None, yields_to_feeds: logged.yields_to_feeds };
+        super::halts::log(&cluster, "updates").append(late.encode()).await.unwrap();
+    }
+    feed.write(&call("kafka:calls:0", 4)).await.unwrap();
+    await_position(&cluster, feed.write(&call("kafka:calls:1", 5)).await.unwrap()).await;
+    let mut callers = Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0]));
+    callers.sort_unstable();
+    assert_eq!(callers, [1, 3, 4, 5]);
+    run(&cluster, &["verify"]).unwrap();
+}
