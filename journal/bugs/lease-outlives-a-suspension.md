@@ -12,7 +12,7 @@ The lease was timed with `Instant`, which stands still during a suspension.
 
 It is timed with the host's `uptime`, which goes on. The gateway that hands over still waits by the clock that stops, which can only make it wait longer.
 
-A pause of which the kernel is never told, as with some virtual machines, is beyond any clock. Only a round trip to the control log after every append would cover that.
+A pause of which the kernel is never told, as with some virtual machines, is beyond any clock. [That was mended later](paused-gateway-passes-a-handover.md), by positions.
 
 ## Test
 

@@ -147,7 +147,7 @@ pub async fn hand_over(
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let handed_over = admitted.append().await?;
-    announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), handed_over).await?;
+    announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     Ok(Json(Acknowledgement { position }))
 }

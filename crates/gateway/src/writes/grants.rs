@@ -76,9 +76,15 @@ impl SourceGrants {
         self.handovers.horizon(reader.control(), log).await.map(Some)
     }
 
-    /// Fails for a write that was granted as of this horizon and has been logged, if its token may have been shut out first.
-    pub async fn ensure_still(&self, horizon: Position, reader: &Reader, log: &dyn Log) -> Result<(), Refusal> {
-        if self.handovers.horizon(reader.control(), log).await? == horizon {
+    /// Fails for a write that was granted as of this horizon and logged at this position, if its token may have been shut out first.
+    pub async fn ensure_still(
+        &self,
+        horizon: Position,
+        logged: Position,
+        reader: &Reader,
+        log: &dyn Log,
+    ) -> Result<(), Refusal> {
+        if self.handovers.horizon_at(logged, reader.control(), log).await? == horizon {
             return Ok(());
         }
         Err(Refusal::unavailable("a source may have been handed over while this write was on its way; try again"))

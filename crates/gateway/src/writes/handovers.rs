@@ -4,15 +4,17 @@
 //! of the operators' orders, in the control log. A gateway relies on its grants only for a short *lease* after it has
 //! read that log to its true end, and a handover is acknowledged only when every earlier lease has run out.
 //!
-//! A write may still be on its way then. So a handover ends with a record that shuts the old owner out, after which its
-//! writes have no effect. That comes too late for any write whose append returns within a lease on the same orders, and
-//! no other is acknowledged.
+//! A write may still be on its way then, and a machine that was paused may not know that its lease has run out. So a
+//! handover ends with a record that shuts the old owner out, after which its writes have no effect. No clock decides
+//! whether a write came before that. A handover logs a [gap](GAP) of empty records between its announcement and that
+//! record. So a write is in time if it is within a gap of any position that the log had reached before the announcement.
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tidewater_engine::Control;
 use tidewater_host::Log;
-use tidewater_model::Position;
+use tidewater_model::{Position, Record};
 use tokio::sync::Mutex;
 
 use super::LEADER_LIMIT;
@@ -21,6 +23,9 @@ use crate::refusal::Refusal;
 const LEASE: Duration = Duration::from_secs(1);
 /// The machines' clocks need not agree, nor run at quite the same rate.
 const LEASE_OUTLASTED: Duration = Duration::from_millis(1_100);
+/// All gateways must agree on it. While supersteps lag by more records than this, a gateway reads the control log to its
+/// end once in so many.
+const GAP: u64 = 1_024;
 
 #[derive(Default)]
 pub struct Handovers(Mutex<Lease>);
@@ -32,22 +37,34 @@ struct Lease {
     revision: u64,
     /// Where the update log ended when that revision of the orders had been read.
     horizon: Position,
+    /// The update log had got this far before any later revision.
+    reached: Position,
 }
 
 impl Handovers {
-    /// A position that every handover has reached which was acknowledged before this call.
+    /// A position that every handover has reached which was acknowledged before this call, unless the machine's clocks
+    /// have stood still.
     pub async fn horizon(&self, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
-        let runtime = &control.host().runtime;
-        let asked = runtime.uptime();
+        let asked = control.host().runtime.uptime();
         in_time(async {
             let mut lease = self.0.lock().await;
             if lease.ends.is_none_or(|ends| ends <= asked) {
-                let ends = Some(runtime.uptime() + LEASE);
-                control.catch_up().await.map_err(Refusal::unavailable)?;
-                // A log's end may be out of date, but a handover's position is noted before the orders change.
-                let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
-                let horizon = if revision == lease.revision { lease.horizon } else { log.end().await?.max(noted) };
-                *lease = Lease { ends, revision, horizon };
+                lease.renew(control, log).await?;
+            }
+            Ok(lease.horizon)
+        })
+        .await
+    }
+
+    /// A position that every handover has reached which shut anyone out before the record at `logged`.
+    pub async fn horizon_at(&self, logged: Position, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
+        in_time(async {
+            let mut lease = self.0.lock().await;
+            // However old this view is, the cutoff was in the update log before any orders that it does not show.
+            let (revision, cutoff) = control.read(|state| (state.orders.revision, state.declared.cutoff));
+            if revision != lease.revision || logged > cutoff.max(lease.reached) + GAP {
+                lease.renew(control, log).await?;
+                lease.reached = lease.reached.max(logged);
             }
             Ok(lease.horizon)
         })
@@ -55,15 +72,29 @@ impl Handovers {
     }
 }
 
-/// Returns once every gateway heeds the handover at this position.
-pub async fn announce(control: &Control, position: Position) -> Result<(), Refusal> {
+impl Lease {
+    async fn renew(&mut self, control: &Control, log: &dyn Log) -> Result<(), Refusal> {
+        let ends = Some(control.host().runtime.uptime() + LEASE);
+        control.catch_up().await.map_err(Refusal::unavailable)?;
+        // A log's end may be out of date, but a handover's position is noted before the orders change.
+        let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
+        let horizon = if revision == self.revision { self.horizon } else { log.end().await?.max(noted) };
+        *self = Self { ends, revision, horizon, reached: self.reached };
+        Ok(())
+    }
+}
+
+/// Returns once every gateway heeds the handover at this position, so that the old owner may be shut out.
+pub async fn announce(control: &Control, log: &dyn Log, position: Position) -> Result<(), Refusal> {
     in_time(async {
         // This also catches up, or an earlier change of the orders could be taken for this one.
         control.note_acknowledged(position).await.map_err(Refusal::unavailable)?;
         control.change_orders(|_| ()).await.map_err(Refusal::unavailable)
     })
     .await?;
-    tokio::time::sleep(LEASE_OUTLASTED).await;
+    let leases_outlasted = control.host().runtime.sleep(LEASE_OUTLASTED);
+    try_join_all((0..GAP).map(|_| log.append(Record::Advance(0).encode()))).await?;
+    leases_outlasted.await;
     Ok(())
 }
 
@@ -77,21 +108,28 @@ mod tests {
     use std::pin::pin;
     use std::sync::Arc;
 
+    use async_trait::async_trait;
+    use bytes::Bytes;
     use futures::future::{BoxFuture, select};
-    use tidewater_host::{Host, MemoryCluster, Runtime};
+    use tidewater_host::{Entry, Host, LogError, LogReader, MemoryCluster, Runtime};
+    use tokio::sync::watch;
 
     use super::*;
 
-    /// A machine that is asleep whenever time passes, so that only its uptime shows it.
-    struct Suspended(Arc<dyn Runtime>);
+    /// A machine that is asleep whenever time passes, so that at most its uptime shows it.
+    struct Asleep {
+        runtime: Arc<dyn Runtime>,
+        /// Whether its kernel is told.
+        is_told: bool,
+    }
 
-    impl Runtime for Suspended {
+    impl Runtime for Asleep {
         fn now(&self) -> Duration {
             Duration::ZERO
         }
 
         fn uptime(&self) -> Duration {
-            self.0.now()
+            if self.is_told { self.runtime.now() } else { Duration::ZERO }
         }
 
         fn unix_time(&self) -> Duration {
@@ -99,19 +137,19 @@ mod tests {
         }
 
         fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-            self.0.sleep(duration)
+            self.runtime.sleep(duration)
         }
 
         fn spawn(&self, task: BoxFuture<'static, ()>) {
-            self.0.spawn(task);
+            self.runtime.spawn(task);
         }
 
         fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-            self.0.spawn_blocking(work);
+            self.runtime.spawn_blocking(work);
         }
 
         fn wait_while_computing(&self, work: Duration) -> BoxFuture<'static, Duration> {
-            self.0.wait_while_computing(work)
+            self.runtime.wait_while_computing(work)
         }
 
         fn resident_bytes(&self) -> u64 {
@@ -124,7 +162,8 @@ mod tests {
         // Nothing drives its timers, so no limit in real time can pass.
         let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
-        let host = Host { runtime: Arc::new(Suspended(cluster.host().runtime)), ..cluster.host() };
+        let host =
+            Host { runtime: Arc::new(Asleep { runtime: cluster.host().runtime, is_told: true }), ..cluster.host() };
         cluster.block_on(async {
             let control = Control::connect(&host).await.unwrap();
             let horizon = async || handovers.horizon(&control, &*host.updates).await.ok();
@@ -133,6 +172,72 @@ mod tests {
             control.change_orders(|_| ()).await.unwrap();
             host.runtime.sleep(LEASE_OUTLASTED).await;
             assert_eq!(horizon().await, Some(handed_over));
+        });
+    }
+
+    /// A control log that shows its readers nothing until they have appended, as if their machine had been paused.
+    struct Lagging {
+        log: Arc<dyn Log>,
+        appended: watch::Sender<Position>,
+    }
+
+    struct LaggingReader(Box<dyn LogReader>, watch::Receiver<Position>, Position);
+
+    #[async_trait]
+    impl Log for Lagging {
+        async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+            self.log.append(payload).await.inspect(|&position| _ = self.appended.send_replace(position))
+        }
+
+        async fn end(&self) -> Result<Position, LogError> {
+            self.log.end().await
+        }
+
+        async fn check_appends(&self) -> Result<(), LogError> {
+            self.log.check_appends().await
+        }
+
+        fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+            Box::new(LaggingReader(self.log.read_after(position), self.appended.subscribe(), position))
+        }
+
+        async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+            self.log.trim_before(position).await
+        }
+    }
+
+    #[async_trait]
+    impl LogReader for LaggingReader {
+        async fn next(&mut self) -> Result<Entry, LogError> {
+            let Self(reader, appended, read) = self;
+            drop(appended.wait_for(|appended| appended > read).await);
+            reader.next().await.inspect(|entry| *read = entry.position)
+        }
+    }
+
+    #[test]
+    fn a_write_after_a_handover_is_found_out_though_its_machines_clocks_have_stood_still() {
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
+        let (host, log) = (cluster.host(), &*cluster.host().updates);
+        let lagging = Lagging { log: Arc::clone(&host.control), appended: watch::Sender::new(0) };
+        let runtime = Arc::new(Asleep { runtime: cluster.host().runtime, is_told: false });
+        cluster.block_on(async {
+            let paused = Control::connect(&Host { runtime, control: Arc::new(lagging), ..host.clone() }).await.unwrap();
+            assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0));
+            let write =
+                async || handovers.horizon_at(log.append("write".into()).await.unwrap(), &paused, log).await.ok();
+            let before = host.control.end().await.unwrap();
+            for _ in 0..=GAP {
+                assert_eq!(write().await, Some(0));
+            }
+            assert_eq!(host.control.end().await, Ok(before + 1), "only one write in a gap waits for the control log");
+
+            let handed_over = log.append("handover".into()).await.unwrap();
+            assert!(announce(&Control::connect(&host).await.unwrap(), log, handed_over).await.is_ok());
+            log.append("shut out".into()).await.unwrap();
+            assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0), "its lease seems to last");
+            assert!(write().await >= Some(handed_over));
         });
     }
 
@@ -146,7 +251,7 @@ mod tests {
         cluster.block_on(async {
             let control = Control::connect(&host).await.unwrap();
             let position = host.updates.append("handover".into()).await.unwrap();
-            select(pin!(announce(&control, position)), host.runtime.sleep(LEASE_OUTLASTED)).await;
+            select(pin!(announce(&control, &*host.updates, position)), host.runtime.sleep(LEASE_OUTLASTED)).await;
             assert_eq!(Handovers::default().horizon(&control, &*stale).await.ok(), Some(position));
         });
     }

@@ -112,7 +112,7 @@ impl Admitted<'_> {
         // Only now, since any time may pass between a check and the append.
         if let Some(horizon) = horizon {
             let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
-            writes.grants.ensure_still(horizon, reader, log).await?;
+            writes.grants.ensure_still(horizon, position, reader, log).await?;
         }
         if let Some(intent) = yielding {
             grants::ensure_unfed(intent, writes.cluster.reader(START_WAIT).await?, position).await?;
