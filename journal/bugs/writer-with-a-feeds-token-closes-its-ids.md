@@ -23,8 +23,7 @@ Refusing every name that begins with `kafka:` would have needed no question to t
 
 Whoever has the feed's token can send the header, and no cluster could tell that from the feed. [A write on its way as a topic's first feed starts](write-on-its-way-takes-a-new-feeds-ids.md) was mended later.
 
-Another bug came with the fix. Any writer can send the header and make a topic's mark, and another token that owns a source of that topic then gets 403, as `false_feed_shuts_out_a_writer` shows.
-No cure was built. It loses nothing, and the owner can send the header too. Passing over a mark that is another token's would open a real feed's ids to writers with other tokens, in partitions that it has yet to claim.
+The fix brought a bug of its own, which was [mended too](false-feed-shuts-out-a-writer.md).
 
 ## Test
 
@@ -32,5 +31,5 @@ No cure was built. It loses nothing, and the owner can send the header too. Pass
 
 ## Cost
 
-Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery. Any writer that sends the header can make a topic's mark, and so stop another token's plain writes under that topic's names until they send it too.
+Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery.
 Feeds must be upgraded before gateways. Requests and responses between nodes have a new version.

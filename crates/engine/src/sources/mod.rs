@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
 
-use self::feeds::AnnouncedFeeds;
+use self::feeds::{AnnouncedFeeds, signs_of_a_feed, topic_of_sign};
 use self::heirs::Heirs;
 pub(crate) use self::imports::{Imports, OpenImport};
 use self::seen::Seen;
@@ -304,6 +304,9 @@ impl Sources {
                 _ => {}
             }
         }
+        if let Some(source) = token.and_then(|token| new.iter().find_map(|sign| self.barred_by(sign, token))) {
+            return Some(Verdict::Foreign(source.clone()));
+        }
         let held = self.held_by(token).sources;
         if new.is_empty() {
             None
@@ -312,6 +315,25 @@ impl Sources {
         } else {
             Some(Verdict::Unclaimed(new.into_iter().cloned().collect()))
         }
+    }
+
+    /// Another token's source that would become a feed's, if this is a feed's sign and this token made it. A topic that
+    /// has a sign already bars nobody anew.
+    fn barred_by(&self, sign: &Source, token: &str) -> Option<&Source> {
+        let topic = Source::new(topic_of_sign(sign)?).ok()?;
+        if signs_of_a_feed(&topic)
+            .any(|it| topic_of_sign(&it) == Some(topic.as_str()) && self.entries.contains_key(&it))
+        {
+            return None;
+        }
+        let partitions = format!("{topic}:");
+        let entries = self.entries.range(Source::new(&*partitions).ok()?..);
+        let entries = entries.take_while(|(source, _)| source.as_str().starts_with(&partitions));
+        let mut entries = self.entries.get_key_value(&topic).into_iter().chain(entries);
+        let barred = entries.find(|(source, entry)| {
+            entry.owner.as_deref().is_some_and(|owner| owner != token) && signs_of_a_feed(source).any(|it| it == *sign)
+        });
+        barred.map(|(source, _)| source)
     }
 
     fn held_by(&self, token: Option<&str>) -> Holdings {

@@ -141,3 +141,21 @@ fn a_feed_that_has_announced_itself_is_saved() {
     assert_eq!(["kafka:a", "kafka:a:7", "kafka:a:7:void"].map(meets), [true; 3]);
     assert_eq!(["kafka:ab:7", "kafka:a:b", "kafka:b:1"].map(meets), [false; 3]);
 }
+
+#[test]
+fn no_token_makes_a_feeds_sign_over_another_tokens_source() {
+    for owned in ["kafka:calls", "kafka:calls:3", "kafka:calls:3:read"] {
+        let mut sources = Sources::default();
+        claim(&mut sources, "owner", &[owned, "kafka:more:x"]);
+        for sign in ["kafka:calls:0:read", "kafka:calls:0:lost"] {
+            assert_eq!(claim(&mut sources, "other", &[sign]), Verdict::Foreign(source(owned)));
+        }
+        let mut write = Intent::without_ids(Some("owner"), [source(owned)]);
+        write.keep_off_feeds();
+        assert_eq!(sources.judge(&write, BUDGETS), Verdict::Granted { handovers: 0 });
+        assert_eq!(claim(&mut sources, "other", &["kafka:more:0:read"]), Verdict::Granted { handovers: 0 });
+
+        sources.apply(2, SourceChange::HandOver { source: source(owned), token: "feed".into() });
+        assert_eq!(claim(&mut sources, "feed", &["kafka:calls:0:lost"]), Verdict::Granted { handovers: 1 });
+    }
+}
