@@ -7,6 +7,7 @@ mod failover;
 mod markers;
 mod producer;
 mod reader;
+mod rights;
 mod spec;
 mod topics;
 
@@ -32,6 +33,7 @@ use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
 use producer::{Producer, UNANSWERED};
 use reader::KafkaCursor;
+use rights::{WriteRight, may_write};
 pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.
@@ -49,6 +51,7 @@ pub(crate) struct KafkaLog {
     durability: OnceLock<Result<Arc<DurabilityWatch>, LogError>>,
     /// A leader that has been deposed without knowing it reports an old end.
     end_seen: AtomicU64,
+    write_right: Arc<WriteRight>,
 }
 
 impl KafkaLog {
@@ -62,6 +65,7 @@ impl KafkaLog {
             producer: Mutex::new(None),
             durability: OnceLock::new(),
             end_seen: AtomicU64::new(0),
+            write_right: Arc::default(),
         })
     }
 
@@ -114,8 +118,12 @@ impl Log for KafkaLog {
         Ok(self.note_end(on_thread(&self.runtime, ask).await?))
     }
 
-    /// A leader with too few replicas in sync still answers every question.
+    /// A leader with too few replicas in sync still answers every question, as any does to a login that may only read.
     async fn check_appends(&self) -> Result<(), LogError> {
+        let (producer, topic) = (self.connect()?, self.topic.clone());
+        if self.spec.has_login() && self.write_right.is_denied(move || may_write(producer.client(), &topic)) {
+            return Err(LogError::Unavailable(format!("this login may not write to {}", self.topic)));
+        }
         let (producer, topic) = (self.connect()?, self.topic.clone());
         on_thread(&self.runtime, move || {
             let metadata = producer.client().fetch_metadata(Some(&topic), QUESTION_LIMIT).map_err(unavailable)?;
