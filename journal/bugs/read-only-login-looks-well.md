@@ -17,7 +17,7 @@ A trial append would have started a superstep each time. [A full disk](idle-gate
 
 ## Test
 
-`a_login_that_may_not_write_shows_before_any_append_fails_and_until_it_may`, against a few lines that play a broker, fails without the fix. The script exits 0 against a real Kafka with access lists, and so does its control.
+`a_login_that_may_not_write_shows_before_any_append_fails_and_until_it_may`, against a few lines that play a broker, waits in vain without the fix. The script exits 0 against a real Kafka with access lists, and so does its control.
 
 ## Cost
 
