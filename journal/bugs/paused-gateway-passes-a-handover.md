@@ -11,19 +11,25 @@ wakes with that lease still running.
 
 ## Fix
 
-The proof now rests on positions. After it has changed the orders, and before it shuts anyone out, a handover logs a *gap* of 1,024 empty records. Suppose that the update log had reached position R before that change.
-The gap is then all after R, and the record that shuts out is after R + 1,024. So a write at or before R + 1,024 is in time.
+The proof now rests on positions. A gateway already appended to the control log to renew its lease. That record now has a *reach*: the position that the update log is likely to get to in the next second, 32 to 4,096 records on.
+A handover changes the orders, reads the furthest reach, and fills the update log up to there with empty records before it shuts anyone out. So if a lease comes before the change in the control log, every write within its reach
+is in time. If it comes after, its gateway has seen the change.
 
-A gateway has such an R for nothing: the declared cutoff in its view of the control log, however old, provided that the view still has the orders under which the write was granted. If the write is further on, or the orders have changed,
-the gateway reads the control log to its true end, and the write's own position is the next R. The lease remains for what it does before the append, which is to give an old owner 403 and not 503.
+After an append, a gateway looks at its view of the control log, however old. If that has the orders under which the write was granted, and a reach at or beyond the write, the write is acknowledged. Otherwise it renews first.
+The lease's second remains for what it does before the append, which is to give an old owner 403 and not 503.
 
 An earlier note said that only a round trip after every append could cover this. That overlooked that the handover can pay in its place.
 
+At first every handover logged a fixed 1,024 empty records, and gateways counted from the declared cutoff, which needed no new record. That failed
+`no_request_of_any_role_to_any_route_leaves_more_behind_than_it_brought`, rightly, with 23 kB for one request. A fixed stretch short enough for an idle cluster would have cost a busy one a round trip for most writes.
+
 ## Test
 
-`a_write_after_a_handover_is_found_out_though_its_machines_clocks_have_stood_still` fails with the check by the clock, and also without the gap. It counts the round trips too.
+`a_write_after_a_handover_is_found_out_though_its_machines_clocks_have_stood_still` fails with the check by the clock, and also without the empty records. It counts the round trips too.
 
 ## Cost
 
-A handover logs 1,024 more records of 15 bytes, during the second that it already waited, and took about 1.4 s on Kafka on a busy machine. Its token's allowance of the log is charged no more for that. While supersteps lag by more than 1,024 records, as in a recovery under load, a gateway with tokens makes one round trip to the control log
-in every 1,024 records, and its other writes wait for that. A write whose append outlasts the lease no longer waits for one. No format has changed, but all gateways must log the same gap.
+Control records have version 13. A handover logs up to 32 empty records in a quiet cluster, and up to 4,096 just after a burst of writes. Its token's allowance of the log is charged no more for them.
+
+A gateway with tokens renews about once a second, as before. When the rate of records jumps it renews a few times sooner, since each reach at most doubles, and its writes wait for those. Above 4,096 records a second
+it renews once in so many. A write whose append outlasts the lease no longer waits for a renewal.

@@ -189,6 +189,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Switch { revision: 9, program: "new".into(), is_on: true },
         ControlRecord::Marker,
         ControlRecord::Greeting(12),
+        ControlRecord::Lease(16),
         ControlRecord::Acknowledged(crate::Landmark::new(13, b"waiting")),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::Site { coordinators: vec![], store: "/store".into() }),

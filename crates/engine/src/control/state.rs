@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 12 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 13 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +92,8 @@ pub enum ControlRecord {
     Settle(Site),
     /// The same, from a node that has shown itself to be the cluster's.
     Move(Site),
+    /// A gateway counts on no later handover shutting anyone out up to this position of the update log.
+    Lease(Position),
 }
 
 /// Why a position may not be skipped.
@@ -205,6 +207,8 @@ pub struct ControlState {
     pub coordinator: Option<Address>,
     /// The operators' orders.
     pub orders: Orders,
+    /// The furthest that any [lease](ControlRecord::Lease) reaches.
+    pub leased: Position,
     /// How far the update log may be trimmed.
     pub retention: Retention,
     pub(crate) time_note: Option<TimeNote>,
@@ -386,6 +390,7 @@ impl ControlState {
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
             ControlRecord::Move(site) => self.site = Some(site),
+            ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),

@@ -6,8 +6,8 @@
 //!
 //! A write may still be on its way then, and a machine that was paused may not know that its lease has run out. So a
 //! handover ends with a record that shuts the old owner out, after which its writes have no effect. No clock decides
-//! whether a write came before that. A handover logs a [gap](GAP) of empty records between its announcement and that
-//! record. So a write is in time if it is within a gap of any position that the log had reached before the announcement.
+//! whether a write came before that. Each lease is logged with a position of the update log, its *reach*, and a handover
+//! fills that log up to the reach of every earlier lease before it shuts anyone out.
 
 use std::time::Duration;
 
@@ -23,9 +23,10 @@ use crate::refusal::Refusal;
 const LEASE: Duration = Duration::from_secs(1);
 /// The machines' clocks need not agree, nor run at quite the same rate.
 const LEASE_OUTLASTED: Duration = Duration::from_millis(1_100);
-/// All gateways must agree on it. While supersteps lag by more records than this, a gateway reads the control log to its
-/// end once in so many.
-const GAP: u64 = 1_024;
+/// A lease reaches as far as the update log is likely to grow while it lasts, but within these numbers of records.
+/// One that is too short costs a write a round trip, and one that is too long costs a handover empty records.
+const SPAN_MIN: u64 = 32;
+const SPAN_MAX: u64 = 4_096;
 
 #[derive(Default)]
 pub struct Handovers(Mutex<Lease>);
@@ -37,8 +38,9 @@ struct Lease {
     revision: u64,
     /// Where the update log ended when that revision of the orders had been read.
     horizon: Position,
-    /// The update log had got this far before any later revision.
-    reached: Position,
+    /// The highest position of the update log that this gateway knows of, and what that was at the last renewal.
+    tip: Position,
+    tip_at_renewal: Position,
 }
 
 impl Handovers {
@@ -60,11 +62,10 @@ impl Handovers {
     pub async fn horizon_at(&self, logged: Position, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
         in_time(async {
             let mut lease = self.0.lock().await;
-            // However old this view is, the cutoff was in the update log before any orders that it does not show.
-            let (revision, cutoff) = control.read(|state| (state.orders.revision, state.declared.cutoff));
-            if revision != lease.revision || logged > cutoff.max(lease.reached) + GAP {
+            lease.tip = lease.tip.max(logged);
+            // However old this view is, a handover that it does not show will heed every lease that it does.
+            if control.read(|state| state.orders.revision != lease.revision || state.leased < logged) {
                 lease.renew(control, log).await?;
-                lease.reached = lease.reached.max(logged);
             }
             Ok(lease.horizon)
         })
@@ -74,13 +75,20 @@ impl Handovers {
 
 impl Lease {
     async fn renew(&mut self, control: &Control, log: &dyn Log) -> Result<(), Refusal> {
-        let ends = Some(control.host().runtime.uptime() + LEASE);
-        control.catch_up().await.map_err(Refusal::unavailable)?;
+        let (now, tip) = (control.host().runtime.uptime(), control.read(|state| state.declared.cutoff).max(self.tip));
+        control.lease(tip + self.span(now, tip)).await.map_err(Refusal::unavailable)?;
         // A log's end may be out of date, but a handover's position is noted before the orders change.
         let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
         let horizon = if revision == self.revision { self.horizon } else { log.end().await?.max(noted) };
-        *self = Self { ends, revision, horizon, reached: self.reached };
+        *self = Self { ends: Some(now + LEASE), revision, horizon, tip, tip_at_renewal: tip };
         Ok(())
+    }
+
+    /// How many records the next lease is to allow for. It at most doubles those of the last.
+    fn span(&self, now: Duration, tip: Position) -> u64 {
+        let Some(ends) = self.ends else { return SPAN_MIN };
+        let leases = (now + LEASE).saturating_sub(ends).max(LEASE / 2).div_duration_f64(LEASE);
+        (((tip - self.tip_at_renewal) as f64 / leases) as u64).clamp(SPAN_MIN, SPAN_MAX)
     }
 }
 
@@ -92,9 +100,11 @@ pub async fn announce(control: &Control, log: &dyn Log, position: Position) -> R
         control.change_orders(|_| ()).await.map_err(Refusal::unavailable)
     })
     .await?;
-    let leases_outlasted = control.host().runtime.sleep(LEASE_OUTLASTED);
-    try_join_all((0..GAP).map(|_| log.append(Record::Advance(0).encode()))).await?;
-    leases_outlasted.await;
+    let leased = control.read(|state| state.leased);
+    control.host().runtime.sleep(LEASE_OUTLASTED).await;
+    // Other writes have filled what they could meanwhile. An end that is out of date only adds records.
+    let end = log.end().await?.max(position);
+    try_join_all((end..leased).map(|_| log.append(Record::Advance(0).encode()))).await?;
     Ok(())
 }
 
@@ -228,10 +238,11 @@ mod tests {
             let write =
                 async || handovers.horizon_at(log.append("write".into()).await.unwrap(), &paused, log).await.ok();
             let before = host.control.end().await.unwrap();
-            for _ in 0..=GAP {
+            for _ in 0..1_000 {
                 assert_eq!(write().await, Some(0));
             }
-            assert_eq!(host.control.end().await, Ok(before + 1), "only one write in a gap waits for the control log");
+            let renewals = host.control.end().await.unwrap() - before;
+            assert!(renewals <= 5, "{renewals} writes have waited for the control log");
 
             let handed_over = log.append("handover".into()).await.unwrap();
             assert!(announce(&Control::connect(&host).await.unwrap(), log, handed_over).await.is_ok());
