@@ -1,25 +1,38 @@
-# A log that loses its last moment while the store is out goes unnoticed
+# A log that lost its last moment while the store was out went unnoticed
 
 ## How it showed
 
 By reading, and then in `young_write_vanishes_while_the_store_is_out`. The store refused receipts, a flag was acknowledged, every node stopped within a second, and the update log went back.
 The flag's position was given out again, and a read at that position was answered without it. In the control the store took the receipt, and the log was refused.
 
-The same holds for the last supersteps, if the control log goes back and the leader's disk is lost too. That was only read, and has no script.
+The simulator showed two more cases. The last superstep's number was used again if the control log went back and the leader's disk was lost too. And a receipt that the store did have was passed over for good if the cluster started while the store was down.
 
 ## Cause
 
-Neither a [receipt](young-write-vanishes.md) nor a [milestone](short-rollback.md) is waited for if its put fails or takes over half a second, or if the last one did. A gateway does not repeat a put that failed, so its first write after an outage is not covered either.
-Only the update log then knows of a write, until a superstep takes it or it is [noted in the control log](lost-write-hidden-by-the-next.md) a second later.
+Neither a [receipt](young-write-vanishes.md) nor a [milestone](short-rollback.md) was waited for if its put failed or took over half a second, or if the last one did, and nothing took its place. A gateway did not repeat a put that failed.
+A write before the first epoch got no receipt at all. A coordinator looked only at receipts beyond the declared cutoff.
+
+## Fix
+
+- While the store is out, and before the first epoch, a gateway acknowledges a write only once the control log has a note of it, or the store has the receipt after all (`reader/write_notes.rs`). That covers an update log which goes back alone, and the first write after an outage.
+- In case both logs go back, the gateway then entrusts a milestone to a few workers, which sync it to their disks and report it with their own (`entrusted.rs`). It waits for two machines, for at most a second. A leader does the same with each superstep before it logs that as complete.
+- A gateway repeats a failed put every second, so the store has the last receipt soon after it is back.
+- A coordinator that had to start without the store compares the update log with the receipts that supersteps have passed, once the store answers. It logs an error and notes the write. A leader that has taken another record there, among its last 1,024, halts.
 
 ## What was tried
 
-Receipts and milestones mended the case of a store that works. For the rest, three cures were weighed, and none was built:
+Two remainders are open.
 
-- To wait for the store without limit would let that single fault stop every write and superstep.
-- To note the write in the control log before acknowledging it, while the store is out, would cover an update log that goes back alone. It would not cover both logs going back together, as they do with Kafka's disks.
-- To note it on other nodes' disks would fail while those are away, and writes are taken then too.
+- `write_vanishes_with_every_witness`: the store and every worker are away when a write is taken, and both logs go back before either returns. The logs, the store and every worker's disk are then just as they would be had the write never been sent, so nothing that reads them can tell.
+  To refuse such writes would let the loss of one machine, if it has the store and the workers, stop all writes. A disk for gateways would be one more witness, but was not built: they keep nothing, and may be replaced by empty machines.
+- A cluster that starts while the store is down misses a write that only the store knows of, until that is back. Until then the case looks like any start without the store, which must go on. To prevent it, every write of a healthy cluster would have to wait for a second witness.
 
 ## Test
 
-The script, which depends on timing: it must stop the gateway within a second of the write.
+In the simulator, `the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt`, `the_loss_of_the_last_superstep_is_noticed_without_the_store_or_the_leaders_disk` and `the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt`.
+Every seed of each failed without the fix. No test cuts the power, so none shows that the workers' sync is needed.
+
+## Cost
+
+There is none while the store works. While it is out, a write waits for an append to the control log and for workers' disks, and a superstep for those disks. Workers that are frozen add a second, or two for a write that just misses its turn.
+If the store and the control log are both down, writes get a 503, where they were taken before. Requests and responses between nodes have version 12.

@@ -10,7 +10,7 @@ The store's milestone was up to a second behind the leader's disk.
 
 ## Fix
 
-The leader logs a superstep as complete only once the store has its milestone. A store that fails, or takes over half a second, is not waited for, so the loss [can still go unnoticed](last-moment-lost-while-the-store-is-out.md) if the store is out as well.
+The leader logs a superstep as complete only once the store has its milestone. A store that fails, or takes over half a second, is not waited for, and [other witnesses](last-moment-lost-while-the-store-is-out.md) then take its place.
 
 ## Test
 

@@ -11,7 +11,7 @@ A write was noted outside the update log only after a second.
 ## Fix
 
 A gateway puts a receipt, with the record's position and checksum, in the store before it acknowledges (`receipt.rs`). A starting coordinator logs the receipts that no superstep has taken as [waiting writes](lost-write-hidden-by-the-next.md).
-A store that fails, or takes over half a second, is not waited for, so the loss [can still go unnoticed](last-moment-lost-while-the-store-is-out.md) if the store is out as well.
+A store that fails, or takes over half a second, is not waited for, and [other witnesses](last-moment-lost-while-the-store-is-out.md) then take its place.
 
 ## Test
 

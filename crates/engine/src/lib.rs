@@ -21,6 +21,7 @@ pub mod compute;
 pub mod containment;
 mod control;
 mod coordinator;
+mod entrusted;
 mod epoch;
 mod error;
 mod fenced_log;

@@ -13,7 +13,7 @@ use tidewater_model::{ClusterId, Position, Superstep};
 use crate::Epoch;
 
 /// Where milestones are, in the store and in a worker's cache.
-const FOLDER: &str = "milestones";
+pub(crate) const FOLDER: &str = "milestones";
 
 /// The fact that a cluster's control log had declared a superstep, while this was some replica's newest epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,10 @@ impl Milestone {
 
     /// The milestone that an object's name stands for, if any.
     pub fn from_key(key: &str) -> Option<Self> {
-        let name = key.strip_prefix(FOLDER)?.strip_prefix('/')?;
+        Self::from_name(key.strip_prefix(FOLDER)?.strip_prefix('/')?)
+    }
+
+    pub(crate) fn from_name(name: &str) -> Option<Self> {
         let [cluster, epoch, nonce, superstep, acknowledged] = Vec::from_iter(name.split('-'))[..] else { return None };
         Some(Self {
             cluster: cluster.parse().ok()?,
@@ -50,14 +53,23 @@ impl Milestone {
     }
 
     pub(crate) fn key(&self) -> String {
+        format!("{FOLDER}/{}", self.name())
+    }
+
+    /// Its key, without the folder.
+    pub(crate) fn name(&self) -> String {
         let Self { cluster, epoch, nonce, superstep, acknowledged } = self;
-        format!("{FOLDER}/{cluster}-{epoch}-{nonce:016x}-{superstep}-{acknowledged}")
+        format!("{cluster}-{epoch}-{nonce:016x}-{superstep}-{acknowledged}")
     }
 }
 
 impl fmt::Display for Milestone {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "superstep {} of epoch {}", self.superstep, self.epoch)?;
-        if self.acknowledged > 0 { write!(out, " and a write at position {}", self.acknowledged) } else { Ok(()) }
+        let Self { epoch, superstep, acknowledged, .. } = self;
+        match (superstep, acknowledged) {
+            (_, 0) => write!(out, "superstep {superstep} of epoch {epoch}"),
+            (0, _) => write!(out, "a write at position {acknowledged} in epoch {epoch}"),
+            _ => write!(out, "superstep {superstep} of epoch {epoch} and a write at position {acknowledged}"),
+        }
     }
 }

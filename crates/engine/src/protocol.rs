@@ -194,6 +194,8 @@ requests! {
         Completed { proof: Proof } -> Option<News>;
         /// Whether its control log has this greeting, if one is given. `None` unless it led its last superstep.
         Vouch { greeting: Option<Landmark> } -> Option<Testimony>;
+        /// Has that run of a worker keep a milestone on its disk, and says whether it does.
+        Keep { incarnation: u64, milestone: Milestone } -> bool;
     }
 }
 

@@ -12,11 +12,14 @@ use tidewater_host::{Host, Store, StoreError};
 use tidewater_model::ClusterId;
 
 use crate::Landmark;
+use crate::tasks::race;
 use crate::watched::Watched;
 
 const FOLDER: &str = "receipts";
 /// Writes wait for no put that has taken longer than this.
 const PUT_LIMIT: Duration = Duration::from_millis(500);
+/// A put that has failed is repeated after this long, unless a later write comes first.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Receipt {
@@ -49,34 +52,38 @@ pub(crate) struct Receipts(Watched<Known>);
 #[derive(Default)]
 struct Known {
     wanted: Option<Receipt>,
-    /// The last that the store has taken or refused.
-    settled: Option<Receipt>,
+    /// The last that the store has taken.
+    stored: Option<Receipt>,
     /// Whether the last put has failed or is overdue.
     is_store_out: bool,
 }
 
 impl Receipts {
-    /// Returns once the store has this receipt or a later one, or is out.
+    /// Returns once the store has this receipt or a later one, however long that takes.
     pub(crate) async fn save(&self, receipt: Receipt) {
         self.0.update(|known| known.wanted = known.wanted.max(Some(receipt)));
-        self.0.until(|known| (known.is_store_out || known.settled >= Some(receipt)).then_some(())).await;
+        self.0.until(|known| (known.stored >= Some(receipt)).then_some(())).await;
+    }
+
+    /// Returns once the store should no longer be waited for.
+    pub(crate) async fn await_outage(&self) {
+        self.0.until(|known| known.is_store_out.then_some(())).await;
     }
 
     /// Whatever this leaves behind, the coordinator collects.
     pub(crate) async fn keep_saving(&self, host: &Host) -> Infallible {
-        let mut stored: Option<Receipt> = None;
         loop {
-            let newest = self.0.until(|known| known.wanted.filter(|_| known.wanted != known.settled)).await;
+            let newest = self.0.until(|known| known.wanted.filter(|_| known.wanted != known.stored)).await;
             let key = newest.key();
             let mut putting = host.store.put(&key, Bytes::new());
             let timely = host.runtime.within(PUT_LIMIT, &mut putting).await;
             let is_store_out = timely != Some(Ok(()));
             self.0.update(|known| known.is_store_out = is_store_out);
             let outcome = if let Some(outcome) = timely { outcome } else { putting.await };
-            self.0.update(|known| known.settled = Some(newest));
-            if outcome.is_ok()
-                && let Some(older) = stored.replace(newest)
-            {
+            if outcome.is_err() {
+                let next = self.0.until(|known| (known.wanted != Some(newest)).then_some(()));
+                race(next, host.runtime.sleep(RETRY_PAUSE)).await;
+            } else if let Some(older) = self.0.update(|known| known.stored.replace(newest)) {
                 let store = Arc::clone(&host.store);
                 host.runtime.spawn(Box::pin(async move { drop(store.delete(&older.key()).await) }));
             }

@@ -20,6 +20,11 @@ pub trait Store: Send + Sync {
     /// Returns once the object is saved. Nobody ever sees half of it.
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError>;
 
+    /// The same, and it outlasts a power cut even in a node's cache, which is otherwise never synced.
+    async fn put_synced(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        self.put(key, object).await
+    }
+
     /// The whole object.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
 

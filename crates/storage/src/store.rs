@@ -99,12 +99,15 @@ pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, 
         StoreSpec::Folder(folder) => (vec![local(folder, true)?], Some(Reserve::new(folder, STORE_MARGIN))),
         StoreSpec::S3 { bucket, prefix, endpoints } => (s3(bucket, prefix, endpoints)?, None),
     };
-    Ok(Objects::over(endpoints, reserve, runtime))
+    Ok(Arc::new(Objects::over(endpoints, reserve, runtime)))
 }
 
-/// Opens a node's own cache. It is never synced, and goes on working if its folder is deleted.
+/// Opens a node's own cache. It is synced only on request, and goes on working if its folder is deleted.
 pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    Ok(Objects::over(vec![local(folder, false)?], Some(Reserve::new(folder, CACHE_MARGIN)), runtime))
+    let open = |is_synced| {
+        local(folder, is_synced).map(|it| Objects::over(vec![it], Some(Reserve::new(folder, CACHE_MARGIN)), runtime))
+    };
+    Ok(Arc::new(Objects { synced: Some(Box::new(open(true)?)), ..open(false)? }))
 }
 
 type Endpoint = Arc<dyn ObjectStore>;
@@ -161,14 +164,16 @@ struct Objects {
     hedger: Arc<Hedger>,
     uploader: Arc<Uploader>,
     reserve: Option<Reserve>,
+    /// The same objects with every put synced, if these are not.
+    synced: Option<Box<Self>>,
     runtime: Handle,
 }
 
 impl Objects {
-    fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Arc<dyn Store> {
+    fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Self {
         let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
         let (favourite, uploader) = Default::default();
-        Arc::new(Self { endpoints, favourite, hedger, uploader, reserve, runtime: runtime.clone() })
+        Self { endpoints, favourite, hedger, uploader, reserve, synced: None, runtime: runtime.clone() }
     }
 
     /// Tries the endpoints in turn, from the favourite. Any one's word that there is no such object will do.
@@ -247,6 +252,10 @@ impl Store for Objects {
             }
         };
         self.in_turn(key, put).await.map_err(no_such_bucket)
+    }
+
+    async fn put_synced(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        self.synced.as_deref().unwrap_or(self).put(key, object).await
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {

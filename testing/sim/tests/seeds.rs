@@ -462,6 +462,22 @@ fn the_loss_of_the_last_superstep_is_noticed_without_any_workers_disk() {
 }
 
 #[test]
+fn the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt() {
+    let reached = ["writes known to the control log", "writes known to workers", "receipts stored late"];
+    passes(Scenario::LostWriteWithoutStore, 30, &reached);
+}
+
+#[test]
+fn the_loss_of_the_last_superstep_is_noticed_without_the_store_or_the_leaders_disk() {
+    passes(Scenario::ShortRollbackWithoutStore, 20, &[]);
+}
+
+#[test]
+fn the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt() {
+    passes(Scenario::LateReceipt, 10, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

@@ -241,11 +241,11 @@ impl Coordinator {
     }
 
     async fn compare_with_store(&self, control: &Control) -> Result<(), CoordinatorError> {
-        provenance::glance(control).await?;
+        let was_in_time = provenance::glance(control).await?;
         self.state.witnesses().lock().note_store_asked();
-        provenance::check(&self.host, control).await?;
+        let receipts = provenance::check(&self.host, control).await?;
         self.state.witnesses().lock().note_store_compared();
-        Ok(())
+        if was_in_time { Ok(()) } else { provenance::check_passed_receipts(control, &receipts).await }
     }
 
     fn is_active(&self, control: &Control) -> bool {

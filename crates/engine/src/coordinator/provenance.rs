@@ -24,14 +24,42 @@ const GLANCE_LIMIT: Duration = Duration::from_secs(4);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 
-/// Compares the control log with the store's milestones, if those are soon to be had.
-pub(super) async fn glance(control: &Control) -> Result<(), CoordinatorError> {
+/// Compares the control log with the store's milestones, if those are soon to be had. Returns whether they were.
+pub(super) async fn glance(control: &Control) -> Result<bool, CoordinatorError> {
     let host = control.host();
     let listing = try_join(Milestone::list(&*host.store), Receipt::list(&*host.store));
-    let (milestones, receipts) =
-        host.runtime.within(GLANCE_LIMIT, listing).await.and_then(Result::ok).unwrap_or_default();
+    let Some(Ok((milestones, receipts))) = host.runtime.within(GLANCE_LIMIT, listing).await else { return Ok(false) };
     ensure_reached(control, &milestones).await?;
-    note_receipts(control, &receipts).await
+    note_receipts(control, &receipts).await.map(|()| true)
+}
+
+/// A cluster that has started without its store may since have served other records in the places of lost writes. Such a
+/// write is logged, and a leader that has taken the other record halts on it.
+pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
+    let host = control.host();
+    let is_passed = |Receipt { cluster, write }: &&Receipt| {
+        control.read(|state| {
+            state.cluster == Some(*cluster)
+                && write.position <= state.declared.cutoff
+                && !state.skipped.contains_key(&write.position)
+        })
+    };
+    for Receipt { write, .. } in receipts.iter().filter(is_passed) {
+        match host.runtime.within(GLANCE_LIMIT, write.is_in(&*host.updates)).await {
+            Some(Ok(false)) => {
+                tracing::error!(
+                    "the update log is not what it was: the store has a receipt for another record at position {}, \
+                     which was lost while the store was out",
+                    write.position
+                );
+                control.propose(&ControlRecord::Acknowledged(*write)).await?;
+            }
+            Some(_) => {}
+            // Garbage collection must not wait for a log that is down.
+            None => break,
+        }
+    }
+    Ok(())
 }
 
 /// Logs the writes that no superstep has taken, so that gateways and leaders hold the update log to them.
@@ -49,8 +77,8 @@ async fn note_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), Co
     Ok(())
 }
 
-/// Compares the control log with the store, however long that takes to answer.
-pub(super) async fn check(host: &Host, control: &Control) -> Result<(), CoordinatorError> {
+/// Compares the control log with the store, however long that takes to answer. Returns the receipts that it found.
+pub(super) async fn check(host: &Host, control: &Control) -> Result<Vec<Receipt>, CoordinatorError> {
     if control.read(ControlState::is_being_restored) {
         control.catch_up().await?;
         control.read(|state| judge(state, &[]))?;
@@ -91,7 +119,7 @@ pub(super) async fn check(host: &Host, control: &Control) -> Result<(), Coordina
             return Err(CoordinatorError::LogLacksBackup);
         }
     }
-    Ok(())
+    Ok(receipts)
 }
 
 /// Fails if the control log lacks any of the milestones that were found in the store.

@@ -210,7 +210,9 @@ impl CoordinatorState {
                 Some(joined) => Some(joined.replica).filter(is_newer),
                 None => [*last, own].into_iter().find(is_newer),
             };
-            let is_sound = || !milestones.iter().any(|milestone| state.lacks(milestone));
+            // Writes go on while no epoch does, so a coordinator that reads a little behind may always lack the last.
+            // A worker goes on remembering that one, whatever it is told.
+            let is_sound = || !milestones.iter().any(|it| state.lacks(&Milestone { acknowledged: 0, ..*it }));
             replica.filter(|_| is_sound()).map(|replica| (replica, self.assignment(state)))
         };
         let newer = async {

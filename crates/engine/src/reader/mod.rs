@@ -20,6 +20,7 @@ mod store_witness;
 mod trail;
 mod view;
 mod vouched_log;
+mod write_notes;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;

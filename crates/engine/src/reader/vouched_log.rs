@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_host::{Address, Log, LogError, LogReader};
 use tidewater_model::Position;
 
 use super::store_witness::StoreWitness;
+use super::write_notes::WriteNotes;
 use crate::calls::ask;
 use crate::protocol::{Testimony, to_coordinator, to_worker};
 use crate::receipt::{Receipt, Receipts};
@@ -28,6 +30,8 @@ use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark,
 const WAIT: Duration = Duration::from_secs(5);
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 const NOTE_DELAY: Duration = Duration::from_secs(1);
+/// How long an append waits for the control log, while the store is out as well.
+const WITNESS_LIMIT: Duration = Duration::from_secs(15);
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 
 /// Why a gateway does not rely on its logs.
@@ -70,6 +74,7 @@ pub(super) struct VouchedLog {
     is_own: Watched<Option<bool>>,
     store_witness: StoreWitness,
     receipts: Receipts,
+    notes: WriteNotes,
     acknowledged: Watched<Acknowledged>,
 }
 
@@ -82,8 +87,8 @@ struct Acknowledged {
 
 impl VouchedLog {
     pub(super) fn new(control: &Control) -> Self {
-        let (is_own, store_witness, receipts, acknowledged) = Default::default();
-        Self { control: control.clone(), is_own, store_witness, receipts, acknowledged }
+        let (is_own, store_witness, receipts, notes, acknowledged) = Default::default();
+        Self { control: control.clone(), is_own, store_witness, receipts, notes, acknowledged }
     }
 
     pub(super) fn is_foreign(&self) -> bool {
@@ -102,12 +107,23 @@ impl VouchedLog {
     /// Runs until the control log fails.
     pub(super) async fn run(&self) -> Result<(), ControlError> {
         let saving = async { match self.receipts.keep_saving(self.control.host()).await {} };
-        let noting = race(self.keep_noting_writes(), saving);
+        let noting = race(race(self.keep_noting_writes(), self.notes.keep_noting(&self.control)), saving);
         race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), noting).await
     }
 
-    /// Until a superstep takes a write, nothing but the update log knows of it. So one that has to wait is noted in the
-    /// control log and in the store, and its loss would show.
+    /// Returns once something other than the update log knows of a write, so that its loss would show.
+    async fn await_witness(&self, write: Landmark) -> Result<(), LogError> {
+        let noting = async {
+            let noted = self.control.host().runtime.within(WITNESS_LIMIT, self.notes.note(write)).await;
+            noted.ok_or_else(|| LogError::Unavailable("neither the store nor the control log takes note of it".into()))
+        };
+        let Some(cluster) = self.control.read(|state| state.cluster) else { return noting.await };
+        race(self.receipts.save(Receipt { cluster, write }).map(Ok), self.receipts.await_outage().then(|()| noting))
+            .await
+    }
+
+    /// Only a starting coordinator reads receipts. So a write that has to wait for a superstep is noted in the control log
+    /// and in the store, and nodes that are running would miss it too.
     async fn keep_noting_writes(&self) -> Result<(), ControlError> {
         let (control, host, mut seen) = (&self.control, self.control.host(), Acknowledged::default());
         loop {
@@ -193,9 +209,7 @@ impl Log for VouchedLog {
             Ok(position) => {
                 let write = Landmark::new(position, &payload);
                 self.acknowledged.update(|it| *it = Acknowledged { last: it.last.max(Some(write)), is_doubted: false });
-                if let Some(cluster) = self.control.read(|state| state.cluster) {
-                    self.receipts.save(Receipt { cluster, write }).await;
-                }
+                self.await_witness(write).await?;
             }
             Err(LogError::Untrustworthy(_)) => self.acknowledged.update(|it| it.is_doubted = true),
             Err(_) => {}

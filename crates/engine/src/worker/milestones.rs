@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::join3;
 use tidewater_host::{Host, Store};
 
-use crate::Milestone;
+use crate::entrusted::{Entrusted, entrust};
+use crate::shared_store::sample;
 use crate::tasks::race;
 use crate::watched::Watched;
+use crate::{Epoch, Milestone, milestone};
 
 /// Between two milestones on the disk of a worker that does not lead, or after one that the store has failed to take.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -21,7 +23,10 @@ const RECALL_LIMIT: Duration = Duration::from_secs(5);
 const PUT_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Milestones(Watched<Known>);
+pub(super) struct Milestones {
+    known: Watched<Known>,
+    entrusted: Entrusted,
+}
 
 #[derive(Default)]
 struct Known {
@@ -39,59 +44,74 @@ struct Known {
 
 impl Milestones {
     pub(super) async fn recall(&self, host: &Host) {
-        let recalled = host.runtime.within(RECALL_LIMIT, Milestone::list(&*host.cache)).await;
-        self.0.with(|known| known.recalled = recalled.and_then(Result::ok).unwrap_or_default());
+        let keys = host.runtime.within(RECALL_LIMIT, host.cache.list(milestone::FOLDER)).await;
+        let keys = keys.and_then(Result::ok).unwrap_or_default();
+        self.known.with(|known| known.recalled = keys.iter().filter_map(|key| Milestone::from_key(key)).collect());
+        self.entrusted.recall(&keys);
     }
 
     /// What to tell the coordinators.
     pub(super) fn remembered(&self) -> Vec<Milestone> {
-        self.0.with(|known| known.reached.map_or_else(|| known.recalled.clone(), |reached| vec![reached]))
+        let own =
+            self.known.with(|known| known.reached.map_or_else(|| known.recalled.clone(), |reached| vec![reached]));
+        own.into_iter().chain(self.entrusted.remembered()).collect()
+    }
+
+    /// Keeps a milestone for another node. Returns whether the disk has it.
+    pub(super) async fn keep(&self, host: &Host, milestone: Milestone) -> bool {
+        self.entrusted.keep(host, milestone).await
     }
 
     /// The last milestone, if this worker led it.
     pub(super) fn led(&self) -> Option<Milestone> {
-        self.0.with(|known| known.reached.filter(|_| known.is_leader))
+        self.known.with(|known| known.reached.filter(|_| known.is_leader))
     }
 
     /// Notes a superstep that has been declared, and is about to be shown. It waits for the disk, unless that is stuck.
     pub(super) async fn lead(&self, host: &Host, milestone: Milestone) {
-        let is_disk_idle = self.0.update(|known| {
+        let is_disk_idle = self.known.update(|known| {
             known.is_leader = true;
             known.reached.replace(milestone) == known.saved
         });
         if is_disk_idle {
-            let saving = self.0.until(|known| (known.saved == Some(milestone)).then_some(()));
+            let saving = self.known.until(|known| (known.saved == Some(milestone)).then_some(()));
             host.runtime.within(SAVE_LIMIT, saving).await;
         }
     }
 
-    /// Returns once the store has the milestone that this worker has just led, or is out.
-    pub(super) async fn await_stored(&self) {
-        self.0.until(|known| (known.is_store_out || known.stored == known.reached).then_some(())).await;
+    /// Returns once the store has the milestone that this worker has just led, or is out and workers have it.
+    pub(super) async fn await_witnessed(&self, host: &Host, epoch: &Epoch, milestone: Milestone) {
+        let is_stored = |known: &mut Known| match known.is_store_out {
+            true => Some(false),
+            false => (known.stored == Some(milestone)).then_some(true),
+        };
+        if !self.known.until(is_stored).await {
+            entrust(host, &sample(&epoch.members), milestone).await;
+        }
     }
 
     /// Notes a superstep that another worker has led.
     pub(super) fn follow(&self, milestone: Milestone) {
-        self.0.update(|known| (known.reached, known.is_leader) = (Some(milestone), false));
+        self.known.update(|known| (known.reached, known.is_leader) = (Some(milestone), false));
     }
 
     /// `store` is the host's own, since nothing depends on other nodes finding a milestone there.
     pub(super) async fn keep_saving(&self, host: &Host, store: &Arc<dyn Store>) -> Infallible {
-        join(self.keep_on_disk(host), self.keep_in_store(host, store)).await.0
+        join3(self.keep_on_disk(host), self.keep_in_store(host, store), self.entrusted.keep_saving(host)).await.0
     }
 
     async fn keep_on_disk(&self, host: &Host) -> Infallible {
-        let mut on_disk = self.0.with(|known| known.recalled.clone());
+        let mut on_disk = self.known.with(|known| known.recalled.clone());
         loop {
-            let newest = self.0.until(|known| known.reached.filter(|_| known.reached != known.saved)).await;
+            let newest = self.known.until(|known| known.reached.filter(|_| known.reached != known.saved)).await;
             let is_saved = host.cache.put(&newest.key(), Bytes::new()).await.is_ok();
-            self.0.update(|known| known.saved = Some(newest));
+            self.known.update(|known| known.saved = Some(newest));
             if is_saved {
                 for older in std::mem::replace(&mut on_disk, vec![newest]).into_iter().filter(|it| *it != newest) {
                     drop(host.cache.delete(&older.key()).await);
                 }
             }
-            race(self.0.until(|known| known.is_leader.then_some(())), host.runtime.sleep(PAUSE)).await;
+            race(self.known.until(|known| known.is_leader.then_some(())), host.runtime.sleep(PAUSE)).await;
         }
     }
 
@@ -100,12 +120,12 @@ impl Milestones {
         let mut in_store: Option<Milestone> = None;
         loop {
             let newest =
-                self.0.until(|known| known.reached.filter(|_| known.is_leader && known.reached != in_store)).await;
+                self.known.until(|known| known.reached.filter(|_| known.is_leader && known.reached != in_store)).await;
             let key = newest.key();
             let mut putting = store.put(&key, Bytes::new());
             let timely = host.runtime.within(PUT_LIMIT, &mut putting).await;
             let is_store_out = timely != Some(Ok(()));
-            self.0.update(|known| (known.stored, known.is_store_out) = (Some(newest), is_store_out));
+            self.known.update(|known| (known.stored, known.is_store_out) = (Some(newest), is_store_out));
             let outcome = if let Some(outcome) = timely { outcome } else { putting.await };
             if outcome.is_err() {
                 host.runtime.sleep(PAUSE).await;

@@ -68,6 +68,8 @@ impl WorkerService {
                 led @ Some(_) => Testimony::give(host, greeting, led).await,
                 None => None,
             }),
+            ToWorker::Keep { incarnation, milestone, reply } => reply
+                .with(incarnation == config.member.incarnation && self.worker.milestones.keep(host, milestone).await),
             ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),

@@ -216,7 +216,7 @@ impl<'a> Driver<'a> {
         let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
             // Once it is logged as complete, any gateway may show it.
-            self.worker.milestones.await_stored().await;
+            self.worker.milestones.await_witnessed(&self.worker.host, self.peers.epoch(), milestone).await;
             leader.complete().await?;
         }
         self.publisher.complete(&mut self.peers, staged).await?;

@@ -19,7 +19,7 @@ use self::scripted::floors;
 use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
 use self::scripted::{
-    feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns,
+    feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -232,6 +232,12 @@ pub enum Scenario {
     MendedUnseen,
     /// A halt on the loss of a write that came during the epoch ends when the log is put back
     MendedBeyondCutoff,
+    /// The loss of a write is noticed though the store took no receipt for it
+    LostWriteWithoutStore,
+    /// The loss of the last superstep is noticed though the store was out, and the leader's disk is lost
+    ShortRollbackWithoutStore,
+    /// The loss of a write is noticed once the store is back, if that was down at the start
+    LateReceipt,
 }
 
 impl Scenario {
@@ -337,6 +343,9 @@ impl Scenario {
             Self::ShortRollback => logs::short_rollback(load).await,
             Self::MendedUnseen => mended_logs::unseen(load).await,
             Self::MendedBeyondCutoff => mended_logs::beyond_cutoff(load).await,
+            Self::LostWriteWithoutStore => witnesses::lost_write_without_store(load).await,
+            Self::ShortRollbackWithoutStore => witnesses::short_rollback_without_store(load).await,
+            Self::LateReceipt => witnesses::late_receipt(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -413,6 +422,9 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
+            Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt => {
+                (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
+            }
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {

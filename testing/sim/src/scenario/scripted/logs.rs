@@ -19,7 +19,7 @@ use crate::stream::Write;
 use crate::world::{Effect, Logged, Parties, SimLog};
 
 /// Restarts every node, and makes a change while all are down and nothing is left on the wire.
-async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: impl FnOnce() -> T) -> T {
+pub(super) async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: impl FnOnce() -> T) -> T {
     let changing = async {
         cluster.world.sleep(A_WHILE * 2).await;
         change()
@@ -28,24 +28,24 @@ async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: impl FnOnce
 }
 
 /// Returns what the logs held.
-fn roll_back(logs: [&Arc<SimLog>; 2], ends: [u64; 2]) -> [Vec<Logged>; 2] {
+pub(super) fn roll_back(logs: [&Arc<SimLog>; 2], ends: [u64; 2]) -> [Vec<Logged>; 2] {
     let originals = logs.map(|log| log.records());
     logs.iter().zip(ends).for_each(|(log, end)| log.tamper(|records| records.truncate(end as usize)));
     originals
 }
 
-fn put_back(logs: [&Arc<SimLog>; 2], originals: [Vec<Logged>; 2]) {
+pub(super) fn put_back(logs: [&Arc<SimLog>; 2], originals: [Vec<Logged>; 2]) {
     logs.iter().zip(originals).for_each(|(log, original)| log.tamper(|records| *records = original));
 }
 
-async fn refuses_writes(load: &Load, gateways: &[usize]) -> Verdict {
+pub(super) async fn refuses_writes(load: &Load, gateways: &[usize]) -> Verdict {
     let write = load.stream.lock().next();
     let position = load.cluster.world.within(A_WHILE * 3, client::write(&load.cluster, gateways, &write)).await;
     require!("refuses", position.is_none(), "a write was acknowledged at {position:?}");
     Ok(())
 }
 
-async fn refuses_everything(load: &Load) -> Verdict {
+pub(super) async fn refuses_everything(load: &Load) -> Verdict {
     let wanted = Wanted { wait: A_WHILE * 3, ..Wanted::default() };
     let reading = client::read(&load.cluster, GATEWAYS[0], Question::Summary, wanted);
     let (verdict, answer) = join(refuses_writes(load, &GATEWAYS), reading).await;

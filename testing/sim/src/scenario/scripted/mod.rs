@@ -16,6 +16,7 @@ pub(super) mod stops;
 pub(super) mod storage;
 pub(super) mod time;
 pub(super) mod turns;
+pub(super) mod witnesses;
 
 use std::time::Duration;
 

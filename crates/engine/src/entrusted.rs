@@ -1,0 +1,150 @@
+//! Milestones that workers keep on their disks in the store's place, while that is out.
+//!
+//! A gateway entrusts them with its last write, and a leader with the superstep that it is about to complete. Workers
+//! tell the coordinators of these as they do of their own, so logs that have lost them are refused in the same way.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use tidewater_host::Host;
+
+use crate::calls::ask;
+use crate::protocol::to_worker;
+use crate::watched::Watched;
+use crate::{Member, Milestone};
+
+/// Within the folder of a worker's own milestones, so that one listing finds both.
+const FOLDER: &str = "milestones/entrusted";
+/// The longest that a write or a superstep waits for workers.
+const LIMIT: Duration = Duration::from_secs(1);
+/// So many are enough to outlast the loss of any one.
+const COPIES: usize = 2;
+
+/// Returns once the milestone is on two machines, or on two disks if there is only one machine, or else on all that
+/// take it in time. Workers that are away must stop nothing.
+pub(crate) async fn entrust(host: &Host, workers: &[Member], milestone: Milestone) {
+    let is_one_machine = workers.iter().map(|worker| &worker.machine).all_equal();
+    let asking = workers.iter().map(|worker| async move {
+        // A gateway that its cluster has left behind must not get another run of the worker left out.
+        let request = to_worker::Keep { incarnation: worker.incarnation, milestone };
+        let is_kept = ask(host, &worker.address, &request, LIMIT).await == Some(true);
+        is_kept.then_some(if is_one_machine { &worker.name } else { &worker.machine })
+    });
+    let (mut answers, mut keepers) = (FuturesUnordered::from_iter(asking), BTreeSet::new());
+    while keepers.len() < COPIES
+        && let Some(keeper) = answers.next().await
+    {
+        keepers.extend(keeper);
+    }
+}
+
+/// What one worker has been entrusted with. Neither kind implies the other.
+#[derive(Default)]
+pub(crate) struct Entrusted {
+    write: Newest,
+    superstep: Newest,
+}
+
+impl Entrusted {
+    /// Takes its own from among the names of the objects on the disk.
+    pub(crate) fn recall(&self, keys: &[String]) {
+        let names = keys.iter().filter_map(|key| key.strip_prefix(FOLDER)?.strip_prefix('/'));
+        for milestone in names.filter_map(Milestone::from_name) {
+            self.like(milestone).0.with(|known| known.on_disk.push(milestone));
+        }
+    }
+
+    pub(crate) fn remembered(&self) -> impl Iterator<Item = Milestone> {
+        [&self.write, &self.superstep].into_iter().flat_map(|newest| newest.0.with(|known| known.on_disk.clone()))
+    }
+
+    /// Returns whether the disk has taken this milestone, or a later one, in time.
+    pub(crate) async fn keep(&self, host: &Host, milestone: Milestone) -> bool {
+        host.runtime.within(LIMIT, self.like(milestone).keep(milestone)).await == Some(true)
+    }
+
+    pub(crate) async fn keep_saving(&self, host: &Host) -> Infallible {
+        join(self.write.keep_saving(host), self.superstep.keep_saving(host)).await.0
+    }
+
+    fn like(&self, milestone: Milestone) -> &Newest {
+        if milestone.acknowledged > 0 { &self.write } else { &self.superstep }
+    }
+}
+
+/// The newest milestone of one kind.
+#[derive(Default)]
+struct Newest(Watched<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// Until the disk has taken or refused it.
+    wanted: Option<Milestone>,
+    on_disk: Vec<Milestone>,
+}
+
+impl Newest {
+    async fn keep(&self, milestone: Milestone) -> bool {
+        let covers = |other: &Milestone| {
+            other.cluster == milestone.cluster
+                && (other.acknowledged, other.superstep) >= (milestone.acknowledged, milestone.superstep)
+        };
+        self.0.update(|known| {
+            if !known.wanted.iter().chain(&known.on_disk).any(covers) {
+                known.wanted = Some(milestone);
+            }
+        });
+        let outcome = |known: &mut Known| match known.on_disk.iter().any(covers) {
+            true => Some(true),
+            false => known.wanted.is_none().then_some(false),
+        };
+        self.0.until(outcome).await
+    }
+
+    async fn keep_saving(&self, host: &Host) -> Infallible {
+        let key = |milestone: Milestone| format!("{FOLDER}/{}", milestone.name());
+        loop {
+            let newest = self.0.until(|known| known.wanted).await;
+            // What stops every node at once is likely to be a power cut.
+            let is_saved = host.cache.put_synced(&key(newest), Bytes::new()).await.is_ok();
+            let replaced = self.0.update(|known| {
+                known.wanted.take_if(|wanted| *wanted == newest);
+                if is_saved { std::mem::replace(&mut known.on_disk, vec![newest]) } else { Vec::new() }
+            });
+            for older in replaced.into_iter().filter(|older| *older != newest) {
+                drop(host.cache.delete(&key(older)).await);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+    use crate::Epoch;
+    use crate::tasks::race;
+
+    #[test]
+    fn the_disk_has_the_last_write_and_the_last_superstep_in_whatever_order_they_came() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch::on_machines(["m"]));
+        let write = |acknowledged| Milestone { acknowledged, ..Milestone::new(&epoch, 0) };
+        let superstep = |number| Milestone::new(&epoch, number);
+        let (host, before, after) = (cluster.host(), Entrusted::default(), Entrusted::default());
+        let keeping = async {
+            for milestone in [write(5), superstep(3), write(7), superstep(4), write(6), superstep(2)] {
+                assert!(before.keep(&host, milestone).await);
+            }
+        };
+        cluster.block_on(race(keeping, async { match before.keep_saving(&host).await {} }));
+        after.recall(&cluster.block_on(host.cache.list("milestones")).unwrap());
+        assert_eq!(Vec::from_iter(after.remembered()), [write(7), superstep(4)]);
+    }
+}

@@ -1,0 +1,136 @@
+//! Scenarios in which the logs lose their last moment, and the store is out when it should bear witness.
+
+use tidewater_engine::Epoch;
+
+use super::logs::{put_back, refuses_everything, refuses_writes, restart_all, roll_back};
+use super::{A_WHILE, warm_up};
+use crate::checks::{Verdict, progress, recovery, require};
+use crate::client;
+use crate::cluster::{Cluster, GATEWAYS, Role, name};
+use crate::faults::{Disk, Fault};
+use crate::load::Load;
+use crate::setup::pick;
+use crate::stream::Write;
+
+/// Who is left to know of a write.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    /// The workers are away, and the update log goes back alone.
+    ControlLog,
+    /// Both logs go back. The workers answer, but compute nothing.
+    Workers,
+    /// The workers are away and both logs go back, but the store has returned meanwhile.
+    Store,
+}
+
+fn all_workers(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes_where(|it| matches!(it.role, Role::Worker | Role::Spare))
+}
+
+fn crash_all(cluster: &Cluster) {
+    cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
+}
+
+/// A write is acknowledged in an outage of the store, or as the first after one, and is lost while all is down.
+pub(crate) async fn lost_write_without_store(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let witness = pick(&mut rng, [Witness::ControlLog, Witness::Workers, Witness::Store]);
+    let writing = async {
+        let mut outage = Some(world.store.begin_outage());
+        if rng.bool() {
+            client::write(cluster, &GATEWAYS[..1], &Write::flag("earlier", 1)).await;
+            outage.take_if(|_| witness != Witness::Store && rng.bool());
+        }
+        let control_end = world.control.end();
+        let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 2)).await;
+        if witness == Witness::Store {
+            // By now the gateway has given up whatever it tries only once.
+            world.sleep(A_WHILE).await;
+            outage = None;
+            world.sleep(A_WHILE).await;
+        }
+        crash_all(cluster);
+        world.sleep(A_WHILE).await;
+        drop(outage);
+        [position - 1, if witness == Witness::ControlLog { u64::MAX } else { control_end }]
+    };
+    let ends = if witness == Witness::Workers {
+        Fault::Stall(all_workers(cluster)).during(cluster, writing).await
+    } else {
+        all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
+        world.sleep(A_WHILE).await;
+        writing.await
+    };
+    let (logs, epoch) = ([&world.updates, &world.control], cluster.control().epoch_number());
+    let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
+    refuses_writes(load, &GATEWAYS).await?;
+    // A coordinator that learns of the write from the store notes it again, and the control log goes on from there.
+    let has_gone_on = witness != Witness::Workers || cluster.control().epoch_number() > epoch;
+    let reached = match witness {
+        Witness::ControlLog => "writes known to the control log",
+        Witness::Workers if !has_gone_on => "writes known to workers",
+        Witness::Workers | Witness::Store => "receipts stored late",
+    };
+    world.observer.count(reached, true);
+    let put_back = || {
+        if has_gone_on {
+            originals[1] = world.control.records();
+        }
+        put_back(logs, originals)
+    };
+    restart_all(cluster, Disk::Intact, put_back).await;
+    world.observer.take_warnings("it was wiped or rolled back");
+    recovery(load).await
+}
+
+/// Every node stops as soon as a superstep has been shown in an outage of the store. The control log loses it, and the
+/// leader its disk.
+pub(crate) async fn short_rollback_without_store(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let leader = cluster.control().replica(0).members()[Epoch::LEADER].name.clone();
+    let leader = all_workers(cluster).into_iter().find(|&node| name(node) == leader).expect("it is a node");
+    let showing = async {
+        progress(load, GATEWAYS[0]).await?;
+        let control_end = world.control.end();
+        progress(load, GATEWAYS[0]).await?;
+        crash_all(cluster);
+        world.sleep(A_WHILE).await;
+        Ok([u64::MAX, control_end])
+    };
+    let (logs, ends) = ([&world.updates, &world.control], Fault::DeadStore.during(cluster, showing).await?);
+    cluster.node(leader).disk.objects.lock().clear();
+    let originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
+    refuses_everything(load).await?;
+    require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
+    restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
+    recovery(load).await
+}
+
+/// Only the store knows of a write that the update log has lost, and the cluster starts again without the store. It goes
+/// on, as it must, but halts once the store is back.
+pub(crate) async fn late_receipt(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
+    world.sleep(A_WHILE).await;
+    let position = client::write(cluster, &GATEWAYS, &Write::flag("lost", 1)).await;
+    crash_all(cluster);
+    // The judges would find the loss too, and it is the cluster that has to.
+    cluster.history.acknowledgements.lock().retain(|it| it.position != position);
+    let starting = async {
+        restart_all(cluster, Disk::Intact, || world.updates.tamper(|log| log.truncate(position as usize - 1))).await;
+        progress(load, GATEWAYS[0]).await
+    };
+    Fault::DeadStore.during(cluster, starting).await?;
+    load.during(world.sleep(A_WHILE * 2)).await;
+    require!("halts", cluster.control().halt_in_force().is_some(), "the control log does not say so");
+    require!("halts", world.observer.take_warnings("the update log is not what it was") > 0, "nobody said why");
+    Ok(())
+}
