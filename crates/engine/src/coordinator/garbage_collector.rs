@@ -9,9 +9,9 @@ use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
 use tidewater_model::Position;
 
 use super::chunk_collector::ChunkCollector;
+use super::sweeper::Sweeper;
 use super::{CoordinatorError, provenance};
 use crate::checkpoint::{FOLDER, Origin, identifying_keys};
-use crate::receipt::Receipt;
 use crate::{Control, ControlRecord, ControlState, Milestone};
 
 const DELETES_AT_ONCE: usize = 16;
@@ -35,6 +35,7 @@ pub(super) struct GarbageCollector<'a> {
     /// Each hold's last renewal, and when that was first seen.
     renewals: BTreeMap<Position, Duration>,
     chunks: ChunkCollector,
+    sweeper: Sweeper,
     updates_trimmed: Position,
     control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
@@ -50,6 +51,7 @@ impl<'a> GarbageCollector<'a> {
             down: BTreeMap::new(),
             renewals: BTreeMap::new(),
             chunks: ChunkCollector::default(),
+            sweeper: Sweeper::default(),
             updates_trimmed: 0,
             control_trimmed: 0,
             collected: None,
@@ -73,10 +75,14 @@ impl<'a> GarbageCollector<'a> {
         let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         self.end_abandoned_holds(&state).await?;
-        if !is_store_shared || state.checkpoints().next().is_none() || !self.compare_with_store().await? {
+        if !is_store_shared || state.checkpoints().next().is_none() {
             return Ok(());
         }
-        self.collect_receipts(&state).await;
+        // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
+        // the last look.
+        let Ok(milestones) = Milestone::list(&*self.host.store).await else { return Ok(()) };
+        provenance::ensure_reached(self.control, &milestones).await?;
+        self.sweeper.begin(self.host, &state, milestones);
         if let Some(margin) = settings.trim_after {
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
@@ -91,29 +97,6 @@ impl<'a> GarbageCollector<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Fails if the store shows that the logs have gone back, since it may then have the only copy of what they lost. It may
-    /// have been another store at the last look. Returns whether it answered.
-    async fn compare_with_store(&self) -> Result<bool, CoordinatorError> {
-        let Ok(mut milestones) = Milestone::list(&*self.host.store).await else { return Ok(false) };
-        provenance::ensure_reached(self.control, &milestones).await?;
-        milestones.retain(|milestone| self.control.read(|state| state.cluster == Some(milestone.cluster)));
-        milestones.sort_by_key(|milestone| (milestone.superstep, milestone.acknowledged));
-        for older in milestones.iter().rev().skip(1) {
-            drop(self.host.store.delete(&older.key()).await);
-        }
-        Ok(true)
-    }
-
-    /// A receipt is needless once a checkpoint has its write. A failure is left to the next run.
-    async fn collect_receipts(&self, state: &ControlState) {
-        let saved = state.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0);
-        for receipt in Receipt::list(&*self.host.store).await.unwrap_or_default() {
-            if state.cluster == Some(receipt.cluster) && receipt.write.position <= saved {
-                drop(self.host.store.delete(&receipt.key()).await);
-            }
-        }
     }
 
     async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {
@@ -201,8 +184,63 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
 mod tests {
     use std::sync::Arc;
 
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use tidewater_host::{MemoryCluster, Store};
+
     use super::*;
-    use crate::{Checkpoint, Epoch, ReplicaState, Settings};
+    use crate::receipt::Receipt;
+    use crate::{Checkpoint, Epoch, Landmark, ReplicaState, Settings};
+
+    const DELETE_TIME: Duration = Duration::from_millis(50);
+
+    struct SlowToDelete(Host);
+
+    #[async_trait]
+    impl Store for SlowToDelete {
+        async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+            self.0.store.put(key, object).await
+        }
+
+        async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+            self.0.store.get(key).await
+        }
+
+        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+            self.0.store.contains(key).await
+        }
+
+        async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+            self.0.store.list(folder).await
+        }
+
+        async fn delete(&self, key: &str) -> Result<(), StoreError> {
+            self.0.runtime.sleep(DELETE_TIME).await;
+            self.0.store.delete(key).await
+        }
+    }
+
+    #[test]
+    fn a_pile_of_receipts_holds_up_no_collection_and_goes_faster_than_it_came() {
+        const PILE: u32 = 1000;
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        let host = Host { store: Arc::new(SlowToDelete(cluster.host())), ..cluster.host() };
+        let receipt = |position: u32| Receipt { cluster: epoch.cluster, write: Landmark::new(position.into(), b"") };
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            control.propose(&ControlRecord::Claim(Arc::new(epoch.clone()))).await.unwrap();
+            let saved = ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: PILE.into() };
+            control.propose(&saved).await.unwrap();
+            for position in 1..=PILE + 1 {
+                host.store.put(&receipt(position).key(), Bytes::new()).await.unwrap();
+            }
+            let mut collector = GarbageCollector::new(&host, &control);
+            collector.run(true, &[false]).await.unwrap();
+            assert_eq!(host.runtime.now(), Duration::ZERO);
+            host.runtime.sleep(DELETE_TIME * PILE / 10).await;
+            assert_eq!(Receipt::list(&*host.store).await, Ok(vec![receipt(PILE + 1)]));
+        });
+    }
 
     fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
         ReplicaState { checkpoints: kept.to_vec(), ..ReplicaState::default() }.trim_point()

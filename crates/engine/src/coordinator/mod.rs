@@ -16,6 +16,7 @@ mod provenance;
 mod quarantine;
 mod roster;
 mod service;
+mod sweeper;
 mod witnesses;
 mod worker_pool;
 

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join3};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogError};
 use tidewater_model::Record;
@@ -17,11 +18,13 @@ use super::CoordinatorError;
 use super::witnesses::Witnesses;
 use crate::checkpoint::{FOLDER, Origin};
 use crate::receipt::Receipt;
-use crate::{Control, ControlRecord, ControlState, Milestone};
+use crate::{Control, ControlRecord, ControlState, Landmark, Milestone};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const GLANCE_LIMIT: Duration = Duration::from_secs(4);
 const WARN_EVERY: Duration = Duration::from_secs(30);
+/// A gateway needs only its last receipt, but one that may not delete leaves them all, and a start must not wait for those.
+const RECEIPTS_MAX: usize = 64;
 const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 
 /// Compares the control log with the store's milestones, if those are soon to be had. Returns whether they were.
@@ -37,14 +40,10 @@ pub(super) async fn glance(control: &Control) -> Result<bool, CoordinatorError> 
 /// write is logged, and a leader that has taken the other record halts on it.
 pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
     let host = control.host();
-    let is_passed = |Receipt { cluster, write }: &&Receipt| {
-        control.read(|state| {
-            state.cluster == Some(*cluster)
-                && write.position <= state.declared.cutoff
-                && !state.skipped.contains_key(&write.position)
-        })
+    let is_passed = |write: &Landmark| {
+        control.read(|state| write.position <= state.declared.cutoff && !state.skipped.contains_key(&write.position))
     };
-    for Receipt { write, .. } in receipts.iter().filter(is_passed) {
+    for write in last_writes(control, receipts).into_iter().filter(is_passed) {
         match host.runtime.within(GLANCE_LIMIT, write.is_in(&*host.updates)).await {
             Some(Ok(false)) => {
                 tracing::error!(
@@ -52,7 +51,7 @@ pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt
                      which was lost while the store was out",
                     write.position
                 );
-                control.propose(&ControlRecord::Acknowledged(*write)).await?;
+                control.propose(&ControlRecord::Acknowledged(write)).await?;
             }
             Some(_) => {}
             // Garbage collection must not wait for a log that is down.
@@ -62,14 +61,18 @@ pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt
     Ok(())
 }
 
+/// The cluster's latest writes that have these receipts, in the order of the log.
+fn last_writes(control: &Control, receipts: &[Receipt]) -> Vec<Landmark> {
+    let cluster = control.read(|state| state.cluster);
+    let own = receipts.iter().filter(|receipt| cluster == Some(receipt.cluster));
+    own.map(|receipt| receipt.write).sorted().tail(RECEIPTS_MAX).collect()
+}
+
 /// Logs the writes that no superstep has taken, so that gateways and leaders hold the update log to them.
 async fn note_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
-    for &Receipt { cluster, write } in receipts {
-        let is_news = |state: &ControlState| {
-            state.cluster == Some(cluster)
-                && write.position > state.declared.cutoff
-                && !state.waiting_writes.contains(write)
-        };
+    for write in last_writes(control, receipts) {
+        let is_news =
+            |state: &ControlState| write.position > state.declared.cutoff && !state.waiting_writes.contains(write);
         if control.read(is_news) {
             control.propose(&ControlRecord::Acknowledged(write)).await?;
         }
@@ -195,10 +198,25 @@ fn judge(state: &ControlState, stored: &[Origin]) -> Result<(), CoordinatorError
 mod tests {
     use std::sync::Arc;
 
+    use tidewater_host::MemoryCluster;
     use tidewater_model::ClusterId;
 
     use super::*;
     use crate::Epoch;
+
+    #[test]
+    fn a_start_logs_only_the_last_of_a_pile_of_receipts() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        let receipt = |position| Receipt { cluster: epoch.cluster, write: Landmark::new(position, b"") };
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            control.propose(&ControlRecord::Claim(Arc::new(epoch.clone()))).await.unwrap();
+            let before = control.read(|state| state.position);
+            note_receipts(&control, &Vec::from_iter((1..=2000).rev().map(receipt))).await.unwrap();
+            let logged = control.read(|state| (state.position - before, state.acknowledged()));
+            assert_eq!(logged, (RECEIPTS_MAX as u64, 2000));
+        });
+    }
 
     #[test]
     fn a_blank_log_needs_an_empty_store_and_a_used_one_goes_by_its_own_checkpoints_alone() {
