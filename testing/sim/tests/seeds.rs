@@ -478,6 +478,11 @@ fn the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt() {
 }
 
 #[test]
+fn each_gateway_leaves_only_its_last_receipt() {
+    passes(Scenario::WaitingReceipts, 10, &[]);
+}
+
+#[test]
 fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
     passes(Scenario::GatewayOnACopy, 30, &["gateways that found their logs foreign"]);
 }

@@ -353,6 +353,12 @@ pub const BUGS: &[Bug] = &[
         replace: "is_any_in_step || !is_any_in_step || ",
     },
     Bug {
+        name: "A gateway never deletes a receipt",
+        file: "crates/engine/src/receipt.rs",
+        find: "store.delete(&older.key())",
+        replace: "store.contains(&older.key())",
+    },
+    Bug {
         name: "The log is trimmed behind the fastest replica",
         file: "crates/engine/src/coordinator/garbage_collector.rs",
         find: "points.min()",

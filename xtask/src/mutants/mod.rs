@@ -44,6 +44,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("lost-majority", 20),
     ("short-replica", 6),
     ("patchy-store", 10),
+    ("waiting-receipts", 10),
     ("returning-machine", 30),
     ("storm", 1000),
     ("lost-replica", 100),

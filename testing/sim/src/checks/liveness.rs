@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Answer, Checkpoint, Milestone, ReplicaState, Wanted};
+use tidewater_engine::{Answer, Checkpoint, ControlState, Milestone, ReplicaState, Wanted};
 use tidewater_model::Position;
 
 use super::{Verdict, Violation, folder, require};
@@ -86,26 +86,30 @@ fn litter(cluster: &Cluster) -> Option<String> {
     };
     let kept: Vec<String> =
         control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
+    if let Some(receipts) = surplus_receipts(cluster) {
+        return Some(format!("{receipts:?} are left"));
+    }
     let objects = cluster.world.store.objects.lock();
     let (milestones, others): (Vec<_>, Vec<_>) = objects.keys().partition(|key| Milestone::from_key(key).is_some());
     // Each leader stores its next before it deletes its last.
     if milestones.len() > 2 * control.replicas.len() {
         return Some(format!("{milestones:?} are left"));
     }
-    // A gateway's last receipt is needed until a checkpoint has its write.
-    let saved = control.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0);
-    let (receipts, others): (Vec<_>, Vec<_>) =
-        others.into_iter().partition(|key| receipt_position(key).is_some_and(|position| position > saved));
-    if receipts.len() > GATEWAYS.len() {
-        return Some(format!("{receipts:?} are left"));
-    }
     others
         .into_iter()
-        .find(|key| !kept.iter().any(|prefix| key.starts_with(prefix)))
+        .find(|key| !is_unsaved_receipt(key, &control) && !kept.iter().any(|prefix| key.starts_with(prefix)))
         .map(|key| format!("{key} is left"))
 }
 
-/// Where the write is for which this object is a receipt, if it is one.
-fn receipt_position(key: &str) -> Option<Position> {
-    key.strip_prefix("receipts/")?.split('-').nth(1)?.parse().ok()
+/// The receipts that no coordinator may collect yet, if there are more than each gateway's last.
+pub(crate) fn surplus_receipts(cluster: &Cluster) -> Option<Vec<String>> {
+    let (control, objects) = (cluster.control(), cluster.world.store.objects.lock());
+    let receipts = Vec::from_iter(objects.keys().filter(|key| is_unsaved_receipt(key, &control)).cloned());
+    (receipts.len() > GATEWAYS.len()).then_some(receipts)
+}
+
+/// Whether this object is a receipt for a write that no checkpoint has.
+fn is_unsaved_receipt(key: &str, control: &ControlState) -> bool {
+    let position = || key.strip_prefix("receipts/")?.split('-').nth(1)?.parse::<Position>().ok();
+    position().is_some_and(|position| control.checkpoints().all(|kept| kept.cutoff < position))
 }

@@ -238,6 +238,8 @@ pub enum Scenario {
     ShortRollbackWithoutStore,
     /// The loss of a write is noticed once the store is back, if that was down at the start
     LateReceipt,
+    /// Each gateway leaves only its last receipt, even while no checkpoint is saved
+    WaitingReceipts,
 }
 
 impl Scenario {
@@ -346,6 +348,7 @@ impl Scenario {
             Self::LostWriteWithoutStore => witnesses::lost_write_without_store(load).await,
             Self::ShortRollbackWithoutStore => witnesses::short_rollback_without_store(load).await,
             Self::LateReceipt => witnesses::late_receipt(load).await,
+            Self::WaitingReceipts => witnesses::waiting_receipts(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,

@@ -1,10 +1,10 @@
-//! Scenarios in which the logs lose their last moment, and the store is out when it should bear witness.
+//! Scenarios about the witnesses of the logs' last moment: the store, and those that stand in for it while it is out.
 
 use tidewater_engine::Epoch;
 
 use super::logs::{put_back, refuses_everything, refuses_writes, restart_all, roll_back};
 use super::{A_WHILE, warm_up};
-use crate::checks::{Verdict, progress, recovery, require};
+use crate::checks::{Verdict, progress, recovery, require, surplus_receipts};
 use crate::client;
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault};
@@ -133,4 +133,20 @@ pub(crate) async fn late_receipt(load: &Load) -> Verdict {
     require!("halts", cluster.control().halt_in_force().is_some(), "the control log does not say so");
     require!("halts", world.observer.take_warnings("the update log is not what it was") > 0, "nobody said why");
     Ok(())
+}
+
+/// Writes go on while the workers are away. No coordinator can collect their receipts, so the gateways must.
+pub(crate) async fn waiting_receipts(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    warm_up(load).await?;
+    let writing = async {
+        for _ in 0..20 {
+            client::write(cluster, &GATEWAYS, &Write::flag("waiting", 1)).await;
+        }
+        cluster.world.sleep(A_WHILE).await;
+        surplus_receipts(cluster)
+    };
+    let surplus = Fault::Crash(all_workers(cluster), Disk::Intact).during(cluster, writing).await;
+    require!("collected", surplus.is_none(), "{surplus:?} are left");
+    recovery(load).await
 }
