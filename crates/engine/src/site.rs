@@ -5,13 +5,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Store, StoreError};
+use tidewater_model::hash::checksum;
 
-use crate::shared_store::{Voters, adoption_key, mark_key};
+use crate::shared_store::{MARKS, Voters, adoption_key, mark_key};
 use crate::{Control, ControlError, ControlRecord};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const MARK_LIMIT: Duration = Duration::from_secs(10);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Where a node's settings say that the rest of its cluster is.
@@ -30,11 +33,12 @@ pub enum SiteError {
     #[error(transparent)]
     Control(#[from] ControlError),
     #[error(
-        "these logs belong to a cluster of the same name, with the coordinators [{}] and the store {}. This node has \
-         neither. Give it logs of its own, or if it is the same cluster, correct `store` under [cluster], or list one of \
-         those under `coordinators`",
+        "these logs belong to a cluster of the same name, with the coordinators [{}] and the store {}, and nothing \
+         shows that this node is one of its own. Give it logs of its own. If it is the same cluster, correct `store` \
+         under [cluster], or if that store is gone for good, put an empty object named {} in the new one",
         .0.coordinators.join(", "),
-        .0.store
+        .0.store,
+        .0.mark_key()
     )]
     Namesake(Site),
 }
@@ -42,33 +46,45 @@ pub enum SiteError {
 impl Site {
     /// Returns once the logs are known to be this node's cluster's. That takes a coordinator to have [settled](Self::settle).
     pub async fn join(&self, control: &Control) -> Result<(), SiteError> {
-        let host = control.host();
-        let mut next_warning = host.runtime.now() + WARN_EVERY;
-        loop {
-            let (logged, voters) = control.until(|state| Some((state.site.clone()?, Voters::of(state)))).await?;
-            if self.resembles(&logged) {
-                return Ok(());
-            }
-            match has_trace(&*host.store, &voters).await {
-                Ok(true) => return Ok(()),
-                Ok(false) if !voters.checkpoint_keys.is_empty() => return Err(SiteError::Namesake(logged)),
-                _ if host.runtime.now() >= next_warning => {
-                    tracing::warn!("waiting for the store to show otherwise: {}", SiteError::Namesake(logged));
-                    next_warning = host.runtime.now() + WARN_EVERY;
-                }
-                _ => {}
-            }
-            host.runtime.sleep(RETRY_PAUSE).await;
-        }
+        await_admission(control, |logged| self.resembles(logged)).await
     }
 
     /// The same for a coordinator, whose site the cluster has from then on. Of two on blank logs, the first wins.
     pub async fn settle(&self, control: &Control) -> Result<(), SiteError> {
+        self.settle_if(control, |logged| self.resembles(logged)).await
+    }
+
+    /// The same for one that knows better than by the coordinators which logged site `is_own`.
+    pub async fn settle_if(&self, control: &Control, is_own: impl Fn(&Self) -> bool) -> Result<(), SiteError> {
         if control.read(|state| state.site.is_none()) {
+            self.mark(control).await;
             control.propose(&ControlRecord::Settle(self.clone())).await?;
         }
-        self.join(control).await?;
+        await_admission(control, is_own).await?;
+        if control.read(|state| state.site.as_ref() != Some(self)) {
+            self.mark(control).await;
+        }
         Ok(self.impose(control).await?)
+    }
+
+    /// Until the first checkpoint, nothing else in the store shows that it is the cluster's. A store that is out, or that
+    /// some cluster has used already, is left alone.
+    async fn mark(&self, control: &Control) {
+        let host = control.host();
+        let marking = async {
+            if host.store.list(MARKS).await.is_ok_and(|marks| marks.is_empty()) {
+                drop(host.store.put(&self.mark_key(), Bytes::new()).await);
+            }
+        };
+        if control.read(|state| state.checkpoints().next().is_none()) {
+            host.runtime.within(MARK_LIMIT, marking).await;
+        }
+    }
+
+    /// The object that says of a store that it is this site's.
+    fn mark_key(&self) -> String {
+        let site = format!("{}\n{}", self.coordinators.join("\n"), self.store);
+        format!("sites/{:016x}", checksum(0, site.as_bytes()))
     }
 
     /// Gives the cluster this site, whatever it had.
@@ -88,10 +104,32 @@ impl Site {
     }
 }
 
+/// Returns once the logged site `is_own`, or this node has its store.
+async fn await_admission(control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
+    let host = control.host();
+    let mut next_warning = host.runtime.now() + WARN_EVERY;
+    loop {
+        let (logged, voters) = control.until(|state| Some((state.site.clone()?, Voters::of(state)))).await?;
+        if is_own(&logged) {
+            return Ok(());
+        }
+        match has_trace(&*host.store, &logged, &voters).await {
+            Ok(true) => return Ok(()),
+            Ok(false) if !voters.checkpoint_keys.is_empty() => return Err(SiteError::Namesake(logged)),
+            _ if host.runtime.now() >= next_warning => {
+                tracing::warn!("waiting for the store to show otherwise: {}", SiteError::Namesake(logged));
+                next_warning = host.runtime.now() + WARN_EVERY;
+            }
+            _ => {}
+        }
+        host.runtime.sleep(RETRY_PAUSE).await;
+    }
+}
+
 /// Whether the cluster has used this store, or an operator has said that it is to.
-async fn has_trace(store: &dyn Store, voters: &Voters) -> Result<bool, StoreError> {
+async fn has_trace(store: &dyn Store, logged: &Site, voters: &Voters) -> Result<bool, StoreError> {
     let marks = voters.cluster.into_iter().flat_map(|cluster| [mark_key(cluster), adoption_key(cluster)]);
-    for key in Vec::from_iter(marks).iter().chain(&voters.checkpoint_keys) {
+    for key in Vec::from_iter(marks.chain([logged.mark_key()])).iter().chain(&voters.checkpoint_keys) {
         if store.contains(key).await? {
             return Ok(true);
         }
@@ -135,6 +173,39 @@ mod tests {
             elsewhere.store.put(&adoption, "".into()).await.unwrap();
             moved.settle(&other).await.unwrap();
             assert_eq!(other.read(|state| state.site.clone()), Some(moved));
+        });
+    }
+
+    #[test]
+    fn coordinators_that_were_wrong_from_the_first_can_be_corrected_but_let_no_namesake_in() {
+        let cluster = MemoryCluster::default();
+        let elsewhere = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
+        cluster.block_on(async {
+            for (coordinator, host, is_let_in) in [
+                ("wrong", cluster.host(), true),
+                ("namesake", elsewhere.clone(), false),
+                ("wrong again", cluster.host(), true),
+                ("right", cluster.host(), true),
+                ("namesake", elsewhere, false),
+            ] {
+                let (site, control) = (site(&[coordinator], "/store"), Control::connect(&host).await.unwrap());
+                let outcome = host.runtime.within(WARN_EVERY, site.settle(&control)).await;
+                assert_eq!(matches!(outcome, Some(Ok(()))), is_let_in, "{coordinator}");
+            }
+        });
+    }
+
+    #[test]
+    fn a_refusal_names_the_object_that_lets_a_new_store_in() {
+        let cluster = example_cluster(1);
+        let elsewhere = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
+        cluster.block_on(async {
+            site(&["a"], "/lost").settle(&Control::connect(&cluster.host()).await.unwrap()).await.unwrap();
+            let (moved, control) = (site(&["a"], "/new"), Control::connect(&elsewhere).await.unwrap());
+            let advice = moved.settle_if(&control, |_| false).await.unwrap_err().to_string();
+            let named = advice.split(' ').skip_while(|word| *word != "named").nth(1).unwrap();
+            elsewhere.store.put(named, Bytes::new()).await.unwrap();
+            moved.settle_if(&control, |_| false).await.unwrap();
         });
     }
 }

@@ -98,6 +98,12 @@ pub fn site(settings: &Settings) -> Result<Site> {
     Ok(Site { coordinators: settings.cluster.coordinators.iter().flatten().map(|it| coordinator(it)).collect(), store })
 }
 
+/// Whether a [`site`] has a coordinator that only this machine can reach.
+pub fn is_on_this_machine(site: &Site) -> bool {
+    let here = host_name();
+    site.coordinators.iter().any(|coordinator| coordinator.split_once(" on ").is_some_and(|(_, host)| host == here))
+}
+
 /// Starting again does not help a node of another cluster.
 pub fn site_failure(error: SiteError) -> anyhow::Error {
     match error {

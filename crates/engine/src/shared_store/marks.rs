@@ -10,8 +10,11 @@ use tidewater_model::ClusterId;
 
 use super::{Finding, Voters};
 
+/// The folder of every cluster's marks.
+pub(crate) const MARKS: &str = "clusters";
+
 pub(crate) fn mark_key(cluster: ClusterId) -> String {
-    format!("clusters/{cluster}")
+    format!("{MARKS}/{cluster}")
 }
 
 pub(crate) fn adoption_key(cluster: ClusterId) -> String {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Store, StoreError};
 
 pub(crate) use self::doubts::{Doubts, Loss, read_again};
-pub(crate) use self::marks::{adoption_key, mark_key};
+pub(crate) use self::marks::{MARKS, adoption_key, mark_key};
 use self::vote::decide;
 pub(crate) use self::vote::{Finding, Search, Vote};
 use self::voters::VoterSource;

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX};
+use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX, Site};
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_records::Numbering;
@@ -130,8 +130,7 @@ async fn operate(
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
     let Arguments { port, workers, replicas, spares, log, .. } = arguments;
-    // A default name is made from the folder, and a log in the folder is its own. Any other may be a namesake's.
-    let may_be_namesake = settings.cluster.name.is_some() && matches!(log, LogChoice::External(_));
+    let (has_own_log, is_named) = (!matches!(log, LogChoice::External(_)), settings.cluster.name.is_some());
     if let LogChoice::External(log) = &log {
         settings.cluster.log = Some(log.clone());
         node::refuse_bypass(&settings)?;
@@ -150,10 +149,11 @@ async fn operate(
         control.rename(&node::logged_name(&settings)).await?;
     }
     node::ensure_own_topics(&settings, &control).await?;
-    if may_be_namesake {
-        node::site(&settings)?.settle(&control).await.map_err(node::site_failure)?;
+    let site = node::site(&settings)?;
+    if has_own_log {
+        site.impose(&control).await?;
     } else {
-        node::site(&settings)?.impose(&control).await?;
+        site.settle_if(&control, |logged| has_run_here(logged, &site, is_named)).await.map_err(node::site_failure)?;
     }
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup).await?;
@@ -186,6 +186,12 @@ async fn operate(
         outcome = report_halts(&control, old_epoch) => outcome,
         outcome = keep_reporting(folder, &gateways, running_nodes, kafka.as_ref()) => outcome,
     }
+}
+
+/// Whether the cluster on an outside log is this one, whatever its store now holds. Ports tell nothing, since clusters take
+/// turns at them. A default name is made from the folder, so with one of those only the machine is in question.
+fn has_run_here(logged: &Site, own: &Site, is_named: bool) -> bool {
+    node::is_on_this_machine(logged) && (!is_named || logged.store == own.store)
 }
 
 /// Fills in what follows from the cluster being on this machine.
@@ -244,6 +250,27 @@ async fn keep_reporting(
         tokio::select! {
             outcome = running_nodes.changed() => outcome?,
             outcome = kafka::changed(kafka, &members) => outcome?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_on_an_outside_log_is_known_by_its_machine_and_its_folder_and_not_by_its_port() {
+        let site = |port: u16, store: &str| {
+            let settings = format!("[cluster]\ncoordinators = ['127.0.0.1:{port}']\nstore = '{store}'");
+            node::site(&toml::from_str(&settings).unwrap()).unwrap()
+        };
+        let own = site(7402, "/own");
+        let far_away = Site { coordinators: vec!["127.0.0.1:7402 on another-machine".into()], ..own.clone() };
+        for (logged, if_named, by_default) in
+            [(site(8402, "/own"), true, true), (site(7402, "/other"), false, true), (far_away, false, false)]
+        {
+            let found = [true, false].map(|is_named| has_run_here(&logged, &own, is_named));
+            assert_eq!(found, [if_named, by_default], "{logged:?}");
         }
     }
 }
