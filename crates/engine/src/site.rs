@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Store, StoreError};
+use tidewater_host::{Address, Store, StoreError};
 use tidewater_model::hash::checksum;
 
 use crate::shared_store::{MARKS, Voters, adoption_key, mark_key};
@@ -20,7 +20,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Where a node's settings say that the rest of its cluster is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    /// Only workers must be told of these.
+    /// Only workers must be told of these. Each is an address, which may be followed by a space and where it is valid.
     pub coordinators: Vec<String>,
     /// The store's folder or servers.
     pub store: String,
@@ -93,6 +93,10 @@ impl Site {
             control.propose(&ControlRecord::Move(self.clone())).await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn coordinator_addresses(&self) -> impl Iterator<Item = Address> {
+        self.coordinators.iter().filter_map(|coordinator| coordinator.split(' ').next()).map(Address::from)
     }
 
     /// Clusters on different machines may well have folders of one path, so that counts only for want of anything better.

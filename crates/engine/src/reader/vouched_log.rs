@@ -4,7 +4,7 @@
 //! An old copy of the logs takes records as readily as the original, and has the same names and identity. So a gateway logs
 //! a greeting, and asks the active coordinator and the leaders whether their control log has it. They answer only if
 //! they know their own to be sound. It then goes on asking how far they have got, in case the cluster moves without it.
-//! While no coordinator answers, `store_witness.rs` asks the store.
+//! While the active coordinator is silent it asks the other coordinators, and `store_witness.rs` asks the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,12 +19,12 @@ use tidewater_model::Position;
 
 use super::store_witness::StoreWitness;
 use super::write_notes::WriteNotes;
-use crate::calls::ask;
+use crate::calls::{ask, ask_all};
 use crate::protocol::{Testimony, to_coordinator, to_worker};
 use crate::receipt::{Receipt, Receipts};
 use crate::tasks::{RETRY_PAUSE, race};
 use crate::watched::Watched;
-use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark, REPLICAS_MAX};
+use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark, REPLICAS_MAX, Site};
 
 /// How long an append waits for the first answer.
 const WAIT: Duration = Duration::from_secs(5);
@@ -176,13 +176,35 @@ impl VouchedLog {
                     self.store_witness.note_coordinator(&*host.runtime);
                 }
                 // Only a greeting shows that the logs are the cluster's, though either question can show that they are not.
-                if !found && self.is_own.update(|is_own| is_own.replace(false)) != Some(false) {
-                    tracing::error!("{}", Unvouched::Foreign);
-                } else if found && shown.is_some() {
+                if !found {
+                    self.note_foreign();
+                } else if shown.is_some() {
                     self.is_own.update(|is_own| *is_own = Some(true));
                 }
+            } else if matches!(witness, Witness::Coordinator) && is_own() == Some(true) {
+                self.ask_standbys(&to).await?;
             }
             host.runtime.sleep(if is_own().is_none() { RETRY_PAUSE } else { RECHECK_PAUSE }).await;
+        }
+    }
+
+    /// One of them may have taken over in a copy of the logs, and then these logs will never name it.
+    async fn ask_standbys(&self, active: &Address) -> Result<(), ControlError> {
+        let site = self.control.read(|state| state.site.clone());
+        let standbys = Vec::from_iter(site.iter().flat_map(Site::coordinator_addresses).filter(|it| it != active));
+        let question = to_coordinator::Vouch { greeting: None };
+        let answers = ask_all(self.control.host(), &standbys, &question, RECHECK_PAUSE).await;
+        for testimony in answers.into_iter().flatten().flatten() {
+            if !self.judge(testimony).await? {
+                self.note_foreign();
+            }
+        }
+        Ok(())
+    }
+
+    fn note_foreign(&self) {
+        if self.is_own.update(|is_own| is_own.replace(false)) != Some(false) {
+            tracing::error!("{}", Unvouched::Foreign);
         }
     }
 
@@ -236,11 +258,31 @@ impl Log for VouchedLog {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_host::MemoryCluster;
+    use tidewater_host::{MemoryCluster, Service};
     use tidewater_model::ClusterId;
 
     use super::*;
     use crate::Milestone;
+    use crate::calls::serve;
+    use crate::protocol::ToCoordinator;
+
+    /// A coordinator whose cluster has got this far.
+    struct Standby(Milestone);
+
+    #[async_trait]
+    impl Service for Standby {
+        fn receive(&self, _message: Bytes) {}
+
+        async fn answer(&self, request: Bytes) -> Bytes {
+            serve(request, async |request| match request {
+                ToCoordinator::Vouch { reply, .. } => {
+                    reply.with(Some(Testimony { has_greeting: true, milestone: Some(self.0) }))
+                }
+                _ => unreachable!("a gateway's log asks nothing else"),
+            })
+            .await
+        }
+    }
 
     /// A gateway that has been vouched for in this epoch, and hears from nobody any more.
     async fn left_alone(cluster: &MemoryCluster, epoch: &Epoch) -> VouchedLog {
@@ -259,6 +301,25 @@ mod tests {
             for (number, is_taken) in [(1, true), (2, false)] {
                 let milestone = Milestone::new(&Epoch { number, ..epoch.clone() }, 0);
                 host.store.put(&milestone.key(), Bytes::new()).await.unwrap();
+                host.runtime.sleep(WAIT).await;
+                assert_eq!((log.append("write".into()).await.is_ok(), log.is_foreign()), (is_taken, !is_taken));
+            }
+            Ok(())
+        };
+        cluster.block_on(race(log.run(), writing)).unwrap();
+    }
+
+    #[test]
+    fn a_gateway_stops_taking_writes_when_a_standby_has_moved_on_with_copies_of_the_logs_and_the_store() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        let (host, log) = (cluster.host(), cluster.block_on(left_alone(&cluster, &epoch)));
+        let writing = async {
+            let site = Site { coordinators: vec!["gone".into(), "standby on m".into()], store: String::new() };
+            site.impose(&log.control).await?;
+            log.control.propose(&ControlRecord::TakeOver { term: 1, coordinator: "gone".into() }).await?;
+            for (number, is_taken) in [(1, true), (2, false)] {
+                let milestone = Milestone::new(&Epoch { number, ..epoch.clone() }, 0);
+                cluster.serve("standby".into(), Arc::new(Standby(milestone)));
                 host.runtime.sleep(WAIT).await;
                 assert_eq!((log.append("write".into()).await.is_ok(), log.is_foreign()), (is_taken, !is_taken));
             }
