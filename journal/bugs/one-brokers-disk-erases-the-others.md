@@ -14,9 +14,8 @@ Both now run each node through one keeper (`crates/kafka/src/keeper`). A broker 
 While a partition has no leader, its brokers verify their checksums and post outlines of their logs with the controllers. The last leader does not start, and nobody calls an election,
 unless it has every record that may have been acknowledged, whichever one disk is bad (`election.rs`).
 
-Two cases rest on more than that. If the logs diverge and one replica stays away for 30 s, it is taken to be the one fault, since nothing can tell that from an old disk and a late machine.
-And Kafka's forced election names no broker: it takes the first live one in a list that the caller has just ordered. If the caller is fenced between its last look and its request, the next is taken.
-So the list is ordered by fitness, and unfit brokers stay down unless another partition needs them.
+One case rests on more than that. If the logs diverge and one replica stays away for 30 s, it is taken to be the one fault, since nothing can tell that from an old disk and a late machine.
+The election was at first a forced one, which [could take the wrong broker](late-order-elects-a-laggard.md).
 
 ## Test
 

@@ -7,10 +7,9 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     AddRaftVoterRequest, AlterPartitionReassignmentsRequest, DescribeQuorumRequest, DescribeQuorumResponse,
-    ElectLeadersRequest, IncrementalAlterConfigsRequest, ListPartitionReassignmentsRequest, MetadataRequest,
-    RemoveRaftVoterRequest, TopicName, UnregisterBrokerRequest, add_raft_voter_request,
-    alter_partition_reassignments_request as reassign, describe_quorum_request, describe_quorum_response::ReplicaState,
-    elect_leaders_request, incremental_alter_configs_request as alter,
+    IncrementalAlterConfigsRequest, ListPartitionReassignmentsRequest, MetadataRequest, RemoveRaftVoterRequest,
+    TopicName, UnregisterBrokerRequest, add_raft_voter_request, alter_partition_reassignments_request as reassign,
+    describe_quorum_request, describe_quorum_response::ReplicaState, incremental_alter_configs_request as alter,
 };
 use kafka_protocol::protocol::{Encodable, Request};
 use uuid::Uuid;
@@ -24,7 +23,6 @@ pub(crate) const BROKER_SETTINGS: i8 = 4;
 /// Short, because the next node can be asked instead and the caller has processes to watch.
 const QUESTION_LIMIT: Duration = Duration::from_millis(500);
 pub(crate) const ORDER_LIMIT: Duration = Duration::from_secs(3);
-const UNCLEAN_ELECTION: i8 = 1;
 const DESCRIBE_QUORUM_VERSION: i16 = 2;
 /// How the refusal begins that comes from a controller's stand-in, in the first format of what follows.
 const STAND_IN: &str = "tidewater1 waits with ";
@@ -237,18 +235,6 @@ impl Quorum {
         let answer = self.order(0, &order)?;
         let partitions = answer.responses.iter().flat_map(|topic| &topic.partitions);
         accepted(partitions.map(|partition| partition.error_code).chain([answer.error_code]))
-    }
-
-    /// Gives a leaderless partition to the first live replica in its list, whose log then replaces the others'.
-    pub fn force_election(&self, partition: &Partition) -> Result<(), Error> {
-        let topic = elect_leaders_request::TopicPartitions::default()
-            .with_topic(partition.topic.clone())
-            .with_partitions(vec![partition.index]);
-        let order = ElectLeadersRequest::default().with_election_type(UNCLEAN_ELECTION);
-        let answer = self.order(2, &order.with_topic_partitions(Some(vec![topic])))?;
-        let results = answer.replica_election_results.iter().flat_map(|topic| &topic.partition_result);
-        let codes = results.map(|result| result.error_code).chain([answer.error_code]);
-        accepted(codes.filter(|&code| code != ResponseError::ElectionNotNeeded.code()))
     }
 
     pub fn order<R: Request>(&self, version: i16, request: &R) -> Result<R::Response, Error> {

@@ -3,7 +3,7 @@
 //! Kafka forgets that a broker was in sync when it returns from a crash, so every return is made to look like one. That
 //! leaves one way in which Kafka would still trust its disk: a partition with no leader is given to its last one. So a
 //! broker of such a partition posts the outline of its log among Kafka's settings, where the controllers keep it for the
-//! others to read. Each judges itself by all the outlines, and one that is safe has itself elected.
+//! others to read. Each judges itself by all the outlines, and one that is safe has itself elected: see [`handover`].
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -16,12 +16,12 @@ use uuid::Uuid;
 
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
-use super::{Damage, Duty, Post};
+use super::{Damage, Duty, Post, Restart};
 use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
-use crate::{Error, at, inventory, repair};
+use crate::{Error, at, handover, inventory, repair};
 
 /// How long a safe replica leaves the election to a better one.
 const DEFERENCE: Duration = Duration::from_secs(10);
@@ -42,12 +42,14 @@ struct Outline {
     log: Option<History>,
 }
 
-/// One spell in which a partition has no leader. Nobody's log changes during it.
+/// One lull of a partition, from when it has no leader. A leader who comes and goes alone, as an usher does, has nothing
+/// acknowledged, so a broker that had everything before still has.
 struct Vacancy {
-    outline: String,
-    /// It never falls, though Kafka forgets who was eligible as they return.
+    lull: i32,
+    outline: Outline,
+    /// It does not fall, though Kafka forgets who was eligible as they return.
     fitness: Fitness,
-    /// How many replicas have posted, and since when.
+    /// The most replicas that have posted at once, and since when.
     heard: (usize, Instant),
 }
 
@@ -56,8 +58,10 @@ pub(super) struct Broker {
     metadata: Follower,
     /// Whoever reads it back has read all that the controllers had decided when this start began.
     token: String,
-    /// By the key of the partition's outlines, and its epoch.
-    vacancies: BTreeMap<(String, i32), Vacancy>,
+    /// Once Kafka may start, how far the controllers' log reached then.
+    admitted: Option<i64>,
+    /// By the key of the partition's outlines.
+    vacancies: BTreeMap<String, Vacancy>,
     /// Until Kafka starts, the name of each log that has been inspected, and whether it has lost files.
     incomplete: BTreeMap<String, bool>,
     scrubber: Option<Scrubber>,
@@ -100,30 +104,36 @@ impl Duty for Broker {
             is_needed |= vacancy.may_lead() || vacancy.heard.1.elapsed() > DEFERENCE && self.follows_any();
             unfit = unfit.or((vacancy.fitness == Fitness::Unproven).then(|| vacancy.complaint(partition)));
         }
-        // A forced election takes any live replica if the chosen one dies just then, so the unfit stay away if they can.
+        // A broker that starts is no longer eligible, which may be the evidence that another needs.
         if let Some(complaint) = unfit.filter(|_| !is_needed) {
             return Err(complaint);
         }
+        // An usher becomes the last leader, so this one must be none from now until Kafka has registered.
+        let is_unproven = |it: &&PartitionState| !self.vacancy(it).is_some_and(Vacancy::may_lead);
+        if self.metadata.image.partitions().filter(is_unproven).any(|it| it.eligible.contains(&self.id)) {
+            handover::forfeit(&quorum, &mut self.metadata, self.id)?;
+            return Err(Error::NotReady("it may have become a last leader just now".into()));
+        }
         self.incomplete.clear();
+        self.admitted = Some(self.metadata.reach.1);
         let paths = UNTRUSTED_FILES.map(|name| post.node.data().join(name));
         paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
     }
 
-    fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error> {
+    fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
         let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none();
         let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO })?;
+        if let Some(why) = self.is_in_the_way() {
+            return Ok(Some(Restart::Because(why)));
+        }
         // Until the controllers count it as alive, it may not know that its leaders are gone, and go on copying.
         if !self.metadata.image.is_alive(self.id) {
             return Ok(None);
         }
         self.judge(post, &quorum)?;
-        let image = &self.metadata.image;
-        for partition in image.held_by(self.id) {
-            if self.vacancy(partition).is_some_and(Vacancy::may_lead) {
-                self.elect(post, &quorum, partition)?;
-            }
-        }
+        self.elect(post, &quorum)?;
 
+        let image = &self.metadata.image;
         post.mandate.leads_anyway &= !self.vacancies.is_empty();
         if image.held_by(self.id).all(|partition| partition.in_sync.contains(&self.id)) {
             let mark = post.node.novice_mark();
@@ -135,7 +145,7 @@ impl Duty for Broker {
         // A follower's damage hinders nobody yet, so its repair waits until that will not stop writes.
         let is_due = |it: &&PartitionState| self.can_be_spared(it, usize::from(it.leader == self.id));
         if let Some(partition) = image.held_by(self.id).filter(is_due).find(|it| damaged.contains(&it.name())) {
-            return Ok(Some(partition.name()));
+            return Ok(Some(Restart::Damaged(partition.name())));
         }
 
         if let Some(lost) = post.mandate.replaces
@@ -155,7 +165,7 @@ impl Broker {
         post.controllers.wire.name = Testimony::recall(node).words();
         let (metadata, token) = (Follower::new(node.cluster_id()), Uuid::new_v4().to_string());
         let (vacancies, incomplete) = Default::default();
-        Self { id: node.id, metadata, token, vacancies, incomplete, scrubber: None, witnessed: 0 }
+        Self { id: node.id, metadata, token, admitted: None, vacancies, incomplete, scrubber: None, witnessed: 0 }
     }
 
     fn catch_up(&mut self, post: &mut Post, patience: Duration) -> Result<Quorum, Error> {
@@ -176,7 +186,22 @@ impl Broker {
     }
 
     fn vacancy(&self, partition: &PartitionState) -> Option<&Vacancy> {
-        self.vacancies.get(&(outline_key(partition), partition.epoch))
+        self.vacancies.get(&outline_key(partition)).filter(|it| it.outline.epoch == partition.epoch)
+    }
+
+    /// Says why, if only a new process can take its part.
+    fn is_in_the_way(&self) -> Option<String> {
+        let image = &self.metadata.image;
+        if self.admitted.is_some_and(|since| image.is_displaced(self.id, since)) {
+            return Some("it was taken for absent, and Kafka does not register twice".into());
+        }
+        let is_wanted = image.held_by(self.id).any(|it| self.vacancy(it).is_some_and(Vacancy::may_lead));
+        if is_wanted && image.note(self.id, START_KEY) != Some(&self.token) {
+            return Some("it is fit to lead, but another start under its id has been noted since its own".into());
+        }
+        let mut stuck = image.partitions().filter(|it| it.leader < 0 && handover::usher(it).is_none());
+        let awaiting = stuck.find(|it| it.eligible.contains(&self.id)).filter(|_| image.is_alive(self.id))?;
+        Some(format!("{} waits for it, though it has been moved away", awaiting.name()))
     }
 
     fn follows_any(&self) -> bool {
@@ -228,63 +253,79 @@ impl Broker {
     fn judge(&mut self, post: &Post, quorum: &Quorum) -> Result<(), Error> {
         let (image, mut vacancies) = (&self.metadata.image, BTreeMap::new());
         let mut unposted = Vec::new();
-        for partition in image.held_by(self.id).filter(|partition| partition.leader < 0) {
+        for partition in image.held_by(self.id) {
             let key = outline_key(partition);
-            let mut vacancy = match self.vacancies.remove(&(key.clone(), partition.epoch)) {
-                Some(vacancy) => vacancy,
-                None if self.incomplete.get(&partition.name()) == Some(&true) => {
-                    Vacancy::new(&Outline { epoch: partition.epoch, log: None })
+            let known = self.vacancies.remove(&key).filter(|vacancy| vacancy.lull == partition.lull);
+            if partition.leader >= 0 {
+                vacancies.extend(known.map(|vacancy| (key, vacancy)));
+                continue;
+            }
+            let mut vacancy = match known {
+                Some(mut vacancy) => {
+                    // The leader in between may have been a real one.
+                    let may_have_changed = vacancy.outline.epoch != partition.epoch && self.admitted.is_some();
+                    if may_have_changed && vacancy.outline.log.is_some() {
+                        vacancy.outline = outline(post, image, partition)?;
+                    }
+                    vacancy.outline.epoch = partition.epoch;
+                    vacancy
                 }
-                None => Vacancy::new(&outline(post, image, partition)?),
+                None => Vacancy::new(partition, outline(post, image, partition)?),
             };
-            if image.note(self.id, &key) == Some(&vacancy.outline) {
+            if self.incomplete.get(&partition.name()) == Some(&true) {
+                vacancy.outline.log = None;
+            }
+            if vacancy.outline.log.is_none() && partition.replicas.len() > 1 {
+                vacancy.fitness = Fitness::Unproven;
+            }
+            let outline = serde_json::to_string(&vacancy.outline).expect("an outline is plain data");
+            if image.note(self.id, &key) == Some(&outline) {
                 vacancy.judge(self.id, image, partition);
             } else {
-                unposted.push((key.clone(), vacancy.outline.clone()));
+                unposted.push((key.clone(), outline));
             }
             if post.mandate.leads_anyway {
                 vacancy.fitness = Fitness::Best;
             }
-            vacancies.insert((key, partition.epoch), vacancy);
+            vacancies.insert(key, vacancy);
         }
         self.vacancies = vacancies;
         unposted.iter().try_for_each(|(key, outline)| quorum.post(self.id, key, outline))
     }
 
-    /// Forced to choose, Kafka takes the first live replica in the partition's list.
-    fn elect(&self, post: &Post, quorum: &Quorum, partition: &PartitionState) -> Result<(), Error> {
+    /// Has this broker elected in a partition that it may lead, and in any others that have the same usher.
+    fn elect(&mut self, post: &Post, quorum: &Quorum) -> Result<(), Error> {
+        let (id, token, vacancies) = (self.id, &self.token, &self.vacancies);
+        let is_fit = |image: &Image, partition: &PartitionState| {
+            let vacancy = vacancies.get(&outline_key(partition)).filter(|vacancy| vacancy.lull == partition.lull);
+            // Another machine may have been given this id, and another disk, during a pause.
+            let is_own = image.note(id, START_KEY) == Some(token);
+            vacancy.is_some_and(Vacancy::may_lead) && is_own && image.could_lead(id, partition)
+        };
         let image = &self.metadata.image;
-        if partition.replicas.first() != Some(&self.id) {
-            let mut order = partition.replicas.clone();
-            order.retain(|&id| image.is_registered(id));
-            let replicas = replicas(image, partition);
-            let fitness = |id| fitness(id, &replicas, image.copies(partition), false);
-            order.sort_by_key(|&id| std::cmp::Reverse((id == self.id, fitness(id))));
-            quorum.reassign(&partition.summary(), &order)?;
+        let Some(vacant) = image.held_by(id).find(|it| it.leader < 0 && is_fit(image, it)).cloned() else {
+            return Ok(());
+        };
+        for name in handover::hand_over(quorum, &mut self.metadata, &vacant, id, is_fit)? {
+            tracing::info!("{name} had no leader; {} is fit to lead, and has been elected", post.name());
         }
-        quorum.force_election(&partition.summary())?;
-        tracing::info!(
-            "{} had no leader; {} is fit to lead, and has called an election",
-            partition.name(),
-            post.name()
-        );
         Ok(())
     }
 }
 
 impl Vacancy {
-    fn new(outline: &Outline) -> Self {
-        let outline = serde_json::to_string(outline).expect("an outline is plain data");
-        Self { outline, fitness: Fitness::Unproven, heard: (0, Instant::now()) }
+    fn new(partition: &PartitionState, outline: Outline) -> Self {
+        Self { lull: partition.lull, outline, fitness: Fitness::Unproven, heard: (0, Instant::now()) }
     }
 
     fn judge(&mut self, id: i32, image: &Image, partition: &PartitionState) {
         let replicas = replicas(image, partition);
         let heard = replicas.iter().filter(|replica| !matches!(replica.evidence, Evidence::Awaited)).count();
-        if heard != self.heard.0 {
+        if heard > self.heard.0 {
             self.heard = (heard, Instant::now());
         }
-        let has_waited = self.heard.1.elapsed() > ABSENCE_LIMIT;
+        // Each posts again in a new epoch, and one that has yet to is not absent.
+        let has_waited = heard == self.heard.0 && self.heard.1.elapsed() > ABSENCE_LIMIT;
         self.fitness = self.fitness.max(fitness(id, &replicas, image.copies(partition), has_waited));
     }
 

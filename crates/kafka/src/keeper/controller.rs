@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scrubber::Scrubber;
 use super::testimony::{self, Testimony};
-use super::{Damage, Duty, Post};
+use super::{Damage, Duty, Post, Restart};
 use crate::admin::{Answer, METADATA_TOPIC, Quorum, stand_in_answer};
 use crate::history::History;
 use crate::wire::StandIn;
@@ -111,12 +111,12 @@ impl Duty for Controller {
         Ok(())
     }
 
-    fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error> {
+    fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
         let scrubber = self.scrubber.get_or_insert_with(|| Scrubber::start(post.node.data()));
         if let Some(damaged) = scrubber.watch(vec![(log_name(), true)]).pop_first() {
             let quorum = post.controllers.quorum()?;
             if self.is_dispensable(&quorum, &post.node) {
-                return Ok(Some(damaged));
+                return Ok(Some(Restart::Damaged(damaged)));
             }
         }
         if self.surveyed.is_none_or(|last| last.elapsed() > SURVEY_INTERVAL) {

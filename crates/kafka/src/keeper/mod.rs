@@ -147,12 +147,20 @@ enum Damage {
     Disk,
 }
 
+/// Why a running node must be started again.
+enum Restart {
+    /// The log in the folder of this name is damaged, and the others can replace it.
+    Damaged(String),
+    /// For the reason given.
+    Because(String),
+}
+
 /// What a role has to do around one run of Kafka.
 trait Duty {
     /// Succeeds when the node may start. [`Error::NotReady`] says what it waits for.
     fn admit(&mut self, post: &mut Post) -> Result<(), Error>;
-    /// Takes the next step of whatever the running node has to do. Gives a damaged log that the others can replace.
-    fn attend(&mut self, post: &mut Post) -> Result<Option<String>, Error>;
+    /// Takes the next step of whatever the running node has to do.
+    fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error>;
 }
 
 /// What outlasts a run of Kafka.
@@ -216,15 +224,20 @@ impl Post {
             }
             let outcome = match started {
                 None => duty.admit(self).and_then(|()| self.release()).map(|()| started = Some(Instant::now())),
-                Some(_) => duty.attend(self).map(|damaged| {
-                    if let Some(log) = damaged {
+                Some(_) => match duty.attend(self) {
+                    Ok(Some(Restart::Damaged(log))) => {
                         tracing::warn!("{}: its copy of {log} is damaged; it will fetch another", self.name());
                         self.damage = Damage::Log(log);
+                        break;
                     }
-                }),
+                    Ok(Some(Restart::Because(why))) => {
+                        tracing::warn!("{} must start again: {why}", self.name());
+                        break;
+                    }
+                    outcome => outcome.map(drop),
+                },
             };
             match outcome {
-                Ok(()) if matches!(self.damage, Damage::Log(_)) => break,
                 Ok(()) => complained = Instant::now(),
                 Err(Error::NotReady(why)) if complained.elapsed() > COMPLAINT_INTERVAL => {
                     let doing = if started.is_some() { "is held up" } else { "waits to start" };

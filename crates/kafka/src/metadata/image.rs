@@ -2,7 +2,7 @@
 //!
 //! The layouts are those in `common/metadata/` of Kafka's `kafka-metadata` jar. Other kinds of record are passed over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Buf;
 use kafka_protocol::messages::TopicName;
@@ -29,12 +29,25 @@ const NO_LEADER_CHANGE: i32 = -2;
 pub(crate) struct Image {
     /// How many records have changed it.
     pub revision: u64,
-    /// Each registered broker, and whether it is alive: in Kafka's words, not fenced.
-    brokers: BTreeMap<i32, bool>,
+    /// What the broker that registered last supports: each feature's name, and its lowest and highest level.
+    pub features: Vec<(String, i16, i16)>,
+    brokers: BTreeMap<i32, Registration>,
     topics: BTreeMap<Uuid, String>,
     partitions: BTreeMap<(Uuid, i32), PartitionState>,
     /// By the kind of their owner, its name, and their key.
     settings: BTreeMap<(i8, String, String), String>,
+}
+
+#[derive(Clone)]
+struct Registration {
+    /// An offset in the controllers' log.
+    epoch: i64,
+    /// In Kafka's words, not fenced.
+    is_alive: bool,
+    is_leaving: bool,
+    disks: Vec<Uuid>,
+    /// If it is a placeholder, which has no address, the epoch of the last process that it displaced, or a later one.
+    displaced: Option<i64>,
 }
 
 #[derive(Clone, Default)]
@@ -46,7 +59,13 @@ pub(crate) struct PartitionState {
     pub leader: i32,
     /// It also rises when the partition loses its leader.
     pub epoch: i32,
+    /// It rises with every change. Kafka calls it the partition's epoch.
+    pub version: i32,
+    /// It stays the same while no record can be acknowledged and no leader has a follower in sync.
+    pub lull: i32,
     pub replicas: Vec<i32>,
+    /// That of each replica.
+    pub disks: Vec<Uuid>,
     pub in_sync: Vec<i32>,
     /// Those that left `in_sync` after it had become too small to acknowledge anything.
     pub eligible: Vec<i32>,
@@ -58,6 +77,12 @@ impl PartitionState {
     /// Also the name of its folder on a broker.
     pub fn name(&self) -> String {
         format!("{}-{}", self.topic, self.index)
+    }
+
+    /// The disk on which Kafka expects a replica, if it expects one. The first hundred ids name none.
+    fn disk_of(&self, broker: i32) -> Option<Uuid> {
+        let disk = self.disks.get(self.replicas.iter().position(|&id| id == broker)?)?;
+        Some(*disk).filter(|disk| disk.as_u128() >= 100)
     }
 
     pub fn summary(&self) -> Partition {
@@ -82,7 +107,36 @@ impl Image {
     }
 
     pub fn is_alive(&self, broker: i32) -> bool {
-        self.brokers.get(&broker) == Some(&true)
+        self.brokers.get(&broker).is_some_and(|it| it.is_alive)
+    }
+
+    /// Negative if it is not registered.
+    pub fn broker_epoch(&self, broker: i32) -> i64 {
+        self.brokers.get(&broker).map_or(-1, |it| it.epoch)
+    }
+
+    /// Whether Kafka would let a replica be in sync and lead, as it is registered now, once it was alive.
+    pub fn could_lead(&self, broker: i32, partition: &PartitionState) -> bool {
+        let has_disk = |it: &Registration| partition.disk_of(broker).is_none_or(|disk| it.disks.contains(&disk));
+        self.brokers.get(&broker).is_some_and(|it| !it.is_leaving && has_disk(it))
+    }
+
+    pub fn is_placeholder(&self, broker: i32) -> bool {
+        self.brokers.get(&broker).is_some_and(|it| it.displaced.is_some())
+    }
+
+    /// Whether a placeholder has displaced a process that registered at or after this offset of the controllers' log.
+    pub fn is_displaced(&self, broker: i32, since: i64) -> bool {
+        self.brokers.get(&broker).and_then(|it| it.displaced).is_some_and(|epoch| epoch >= since)
+    }
+
+    /// Those on which Kafka expects a broker's replicas.
+    pub fn disks_in_use(&self, broker: i32) -> Vec<Uuid> {
+        BTreeSet::from_iter(self.partitions().filter_map(|partition| partition.disk_of(broker))).into_iter().collect()
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = &PartitionState> {
+        self.partitions.values()
     }
 
     pub fn held_by(&self, broker: i32) -> impl Iterator<Item = &PartitionState> {
@@ -91,7 +145,7 @@ impl Image {
 
     pub fn topology(&self) -> Topology {
         Topology {
-            alive: self.brokers.keys().copied().filter(|&id| self.is_alive(id)).collect(),
+            alive: self.brokers.keys().copied().filter(|&id| self.is_alive(id) && !self.is_placeholder(id)).collect(),
             partitions: self.partitions.values().map(PartitionState::summary).collect(),
         }
     }
@@ -124,13 +178,8 @@ impl Image {
         match kind {
             REGISTER_BROKER => self.register(record, version)?,
             UNREGISTER_BROKER => _ = self.brokers.remove(&record.int()?),
-            FENCE_BROKER | UNFENCE_BROKER => _ = self.brokers.insert(record.int()?, kind == UNFENCE_BROKER),
-            BROKER_CHANGE => {
-                let (id, _epoch) = (record.int()?, record.take(8)?);
-                if let Some(change) = record.tagged()?.get_mut(&0).and_then(Fields::byte).filter(|&it| it != 0) {
-                    self.brokers.insert(id, change < 0);
-                }
-            }
+            FENCE_BROKER | UNFENCE_BROKER => self.brokers.get_mut(&record.int()?)?.is_alive = kind == UNFENCE_BROKER,
+            BROKER_CHANGE => self.change_broker(record)?,
             TOPIC => {
                 let name = record.text()??;
                 self.topics.insert(record.uuid()?, name);
@@ -158,36 +207,68 @@ impl Image {
 
     fn register(&mut self, mut record: Fields, version: u32) -> Option<()> {
         let id = record.int()?;
-        let _migration_incarnation_and_epoch = record.take(usize::from(version >= 2) + 16 + 8)?;
-        for _listener in 0..record.count()? {
+        let _migration_and_incarnation = record.take(usize::from(version >= 2) + 16)?;
+        let (epoch, listeners) = (record.0.try_get_i64().ok()?, record.count()?);
+        for _listener in 0..listeners {
             let _name_host_port_and_protocol = (record.text()?, record.text()?, record.take(4)?, record.tagged()?);
         }
+        self.features.clear();
         for _feature in 0..record.count()? {
-            let _name_and_versions = (record.text()?, record.take(4)?, record.tagged()?);
+            self.features.push((record.text()??, record.0.try_get_i16().ok()?, record.0.try_get_i16().ok()?));
+            record.tagged()?;
         }
-        let (_rack, is_fenced) = (record.text()?, record.byte()? != 0);
-        self.brokers.insert(id, !is_fenced);
+        let (_rack, is_alive, is_leaving) = (record.text()?, record.byte()? == 0, version >= 1 && record.byte()? != 0);
+        let disks = record.tagged()?.get_mut(&0).and_then(Fields::uuids).unwrap_or_default();
+        let before = self.brokers.get(&id).map_or(epoch, |before| before.displaced.unwrap_or(before.epoch));
+        let displaced = (listeners == 0).then_some(before);
+        self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, displaced });
+        Some(())
+    }
+
+    fn change_broker(&mut self, mut record: Fields) -> Option<()> {
+        let (broker, _epoch) = (self.brokers.get_mut(&record.int()?)?, record.take(8)?);
+        for (tag, mut value) in record.tagged()? {
+            match (tag, value.0) {
+                // That is no change, or an empty list.
+                (_, [0]) | (2, [1]) => {}
+                (0, _) => broker.is_alive = value.byte()? < 0,
+                (1, _) => broker.is_leaving = true,
+                (2, _) => broker.disks = value.uuids()?,
+                _ => {}
+            }
+        }
         Some(())
     }
 
     fn add_partition(&mut self, mut record: Fields, version: u32) -> Option<()> {
         let (index, topic_id, replicas, in_sync) = (record.int()?, record.uuid()?, record.ids()?, record.ids()?);
         let _leaving_and_joining = (record.ids()?, record.ids()?);
-        let (leader, epoch, _partition_epoch) = (record.int()?, record.int()?, record.int()?);
-        if version >= 1 {
-            let disks = record.count()?;
-            record.take(16 * disks)?;
-        }
+        let (leader, epoch, changes) = (record.int()?, record.int()?, record.int()?);
+        let disks = if version >= 1 { record.uuids()? } else { Vec::new() };
         let mut tagged = record.tagged()?;
         let [eligible, last_leader] = [1, 2].map(|tag| tagged.get_mut(&tag).and_then(Fields::ids).unwrap_or_default());
         let topic = self.topics.get(&topic_id)?.clone();
-        let state = PartitionState { topic, topic_id, index, leader, epoch, replicas, in_sync, eligible, last_leader };
+        let state = PartitionState {
+            topic,
+            topic_id,
+            index,
+            leader,
+            epoch,
+            version: changes,
+            lull: changes,
+            replicas,
+            disks,
+            in_sync,
+            eligible,
+            last_leader,
+        };
         self.partitions.insert((topic_id, index), state);
         Some(())
     }
 
     fn change_partition(&mut self, mut record: Fields) -> Option<()> {
         let (index, topic_id) = (record.int()?, record.uuid()?);
+        let copies = self.copies(self.partitions.get(&(topic_id, index))?);
         let state = self.partitions.get_mut(&(topic_id, index))?;
         for (tag, mut value) in record.tagged()? {
             match tag {
@@ -199,8 +280,14 @@ impl Image {
                 2 => state.replicas = value.ids()?,
                 6 => state.eligible = value.ids()?,
                 7 => state.last_leader = value.ids()?,
+                8 => state.disks = value.uuids()?,
                 _ => {}
             }
+        }
+        state.version += 1;
+        let has_real_leader = self.brokers.get(&state.leader).is_some_and(|it| it.displaced.is_none());
+        if state.in_sync.len() > 1 || copies == 1 && has_real_leader {
+            state.lull = state.version;
         }
         Some(())
     }
@@ -237,6 +324,10 @@ impl<'a> Fields<'a> {
 
     fn ids(&mut self) -> Option<Vec<i32>> {
         (0..self.count()?).map(|_| self.int()).collect()
+    }
+
+    fn uuids(&mut self) -> Option<Vec<Uuid>> {
+        (0..self.count()?).map(|_| self.uuid()).collect()
     }
 
     /// A string, which may be null.

@@ -23,7 +23,7 @@ const FETCH_BYTES_MAX: i32 = 1 << 20;
 
 /// Follows the controllers' log. It sees only what they have committed.
 pub(crate) struct Follower {
-    cluster_id: String,
+    pub cluster_id: String,
     pub image: Image,
     /// The last record's epoch, and the offset after it.
     pub reach: (i32, i64),

@@ -3,6 +3,7 @@
 //! Each scene is the worst for it. The broker is the one that Kafka missed last, and so the one that Kafka would elect.
 //! The controller shares a majority with one that was down, and the only one that has everything is the last to return.
 
+mod late_orders;
 mod machines;
 mod traffic;
 
@@ -154,6 +155,15 @@ fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
     kafka.start(&[BROKERS[1]]);
     kafka.await_whole();
     assert!(fs::read(log.join(format!("{:020}.log", 0))).is_ok_and(|fetched| fetched.starts_with(&first)));
+}
+
+#[test]
+fn a_keepers_late_orders_erase_nothing() {
+    let mut kafka = Machines::found(|_| Vec::new());
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    late_orders::erase_nothing(&mut kafka, &mut traffic);
 }
 
 /// Leaves a log as if its first batch had had a file of its own, which is gone. Returns that batch.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::metadata::Metadata;
 use tempfile::TempDir;
 use tidewater_harness::{PATIENCE, Ports, Process, post_mortem, wait_for};
 
@@ -58,7 +59,17 @@ impl Machines {
     }
 
     pub fn start_with(&mut self, machine: u16, id: u16, options: &[&str]) {
-        let controllers = CONTROLLERS.map(|id| format!("{id}@{}", self.address(id))).join(",");
+        self.spawn(machine, id, &CONTROLLERS.map(|id| self.address(id)), options);
+    }
+
+    /// Starts a broker whose keeper reaches the controllers at these addresses. Kafka itself uses their own.
+    pub fn start_through(&mut self, broker: u16, addresses: &[String; 3]) {
+        let direct = CONTROLLERS.map(|id| self.address(id)).join(",");
+        self.spawn(broker, broker, addresses, &[&format!("--set=controller.quorum.bootstrap.servers={direct}")]);
+    }
+
+    fn spawn(&mut self, machine: u16, id: u16, addresses: &[String; 3], options: &[&str]) {
+        let controllers = [0, 1, 2].map(|index| format!("{}@{}", CONTROLLERS[index], addresses[index])).join(",");
         let mut command = Command::new(BINARY);
         command.args(["kafka", "node", "--new", "--host=127.0.0.1", "--controllers", &controllers]).args(options);
         command.args([format!("--id={id}"), format!("--port={}", self.ports.at(machine))]);
@@ -83,6 +94,15 @@ impl Machines {
             let is_any_left = commands.any(|command| folders.iter().any(|folder| command.contains(folder)));
             (!is_any_left && !machines.iter().any(|&machine| self.is_listening(machine))).then_some(())
         });
+    }
+
+    /// Signals a machine's Java, and not its keeper.
+    pub fn signal(&self, machine: u16, name: &str) {
+        let folder = format!("{}/", self.disk(machine).display());
+        let is_kafka = |command: String| command.starts_with("java\0") && command.contains(&folder);
+        let mut processes = fs::read_dir("/proc").unwrap().flatten();
+        let java = processes.find(|process| fs::read_to_string(process.path().join("cmdline")).is_ok_and(is_kafka));
+        shell(&format!("kill -{name} {}", java.unwrap().file_name().display()));
     }
 
     /// Kills everything, this broker only once it leads every partition alone.
@@ -122,6 +142,17 @@ impl Machines {
         });
     }
 
+    /// Waits until this broker says that it is the only one alive, and that no partition has a leader.
+    #[track_caller]
+    pub fn await_leaderless(&self, broker: u16) {
+        wait_for(&format!("broker {broker} to be left alone"), || {
+            let metadata = self.metadata(broker)?;
+            let is_alone = metadata.brokers().iter().map(|it| it.id()).eq([i32::from(broker)]);
+            let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+            (is_alone && partitions.all(|partition| partition.leader() < 0)).then_some(())
+        });
+    }
+
     /// The broker that leads the updates.
     pub fn leader(&self) -> u16 {
         wait_for("a leader", || self.partitions(BROKERS[0])?.get("tidewater-updates")?.0.try_into().ok())
@@ -139,18 +170,22 @@ impl Machines {
 
     /// Each topic's leader, and how many of its replicas are in sync.
     fn partitions(&self, broker: u16) -> Option<BTreeMap<String, (i32, usize)>> {
-        let client: BaseConsumer = ClientConfig::new().set("bootstrap.servers", self.address(broker)).create().unwrap();
-        let metadata = client.fetch_metadata(None, Duration::from_secs(2)).ok()?;
+        let metadata = self.metadata(broker)?;
         let topics = metadata.topics().iter().filter_map(|topic| Some((topic.name(), topic.partitions().first()?)));
         let topics = BTreeMap::from_iter(topics.map(|(name, it)| (name.into(), (it.leader(), it.isr().len()))));
         (!topics.is_empty()).then_some(topics)
+    }
+
+    fn metadata(&self, broker: u16) -> Option<Metadata> {
+        let client: BaseConsumer = ClientConfig::new().set("bootstrap.servers", self.address(broker)).create().unwrap();
+        client.fetch_metadata(None, Duration::from_secs(2)).ok()
     }
 
     fn is_listening(&self, machine: u16) -> bool {
         TcpStream::connect(self.address(machine)).is_ok()
     }
 
-    fn address(&self, machine: u16) -> String {
+    pub fn address(&self, machine: u16) -> String {
         format!("127.0.0.1:{}", self.ports.at(machine))
     }
 }
