@@ -19,7 +19,7 @@ what follows the last entry of the segment's index. A lost newest segment needs 
 A log that fails is discarded and fetched anew if its partition has a leader. If it has none, the broker posts that it has lost the log and stays down, since Kafka would rewrite the list as it starts.
 The rereading of a running node's logs also looks for a lost start, and for an index without its segment. A damaged `log-start-offset-checkpoint` [was already harmless](wrong-log-start-erases-every-replica.md).
 
-The list is on the same disk. A file that goes in the seconds between the check and Kafka's loading of the log is not noticed, nor is one that went before a start under an earlier build.
+The list is on the same disk. A file that goes between the check and Kafka's loading of the log [is found in another way](file-lost-as-kafka-starts.md). One that went before a start under an earlier build is not noticed.
 Topics whose `cleanup.policy` is not set to `delete` are not checked.
 
 ## Test

@@ -2,7 +2,8 @@
 //!
 //! Kafka exits with 1 whether its controllers were slow or its settings are wrong, so only its log tells them apart.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 const EXIT: &str = "ERROR Exiting Kafka due to fatal exception";
@@ -24,8 +25,8 @@ const NO_KAFKA: &str = "Could not find or load main class";
 
 /// The place in a node's log at which one process begins to write.
 pub struct LogMark {
-    folder: PathBuf,
-    length: usize,
+    pub folder: PathBuf,
+    pub length: usize,
 }
 
 /// What a process said as it ended.
@@ -46,13 +47,23 @@ impl LogMark {
         Self { folder: folder.into(), length }
     }
 
+    /// What that process has said so far.
+    pub fn since(&self) -> String {
+        let mut own = Vec::new();
+        drop(File::open(self.folder.join("kafka.log")).and_then(|mut log| {
+            // A log that is shorter than it was has been rolled over.
+            if log.metadata()?.len() >= self.length as u64 {
+                log.seek(SeekFrom::Start(self.length as u64))?;
+            }
+            log.read_to_end(&mut own)
+        }));
+        String::from_utf8_lossy(&own).into()
+    }
+
     /// Reads what that process has said, once it has ended.
     pub fn ending(&self) -> Ending {
-        let [log, errors] =
-            ["kafka.log", "stderr.log"].map(|name| fs::read(self.folder.join(name)).unwrap_or_default());
-        // A log that is shorter than it was has been rolled over.
-        let own = log.get(self.length..).unwrap_or(&log);
-        Ending::of(&String::from_utf8_lossy(own), &String::from_utf8_lossy(&errors))
+        let errors = fs::read(self.folder.join("stderr.log")).unwrap_or_default();
+        Ending::of(&self.since(), &String::from_utf8_lossy(&errors))
     }
 }
 

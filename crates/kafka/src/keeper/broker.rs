@@ -14,6 +14,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::manifest::Manifest;
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
 use super::{Damage, Duty, Post, Restart};
@@ -21,7 +22,7 @@ use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
-use crate::{Error, at, handover, inventory, repair};
+use crate::{Error, REPLICAS_SYNCED_MIN, at, handover, inventory, repair};
 
 /// How long a safe replica leaves the election to a better one.
 const DEFERENCE: Duration = Duration::from_secs(10);
@@ -64,6 +65,8 @@ pub(super) struct Broker {
     vacancies: BTreeMap<String, Vacancy>,
     /// Until Kafka starts, the name of each log that has been inspected, and whether it has lost files.
     incomplete: BTreeMap<String, bool>,
+    /// Until Kafka has loaded them, what those logs had.
+    manifest: Manifest,
     scrubber: Option<Scrubber>,
     /// The revision of the metadata that was last noted on the disk.
     witnessed: u64,
@@ -115,6 +118,7 @@ impl Duty for Broker {
             return Err(Error::NotReady("it may have become a last leader just now".into()));
         }
         self.incomplete.clear();
+        self.seal_manifest(post);
         self.admitted = Some(self.metadata.reach.1);
         let paths = UNTRUSTED_FILES.map(|name| post.node.data().join(name));
         paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
@@ -122,7 +126,12 @@ impl Duty for Broker {
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
         let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none();
-        let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO })?;
+        let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO });
+        // This comes after the news, since a broker is alive only once it has loaded its logs.
+        if let Some(name) = self.manifest.shortfalls(&post.node.folder).pop() {
+            return Ok(Some(Restart::Because(format!("its copy of {name} has lost files since it was inspected"))));
+        }
+        let quorum = quorum?;
         if let Some(why) = self.is_in_the_way() {
             return Ok(Some(Restart::Because(why)));
         }
@@ -134,6 +143,10 @@ impl Duty for Broker {
         self.elect(post, &quorum)?;
 
         let image = &self.metadata.image;
+        // On a full disk Kafka cannot say what it has loaded.
+        if image.held_by(self.id).any(|it| it.in_sync.contains(&self.id) && it.in_sync.len() >= REPLICAS_SYNCED_MIN) {
+            self.manifest.settle(&post.node.folder);
+        }
         post.mandate.leads_anyway &= !self.vacancies.is_empty();
         if image.held_by(self.id).all(|partition| partition.in_sync.contains(&self.id)) {
             let mark = post.node.novice_mark();
@@ -164,8 +177,20 @@ impl Broker {
         let node = &post.node;
         post.controllers.wire.name = Testimony::recall(node).words();
         let (metadata, token) = (Follower::new(node.cluster_id()), Uuid::new_v4().to_string());
-        let (vacancies, incomplete) = Default::default();
-        Self { id: node.id, metadata, token, admitted: None, vacancies, incomplete, scrubber: None, witnessed: 0 }
+        let lost = Manifest::recall(&node.folder).shortfalls(&node.folder);
+        let incomplete = lost.into_iter().map(|name| (name, true)).collect();
+        let (vacancies, manifest) = Default::default();
+        Self {
+            id: node.id,
+            metadata,
+            token,
+            admitted: None,
+            vacancies,
+            incomplete,
+            manifest,
+            scrubber: None,
+            witnessed: 0,
+        }
     }
 
     fn catch_up(&mut self, post: &mut Post, patience: Duration) -> Result<Quorum, Error> {
@@ -220,10 +245,14 @@ impl Broker {
         match post.damage.clone() {
             Damage::Log(name) if held.any(|it| it.name() == name && self.can_be_spared(it, 1)) => {
                 discard(post, &name, false)?;
+                self.incomplete.remove(&name);
                 post.damage = Damage::None;
                 Ok(())
             }
-            Damage::Disk if held.all(|partition| self.can_be_spared(partition, 0)) => post.start_afresh(),
+            Damage::Disk if held.all(|partition| self.can_be_spared(partition, 0)) => {
+                self.incomplete.clear();
+                post.start_afresh()
+            }
             _ => Ok(()),
         }
     }
@@ -233,11 +262,16 @@ impl Broker {
         let (image, mut leaderless) = (&self.metadata.image, None);
         for partition in image.held_by(self.id).filter(|it| image.is_dense(it) && it.replicas.len() > 1) {
             let name = partition.name();
-            let inspect = |name: &String| inventory::is_incomplete(&post.node.data().join(name));
-            if !*self.incomplete.entry(name.clone()).or_insert_with_key(inspect) {
+            let is_incomplete = self.incomplete.entry(name.clone()).or_insert_with(|| {
+                self.manifest.add(&post.node.folder, &name);
+                inventory::is_incomplete(&post.node.data().join(&name))
+            });
+            *is_incomplete |= self.manifest.misses(&post.node.folder, &name);
+            if !*is_incomplete {
                 continue;
             }
             if partition.leader < 0 {
+                self.manifest.add(&post.node.folder, &name);
                 leaderless = Some(name);
                 continue;
             }
@@ -245,8 +279,19 @@ impl Broker {
             // Waiting for more to be in sync could take for ever, if they have lost files too.
             discard(post, &name, !self.can_be_spared(partition, 1))?;
             self.incomplete.remove(&name);
+            self.manifest.add(&post.node.folder, &name);
         }
         Ok(leaderless)
+    }
+
+    fn seal_manifest(&mut self, post: &Post) {
+        for partition in self.metadata.image.held_by(self.id) {
+            if let Some(end) = self.vacancy(partition).and_then(|it| it.outline.log.as_ref()).map(History::end) {
+                self.manifest.promise(&partition.name(), end);
+            }
+        }
+        // On a full disk it is still held against this process.
+        _ = self.manifest.seal(&post.node.folder).inspect_err(|error| tracing::warn!("{}: {error}", post.name()));
     }
 
     /// Posts this broker's outline of each partition that has no leader, and compares it with the others'.
@@ -377,6 +422,10 @@ fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {
 /// A log goes at a stroke, since Kafka would take its remains for a log that was trimmed.
 fn discard(post: &Post, name: &str, keeps_a_copy: bool) -> Result<(), Error> {
     let (log, aside) = (post.node.data().join(name), post.node.folder.join(format!("discarded-{name}")));
+    // The remains of an earlier one may be all that there is.
+    if !log.exists() {
+        return Ok(());
+    }
     let delete = || unless_missing(fs::remove_dir_all(&aside));
     delete().and_then(|()| unless_missing(fs::rename(&log, &aside))).map_err(at(&log))?;
     if keeps_a_copy { Ok(()) } else { delete().map_err(at(&aside)) }

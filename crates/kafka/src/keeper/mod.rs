@@ -5,6 +5,7 @@
 
 mod broker;
 mod controller;
+mod manifest;
 mod scrubber;
 mod testimony;
 
