@@ -25,7 +25,7 @@ That needed four more rules.
 
 ## Test
 
-`disks::a_keepers_late_orders_erase_nothing` in `faults`.
+`disks::late_orders_and_a_lost_replacement_erase_nothing` in `faults`.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The same follows if a broker is lost while a partition is being moved to it.
 
 ## Fix
 
-A repair asks which brokers a partition is being moved to. If one of them is lost, it cancels that move, and then goes on as before.
+A repair asks which brokers a partition is being moved to. If one of them is lost, it cancels that move, and then goes on as before. [The cancel was narrowed later](replacement-is-lost-too.md).
 
 ## Test
 
@@ -21,4 +21,4 @@ A repair asks which brokers a partition is being moved to. If one of them is los
 
 ## Cost
 
-A repair asks the controllers one more question at each step. A sound broker that was joining in the same move copies the log again.
+A repair asks the controllers one more question at each step. A sound broker that was joining in the same move may copy the log again.

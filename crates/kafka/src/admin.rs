@@ -23,6 +23,7 @@ pub(crate) const BROKER_SETTINGS: i8 = 4;
 /// Short, because the next node can be asked instead and the caller has processes to watch.
 const QUESTION_LIMIT: Duration = Duration::from_millis(500);
 pub(crate) const ORDER_LIMIT: Duration = Duration::from_secs(3);
+const DELETE_SETTING: i8 = 1;
 const DESCRIBE_QUORUM_VERSION: i16 = 2;
 /// How the refusal begins that comes from a controller's stand-in, in the first format of what follows.
 const STAND_IN: &str = "tidewater1 waits with ";
@@ -172,9 +173,15 @@ impl Quorum {
     /// Keeps a note about a broker among the settings of all brokers, since one that is not registered can have none
     /// of its own. Kafka passes over a key that it does not know.
     pub fn post(&self, broker: i32, key: &str, note: &str) -> Result<(), Error> {
-        let setting = alter::AlterableConfig::default()
-            .with_name(note_key(broker, key).into())
-            .with_value(Some(note.to_owned().into()));
+        self.alter_note(broker, key, alter::AlterableConfig::default().with_value(Some(note.to_owned().into())))
+    }
+
+    pub fn withdraw(&self, broker: i32, key: &str) -> Result<(), Error> {
+        self.alter_note(broker, key, alter::AlterableConfig::default().with_config_operation(DELETE_SETTING))
+    }
+
+    fn alter_note(&self, broker: i32, key: &str, change: alter::AlterableConfig) -> Result<(), Error> {
+        let setting = change.with_name(note_key(broker, key).into());
         let owner = alter::AlterConfigsResource::default().with_resource_type(BROKER_SETTINGS);
         let order = IncrementalAlterConfigsRequest::default().with_resources(vec![owner.with_configs(vec![setting])]);
         accepted(self.order(1, &order)?.responses.iter().map(|response| response.error_code))

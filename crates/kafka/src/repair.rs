@@ -3,13 +3,14 @@
 //! Each function looks at the cluster as it is and takes the next step. None remembers anything, so a repair that is
 //! cut short at any point is finished by calling it again. None of these steps can lose a record.
 
-use crate::admin::{Quorum, Seat, Topology};
-use crate::{Error, Node, REPLICAS};
+use crate::admin::{Partition, Quorum, Seat, Topology};
+use crate::metadata::Image;
+use crate::{Error, Node, REPLICAS, REPLICAS_SYNCED_MIN};
 
 pub(crate) const LOST_KEY: &str = "lost";
 
-/// Tells the brokers not to wait for this one's word. It stays registered until its replicas have moved, since an
-/// election may have to reorder a list that names it.
+/// Tells the brokers not to wait for this one's word. It stays registered until its replicas have moved, since Kafka
+/// refuses a list that names any other.
 pub(crate) fn declare_lost(quorum: &Quorum, broker: i32) -> Result<(), Error> {
     quorum.post(broker, LOST_KEY, "true")
 }
@@ -30,29 +31,98 @@ pub(crate) fn promote_controller(quorum: &Quorum, node: &Node, lost: i32) -> Res
     Ok(false)
 }
 
+/// Moves replicas from the broker `lost`, and from any other that has been declared so, since this one may have been
+/// lost while it took over from that. Says whether Kafka has forgotten them all.
+pub(crate) fn take_over(quorum: &Quorum, image: &Image, lost: i32) -> Result<bool, Error> {
+    let is_lost = |id| id == lost || image.note(id, LOST_KEY).is_some();
+    if !move_replicas(quorum, &image.topology(), is_lost)? {
+        return Ok(false);
+    }
+    // A late order can name a broker again until it is unregistered, so only a look after that is final.
+    let registered = Vec::from_iter(image.registered().filter(|&id| is_lost(id)));
+    registered.iter().try_for_each(|&id| quorum.unregister(id))?;
+    Ok(registered.is_empty())
+}
+
 /// Moves replicas from lost brokers to live ones. Says whether none is left to move.
 pub(crate) fn move_replicas(
     quorum: &Quorum,
     topology: &Topology,
     is_lost: impl Fn(i32) -> bool,
 ) -> Result<bool, Error> {
-    let mut done = true;
-    for partition in &topology.partitions {
-        let mut kept: Vec<i32> = partition.replicas.iter().copied().filter(|&id| !is_lost(id)).collect();
-        if kept == partition.replicas {
-            continue;
-        }
-        done = false;
-
-        let spares = topology.alive.iter().filter(|&&id| !is_lost(id) && !partition.replicas.contains(&id));
-        kept.extend(spares.take(REPLICAS.saturating_sub(kept.len())));
-        // An election that was called from an old list can ask for a lost broker again. Kafka then waits for it for ever,
-        // even once it is told to drop it.
-        if partition.has_leader && quorum.joining(partition)?.into_iter().any(&is_lost) {
-            quorum.cancel_reassignment(partition)?;
-        } else if partition.has_leader && kept.len() >= REPLICAS {
-            quorum.reassign(partition, &kept)?;
+    let harmed = || topology.partitions.iter().filter(|it| it.replicas.iter().any(|&id| is_lost(id)));
+    for partition in harmed().filter(|partition| partition.has_leader) {
+        match next_step(partition, &quorum.joining(partition)?, &topology.alive, &is_lost) {
+            Step::Move(replicas) => quorum.reassign(partition, &replicas)?,
+            Step::Cancel => quorum.cancel_reassignment(partition)?,
+            Step::Wait => {}
         }
     }
-    Ok(done)
+    Ok(harmed().next().is_none())
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Step {
+    Move(Vec<i32>),
+    Cancel,
+    Wait,
+}
+
+/// Kafka waits for ever for a lost broker that is `joining`, even once it is told to drop it. It forgets who is joining
+/// when a move adds another broker, and when the move is cancelled, but that drops all who were.
+fn next_step(partition: &Partition, joining: &[i32], alive: &[i32], is_lost: impl Fn(i32) -> bool) -> Step {
+    let (lost, mut kept): (Vec<i32>, Vec<i32>) = partition.replicas.iter().partition(|&&id| is_lost(id));
+    let spares = alive.iter().filter(|&&id| !is_lost(id) && !partition.replicas.contains(&id));
+    let is_stuck = joining.iter().any(|&id| is_lost(id));
+    let in_sync = || partition.in_sync.iter().filter(|&&id| !is_lost(id));
+    let may_cancel = in_sync().filter(|id| !joining.contains(id)).count() >= in_sync().count().min(REPLICAS_SYNCED_MIN);
+
+    let (sound, wanted) = (kept.len(), REPLICAS.saturating_sub(kept.len()));
+    kept.extend(spares.take(wanted.max(usize::from(is_stuck && !may_cancel))));
+    if kept.len() > sound {
+        // A lost broker keeps its place until there is a spare for it too.
+        kept.extend(lost.iter().take(REPLICAS.saturating_sub(kept.len())));
+        Step::Move(kept)
+    } else if is_stuck {
+        if may_cancel { Step::Cancel } else { Step::Wait }
+    } else if sound >= REPLICAS {
+        Step::Move(kept)
+    } else {
+        Step::Wait
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ids from 90 are lost. All other replicas are in sync.
+    fn step(replicas: &[i32], joining: &[i32], spares: &[i32]) -> Step {
+        let (replicas, in_sync) = (replicas.to_vec(), replicas.iter().copied().filter(|&id| id < 90).collect());
+        let partition =
+            Partition { topic: Default::default(), index: 0, has_leader: true, leader: 1, replicas, in_sync };
+        next_step(&partition, joining, &[&partition.in_sync, spares].concat(), |id| id >= 90)
+    }
+
+    #[test]
+    fn a_joiner_on_which_writes_depend_is_never_dropped() {
+        assert_eq!(step(&[1, 2, 5, 92, 90, 91], &[5, 92], &[6]), Step::Move(vec![1, 2, 5, 6]));
+        assert_eq!(step(&[1, 2, 5, 92, 90, 91], &[5, 92], &[]), Step::Wait);
+        assert_eq!(step(&[1, 2, 5, 6, 92, 90, 91], &[5, 6, 92], &[7]), Step::Move(vec![1, 2, 5, 6, 7]));
+    }
+
+    #[test]
+    fn a_move_that_waits_for_a_lost_broker_is_replaced_or_cancelled() {
+        assert_eq!(step(&[1, 2, 3, 91, 90], &[91], &[5]), Step::Move(vec![1, 2, 3, 5]));
+        assert_eq!(step(&[1, 2, 3, 4, 90], &[90], &[5]), Step::Cancel);
+        assert_eq!(step(&[1, 2, 3, 5, 91, 90], &[5, 91], &[]), Step::Cancel);
+    }
+
+    #[test]
+    fn each_spare_takes_a_place_as_it_comes() {
+        assert_eq!(step(&[1, 2, 90, 91], &[], &[]), Step::Wait);
+        assert_eq!(step(&[1, 2, 90, 91], &[], &[5]), Step::Move(vec![1, 2, 5, 90]));
+        assert_eq!(step(&[1, 2, 5, 90, 91], &[5], &[]), Step::Wait);
+        assert_eq!(step(&[1, 2, 5, 90, 91], &[5], &[6]), Step::Move(vec![1, 2, 5, 6]));
+    }
 }

@@ -86,6 +86,10 @@ impl Duty for Broker {
         if image.note(self.id, START_KEY) != Some(&self.token) || image.is_alive(self.id) {
             return Err(Error::NotReady("the controllers have not yet missed the last process with this id".into()));
         }
+        // A broker that was given up for lost and returns is a member again, unless its replacement is still at work.
+        if image.note(self.id, repair::LOST_KEY).is_some() {
+            quorum.withdraw(self.id, repair::LOST_KEY)?;
+        }
         self.discard_damage(post)?;
         let incomplete = self.discard_incomplete(post)?;
         self.judge(post, &quorum)?;
@@ -162,9 +166,8 @@ impl Duty for Broker {
         }
 
         if let Some(lost) = post.mandate.replaces
-            && repair::move_replicas(&quorum, &image.topology(), |id| id == lost)?
+            && repair::take_over(&quorum, image, lost)?
         {
-            quorum.unregister(lost)?;
             post.note_taken_over();
         }
         let mut complaints = image.held_by(self.id).filter_map(|it| Some(self.vacancy(it)?.complaint(it)));

@@ -102,6 +102,10 @@ impl Image {
         self.brokers.contains_key(&broker)
     }
 
+    pub fn registered(&self) -> impl Iterator<Item = i32> {
+        self.brokers.keys().copied()
+    }
+
     pub fn broker_count(&self) -> usize {
         self.brokers.len()
     }

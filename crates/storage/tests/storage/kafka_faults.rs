@@ -256,7 +256,11 @@ async fn replaces_a_broker_that_a_partition_was_being_moved_to() {
     let source = site.folder.path().join("AddReplica.java");
     fs::write(&source, ADD_REPLICA).unwrap();
     let ids = holders.iter().chain([&spare]).map(|member| member.id.to_string());
-    let output = Jars::fetch().unwrap().java().arg(source).arg(kafka.brokers()).args(ids).output().unwrap();
+    // The frozen one would take Java's connection and never answer.
+    let members = kafka.members().into_iter().filter(|member| member.role == Role::Broker);
+    let addresses = members.zip(kafka.brokers().split(',')).filter(|(member, _)| member.id != spare.id);
+    let addresses = Vec::from_iter(addresses.map(|(_, address)| address)).join(",");
+    let output = Jars::fetch().unwrap().java().arg(source).arg(addresses).args(ids).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
     wipe(&spare);

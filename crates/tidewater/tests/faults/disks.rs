@@ -158,12 +158,24 @@ fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
 }
 
 #[test]
-fn a_keepers_late_orders_erase_nothing() {
+fn late_orders_and_a_lost_replacement_erase_nothing() {
     let mut kafka = Machines::found(|_| Vec::new());
     let mut traffic = Traffic::start(&kafka.url("tidewater"));
     traffic.flows("at first");
     kafka.await_whole();
     late_orders::erase_nothing(&mut kafka, &mut traffic);
+
+    // A broker's replacement is lost before it has copied anything, and only that one is named to the next.
+    let [machine, first, second] = [BROKERS[0], BROKERS[3] + 1, BROKERS[3] + 2];
+    for (id, lost, words) in [(first, machine, "is starting on"), (second, first, "has taken over")] {
+        kafka.kill(&[machine]);
+        fs::remove_dir_all(kafka.disk(machine)).unwrap();
+        kafka.start_with(machine, id, &[&format!("--replaces={lost}")]);
+        kafka.await_words(machine, words, 1);
+    }
+    assert!(kafka.disk(machine).join(UPDATES).exists(), "it took over nothing");
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
 }
 
 /// Leaves a log as if its first batch had had a file of its own, which is gone. Returns that batch.
