@@ -12,7 +12,8 @@ A controller syncs its state several times in an election, and does nothing else
 ## What was tried
 
 Four sets of longer limits, given as `controller.quorum.fetch.timeout.ms`, `election.timeout.ms` and `request.timeout.ms`: 2000, 1000 and 2000; 2000 for all; 1000, 3000 and 700; and 3000, 3000 and 2000.
-The cluster stood still with each. Limits longer still were not tried. They would lengthen the pause after every loss of a machine that has a controller and a broker, and a slower disk would defeat them too.
+The cluster stood still with each. So it did with the fetch limit left at 1000, and 10000 for the election's limit, its backoff and requests. A new follower starts its fetch timer before it syncs its state and that file's folder,
+so the timer has run out before it first fetches, whatever the other limits are. Fetch limits over 3000 were not tried. They would lengthen the pause after every loss of a machine that has a controller and a broker, and a slower disk would defeat them too.
 
 ## Test
 
