@@ -25,7 +25,8 @@ That needed four more rules.
 
 ## Test
 
-`disks::late_orders_and_a_lost_replacement_erase_nothing` in `faults`.
+`disks::late_orders_and_a_lost_replacement_erase_nothing` in `faults`, which failed before the fix with "record 501 was lost". `lost_broker_leaves_no_leader`, whose brokers shut down in good order, still exits 0.
+A displaced process, a topic with `min.insync.replicas=1`, and an eligible broker from which a partition had been moved were each tried by hand, and have no test.
 
 ## Cost
 
