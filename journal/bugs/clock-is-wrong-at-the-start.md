@@ -23,7 +23,7 @@ The second still believed a wrong clock if a cluster of one worker was started w
 The note also lets a new gateway [choose between two machines that differ](one-of-two-clocks-stops-inserts.md), if one of them is undisturbed.
 
 A cluster that is new, or just restored, has no note and believes its first time. So does one that dies before its first note is logged, which no write waits for.
-That, and [several machines that agree on a wrong time](machines-agree-on-a-wrong-time.md), are still open.
+A restored cluster, and several machines that agree on a wrong time, were [mended later](machines-agree-on-a-wrong-time.md).
 
 ## Test
 

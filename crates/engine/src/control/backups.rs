@@ -7,10 +7,10 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
-use super::{Checkpoint, ControlState, Declaration, SwitchOff};
+use super::{Checkpoint, ControlState, Declaration, SwitchOff, TimeNote};
 use crate::Settings;
 
-const HELD: Format = Format { name: "description of a hold", tag: *b"TWho", version: 3 };
+const HELD: Format = Format { name: "description of a hold", tag: *b"TWho", version: 4 };
 /// Each hold makes every snapshot of the control log larger.
 const HOLDS_MAX: usize = 4;
 /// If the newest checkpoint turns out to be damaged, a backup takes an older one.
@@ -52,6 +52,8 @@ pub struct Held {
     pub skipped: BTreeMap<Position, Omission>,
     /// The programs that are off.
     pub switched_off: Vec<SwitchOff>,
+    /// What a restored cluster is to hold its clocks against.
+    pub time_note: Option<TimeNote>,
 }
 
 /// The start of a cluster from a backup. It is logged twice: before the first object is stored, and after the last.
@@ -104,6 +106,7 @@ impl ControlState {
             log_end: log_end.max(self.declared.cutoff),
             skipped: self.skipped.clone(),
             switched_off: self.switched_off().collect(),
+            time_note: self.time_note.clone(),
         })
     }
 

@@ -1,7 +1,13 @@
 //! What the cluster last knew of the time, for a gateway that starts with no memory of its own.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Time;
+use tidewater_model::format::{Format, FormatError};
+
+use super::{Control, ControlError, ControlRecord};
+
+const SAVED: Format = Format { name: "backup's note of the time", tag: *b"TWtn", version: 1 };
 
 /// A time that the clocks agreed on, or that an operator has confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,5 +24,26 @@ impl TimeNote {
     /// The revision of a note that is to replace this one.
     pub(crate) fn revision_after(last: Option<&Self>) -> u64 {
         last.map_or(1, |last| last.revision + 1)
+    }
+
+    /// As a backup keeps it.
+    pub fn encode(&self) -> Bytes {
+        SAVED.encode(&(self.time, &self.boots, self.is_of_one_machine))
+    }
+
+    /// The inverse of [`TimeNote::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (time, boots, is_of_one_machine) = SAVED.decode(bytes)?;
+        Ok(Self { revision: 0, time, boots, is_of_one_machine })
+    }
+}
+
+impl Control {
+    /// Gives a cluster that is being restored the old one's note. Once the restore is complete, it may have a later one.
+    pub async fn restore_time_note(&self, note: TimeNote) -> Result<(), ControlError> {
+        match self.read(|state| state.is_being_restored().then(|| TimeNote::revision_after(state.time_note.as_ref()))) {
+            Some(revision) => self.propose(&ControlRecord::Time(TimeNote { revision, ..note })).await,
+            None => Ok(()),
+        }
     }
 }

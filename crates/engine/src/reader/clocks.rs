@@ -3,8 +3,8 @@
 //! Only workers are known to be on different machines. A gateway and a coordinator may share one with each other or
 //! with a worker, so their clocks can confirm a time, or put it in doubt, but never outvote a worker's.
 //!
-//! A new gateway has nothing of its own to hold one machine's clock against, so it goes by the [`TimeNote`] that the
-//! gateways before it have left in the control log.
+//! All the machines may have one time server, too. A new gateway has nothing of its own to hold their clocks against, so
+//! it goes by the [`TimeNote`] that the gateways before it have left in the control log.
 
 #[cfg(test)]
 mod tests;
@@ -24,6 +24,8 @@ const WRONG_MS: u64 = 3000;
 const QUORUM: usize = 3;
 /// A note has the boots of so many machines at most.
 const NOTED_BOOTS_MAX: usize = 8;
+/// With fewer machines that are undisturbed since the note, the loss of one would leave none.
+const UNDISTURBED_MIN: usize = 2;
 /// However short the window, an idle cluster renews its note no more often than this.
 const NOTE_LIFE_MIN_MS: i64 = 600_000;
 
@@ -196,14 +198,14 @@ impl Clocks {
         })
     }
 
-    /// The same if they are believed, and a new gateway that had only one of the machines might not believe that.
+    /// The same if they are believed, and a new gateway that lacked one of the machines might not believe that.
     pub(super) fn due_note(&self, now: Duration) -> Option<TimeNote> {
         let (stream, agreed) = (self.stream?, self.agreed.filter(|&agreed| Some(agreed) == self.verdict())?);
         let is_current = |(note, last_known): (&TimeNote, Reading)| {
-            let has_boots = || self.boots_by_machine(agreed).values().all(|it| it.iter().any(|it| is_noted(note, *it)));
+            let undisturbed = BTreeSet::from_iter(self.undisturbed_since(note).filter_map(|(node, _)| node.machine()));
             agreed.0 - last_known.0 <= (stream.step_ms() / 4).max(NOTE_LIFE_MIN_MS)
                 && (!note.is_of_one_machine || self.has_one_machine())
-                && if self.machine_count() < QUORUM { has_boots() } else { !self.undisturbed().is_empty() }
+                && undisturbed.len() >= self.boots_by_machine(agreed).len().min(UNDISTURBED_MIN)
         };
         if self.memory().is_some_and(is_current) { None } else { self.draft_note(now) }
     }
@@ -236,8 +238,10 @@ impl Clocks {
         let old = self.precedent().filter(|_| has_leapt).map(|old| old.reading);
         let readings = self.readings.values().copied().chain(old);
         let Some((earliest, latest)) = readings.clone().min().zip(readings.max()) else { return 0 };
-        // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that.
-        let by_clocks = if earliest.0.abs_diff(latest.0) >= WRONG_MS { earliest.time(now) } else { 0 };
+        // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that. Unless
+        // that has leapt too: clocks that have one bad time server may still be some seconds apart.
+        let is_credible = earliest.0.abs_diff(latest.0) >= WRONG_MS && !self.is_leap(earliest);
+        let by_clocks = if is_credible { earliest.time(now) } else { 0 };
         let known = self.memory().map_or(0, |(note, _)| note.time).max(stream_time);
         // Stream time may be a little ahead, and senders must not be able to walk it on without end.
         by_clocks.max(known.min(latest.time(now)))
@@ -268,22 +272,24 @@ impl Clocks {
         self.precedent.filter(|precedent| !precedent.is_of_one_machine || self.has_one_machine())
     }
 
-    /// The note, unless it is one clock's and there are now more, and the latest time that it or the stream has shown.
+    /// The note, and the latest time that it or the stream has shown.
+    fn last_known(&self) -> Option<(&TimeNote, Reading)> {
+        let (note, stopped) = self.note.as_ref()?;
+        Some((note, self.stream?.reached.unwrap_or(*stopped).max(*stopped)))
+    }
+
+    /// The same, unless the note is one clock's and there are now more. It can then put them in doubt, but settles nothing.
     fn memory(&self) -> Option<(&TimeNote, Reading)> {
         let poses_as_several =
             || self.share_a_boot() && BTreeSet::from_iter(self.boots.keys().filter_map(Node::machine)).len() > 1;
         let counts = |note: &TimeNote| !note.is_of_one_machine || self.has_one_machine() || poses_as_several();
-        let (note, stopped) = self.note.as_ref().filter(|(note, _)| counts(note))?;
-        Some((note, self.stream?.reached.unwrap_or(*stopped).max(*stopped)))
+        self.last_known().filter(|(note, _)| counts(note))
     }
 
-    /// The readings, in order, of the workers whose clocks have run on undisturbed since the note.
-    fn undisturbed(&self) -> Vec<Reading> {
-        let Some((note, _)) = self.memory() else { return Vec::new() };
+    /// The workers whose clocks have run on undisturbed since a note, and their readings.
+    fn undisturbed_since(&self, note: &TimeNote) -> impl Iterator<Item = (&Node, Reading)> {
         let nodes = self.boots.iter().filter(|(_, boot)| is_noted(note, **boot));
-        let mut readings = Vec::from_iter(nodes.filter_map(|(node, _)| self.readings.get(node).copied()));
-        readings.sort_unstable();
-        readings
+        nodes.filter_map(|(node, _)| Some((node, *self.readings.get(node)?)))
     }
 
     /// Workers that only pose as several machines, as those of `up` do, still have one clock.
@@ -308,11 +314,16 @@ impl Clocks {
         let Some(stream) = self.stream else { return false };
         let is_doubtful = match self.precedent() {
             Some(old) => stream.forbids_leap(old.reading, new),
-            // Across a boot, one machine's wrong clock looks just like a long outage. A new cluster has to believe it.
-            None => (self.has_one_machine() || self.share_a_boot()) && self.memory().is_some(),
+            // Across a boot, wrong clocks that agree look just like a long outage. A new cluster has to believe them.
+            None => self.last_known().is_some(),
         };
         let is_near = |known: Reading| (new.0 - known.0).abs() <= stream.step_ms();
-        is_doubtful && !self.undisturbed().into_iter().chain(self.memory().map(|(_, known)| known)).any(is_near)
+        let is_borne_out = |(note, known): (&TimeNote, Reading)| {
+            is_near(known) || self.undisturbed_since(note).any(|(_, reading)| is_near(reading))
+        };
+        // What this node has had from several machines outweighs what one machine has left.
+        let known = if self.precedent().is_some() { self.memory() } else { self.last_known() };
+        is_doubtful && !known.is_some_and(is_borne_out)
     }
 
     /// What the latest readings agree on.
@@ -336,7 +347,7 @@ impl Clocks {
             let is_borne_out = |old: &Reading| self.readings.values().any(|reading| reading.agrees_with(*old));
             let is_refuted = |old: &Reading| self.stream.is_some_and(|stream| stream.refutes(*old));
             let recalled = || {
-                let undisturbed = self.undisturbed();
+                let undisturbed = BTreeSet::from_iter(self.undisturbed_since(self.memory()?.0).map(|(_, it)| it));
                 let (earliest, latest) = (*undisturbed.first()?, *undisturbed.last()?);
                 earliest.agrees_with(latest).then_some(earliest)
             };

@@ -94,8 +94,8 @@ pub async fn migration(
 
 /// Confirm that the clocks are right
 ///
-/// A cluster with a window doubts clocks that are far from the last time that it knew, as those of a lone machine are
-/// after a long stop. If they are wrong after all, the next insert moves the window for good.
+/// A cluster with a window doubts clocks that are far from the last time that it knew, as they are after a long stop
+/// of every machine, or the restore of an old backup. If they are wrong after all, the next insert moves the window for good.
 #[utoipa::path(post, path = "/v1/admin/confirm-time", tag = "Administration",
     responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
 )]

@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, checkpoint};
+use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, TimeNote, checkpoint};
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, Position, Record, Superstep, Time};
 use tidewater_storage::StoreSpec;
 
 use super::backup::archive::{
-    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, checkpoint_name, chunk_name, persist, segment_name,
+    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, persist, segment_name,
 };
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -54,6 +54,12 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
         "The coordinators' settings decide what is served. If a shadow was ever promoted, theirs may be out of date: \
          give them these programs and this model, or scores will differ from the old cluster's."
     );
+    if backup.manifest.objects.contains_key(TIME) {
+        println!(
+            "If the backup is older than a tenth of the window, live calls may wait until you have checked the machines' \
+             date and run `tidewater confirm-time`."
+        );
+    }
     if no_wait {
         println!("Start the nodes now. If they have another store than this command had, they will halt.");
         return Ok(());
@@ -162,6 +168,9 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
     let log = &control.host().updates;
     if log.end().await? == manifest.cutoff {
         log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
+    }
+    if manifest.objects.contains_key(TIME) {
+        control.restore_time_note(TimeNote::decode(&backup.get(TIME).await?)?).await?;
     }
     restoration.is_complete = true;
     ensure!(control.restore(&restoration).await?, overtaken);

@@ -239,3 +239,42 @@ async fn a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_bo
     assert!(!is_taken(&site, 1, None).await && !is_taken(&site, 2, Some(YEAR)).await);
     until(async || is_taken(&site, 3, Some(0)).await).await;
 }
+
+/// Clocks that are set apart by some seconds make the machines seem to have booted apart.
+async fn boot_three(site: &Site, ahead: u64) -> Vec<Process> {
+    let coordinator = start(site, &["coordinator", "--workers=3", "--window=7d", "--failure-timeout=3m"], ahead + 5);
+    let workers = [("ash", 0), ("birch", 5), ("cedar", 10)].map(|(machine, off)| worker(site, machine, ahead + off));
+    let nodes = Vec::from_iter([coordinator, start(site, &["gateway"], ahead + 5)].into_iter().chain(workers));
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 3).await;
+    nodes
+}
+
+/// A refusal shows nothing until the gateway has read every clock, which it is given many chances to do.
+async fn assert_a_year_ahead_is_doubted(site: &Site) {
+    for _ in 0..20 {
+        assert!(!is_taken(site, 2, None).await && !is_taken(site, 3, Some(YEAR)).await);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn several_machines_far_from_the_last_known_time_wait_for_an_operator_and_so_does_a_restored_cluster() {
+    let (site, restored) = (Site::new(""), Site::new(""));
+    let first_run = boot_three(&site, 0).await;
+    until(async || is_taken(&site, 1, None).await).await;
+    await_note(&site).await;
+    let (url, backup) = (format!("http://127.0.0.1:{}", site.ports.at(0)), site.folder.path().join("backup"));
+    let backup = backup.to_str().unwrap();
+    assert!(tidewater(&["backup", "--out", backup, "--url", &url]).output().unwrap().status.success());
+    drop(first_run);
+    assert!(restored.command(&["restore", backup, "--no-wait"]).output().unwrap().status.success());
+
+    for site in [&site, &restored] {
+        let _wrong = boot_three(site, YEAR).await;
+        assert_a_year_ahead_is_doubted(site).await;
+        until(async || is_taken(site, 4, Some(0)).await).await;
+        until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 2).await;
+        until(async || site.client().confirm_time().await.is_ok()).await;
+        until(async || is_taken(site, 5, None).await).await;
+    }
+}

@@ -162,7 +162,7 @@ fn after_a_suspension_only_new_readings_count() {
 /// The coordinator and the gateway are on the first. The last call was made `idle` seconds ago.
 fn started(note: Option<&TimeNote>, idle: i64, machines: &[(i64, i64)]) -> Clocks {
     let (mut clocks, own) = (Clocks::default(), machines[0].0);
-    let workers = || ["ash", "birch"].into_iter().map(|name| worker(name, name)).zip(machines);
+    let workers = || ["ash", "birch", "cedar"].into_iter().map(|name| worker(name, name)).zip(machines);
     clocks.note_stream(WEEK, Some(off_by(-idle).time(Duration::ZERO)), Duration::ZERO);
     clocks.recall(note.cloned(), Duration::ZERO);
     clocks.note_boots(workers().map(|(node, (_, boot))| (node, off_by(*boot))));
@@ -170,9 +170,10 @@ fn started(note: Option<&TimeNote>, idle: i64, machines: &[(i64, i64)]) -> Clock
     clocks
 }
 
-/// A note from a month ago, of machines that had booted a year and two years ago.
+/// A note from a month ago, of machines that had booted one, two and three years ago.
 fn old_note(machines: usize) -> TimeNote {
-    let note = started(None, 0, &[(0, -YEAR), (0, -2 * YEAR)][..machines]).due_note(Duration::ZERO).unwrap();
+    let note = started(None, 0, &[(0, -YEAR), (0, -2 * YEAR), (0, -3 * YEAR)][..machines]).due_note(Duration::ZERO);
+    let note = note.unwrap();
     TimeNote { time: TRUTH - 30 * 86_400, ..note }
 }
 
@@ -203,11 +204,40 @@ fn machines_that_booted_at_the_same_moment_count_as_one() {
 }
 
 #[test]
-fn it_believes_one_after_a_short_outage_or_with_an_undisturbed_clock_and_two_that_agree_after_any() {
-    let note = old_note(1);
-    for (idle, machines) in [(3600, &[(0, 0)][..]), (YEAR, &[(0, -YEAR)]), (YEAR, &[(0, 0), (0, -60)])] {
-        assert_eq!(believed(&started(Some(&note), idle, machines), 0), Some(TRUTH), "{machines:?}");
+fn it_believes_any_number_of_machines_after_a_short_outage_or_if_one_clock_is_undisturbed() {
+    for (note, count) in [1, 2, 3].into_iter().flat_map(|noted| [1, 2, 3].map(|count| (old_note(noted), count))) {
+        for (idle, boot) in [(3600, 0), (YEAR, -YEAR)] {
+            let machines = &[(0, boot), (0, -60), (0, -120)][..count];
+            assert_eq!(believed(&started(Some(&note), idle, machines), 0), Some(TRUTH), "{machines:?}");
+        }
     }
+}
+
+#[test]
+fn machines_that_agree_on_a_time_far_from_the_last_known_are_believed_only_on_an_operators_word() {
+    for note in [1, 2, 3].map(old_note) {
+        for error in [YEAR, 86_400, -86_400] {
+            let booted = |errors: &[i64]| Vec::from_iter(errors.iter().zip(1..).map(|(it, n)| (*it, it - 60 * n)));
+            for errors in [&[error; 2][..], &[error; 3], &[error, error - 5, error + 5], &[error, error, 0]] {
+                let clocks = started(Some(&note), 9, &booted(errors));
+                assert_eq!((believed(&clocks, error), clocks.due_note(Duration::ZERO)), (None, None), "{errors:?}");
+                assert!(clocks.surely_reached(TRUTH - 9, Duration::ZERO) <= TRUTH, "{errors:?}");
+
+                let confirmed = clocks.draft_note(Duration::ZERO).unwrap();
+                assert_eq!(believed(&started(Some(&confirmed), 9, &booted(errors)), error), Some(confirmed.time));
+            }
+            let apart = started(Some(&note), 9, &booted(&[error, error + 5]));
+            assert!(believed(&apart, error).is_none() && apart.surely_reached(TRUTH - 9, Duration::ZERO) <= TRUTH);
+        }
+    }
+}
+
+/// Otherwise the loss of the last such machine, with its gateway, could leave an idle cluster in doubt.
+#[test]
+fn a_note_is_renewed_while_one_machine_that_it_knows_is_left() {
+    let is_due = |machines| started(Some(&old_note(3)), 9, machines).due_note(Duration::ZERO).is_some();
+    assert!(!is_due(&[(0, -YEAR), (0, -2 * YEAR), (0, 0)]));
+    assert!(is_due(&[(0, -YEAR), (0, -60), (0, 0)]));
 }
 
 #[test]

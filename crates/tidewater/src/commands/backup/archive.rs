@@ -6,6 +6,7 @@
 //! | `backup-RUN/checkpoint/` | The graph and the ids seen |
 //! | `backup-RUN/records/`, `backup-RUN/imports/` | The log since, and the chunks that it names |
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
+//! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
 //!
 //! Each run of the command writes under a name of its own. So a backup that is being replaced stays whole until the new
 //! manifest takes the place of its own.
@@ -34,6 +35,7 @@ const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", vers
 const MANIFEST_KEY: &str = "manifest";
 pub const SETTINGS: &str = "settings.toml";
 pub const MODEL: &str = "model.json";
+pub const TIME: &str = "time";
 pub const OBJECTS_AT_ONCE: usize = 8;
 const ATTEMPTS: u32 = 5;
 
@@ -233,7 +235,7 @@ impl Archive {
             }
         }
         log.checksum = sequencer.log_checksum();
-        for name in [SETTINGS, MODEL].into_iter().filter(|name| manifest.objects.contains_key(*name)) {
+        for name in [SETTINGS, MODEL, TIME].into_iter().filter(|name| manifest.objects.contains_key(*name)) {
             self.get(manifest, name).await?;
         }
         Ok(log)

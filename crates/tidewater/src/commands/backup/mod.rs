@@ -16,7 +16,7 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_storage::StoreSpec;
 
-use self::archive::{Archive, MODEL, Manifest, SETTINGS, Saved, checkpoint_name, chunk_name, segment_name};
+use self::archive::{Archive, MODEL, Manifest, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, segment_name};
 use self::hold::{Unusable, download, holding};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
@@ -91,7 +91,7 @@ struct Draft<'a> {
 impl Draft<'_> {
     async fn write(self, held: Held, cutoff: Position, accepts_loss: bool) -> Result<Manifest> {
         let saved = self.copy_checkpoint(&held, cutoff).await?;
-        let Held { cluster, settings, superstep, mut skipped, switched_off, .. } = held;
+        let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held;
         skipped.retain(|position, _| *position <= cutoff);
         let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
@@ -99,6 +99,9 @@ impl Draft<'_> {
         self.put(SETTINGS, settings::Engine::of(&settings)?.to_file()?.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
             self.put(MODEL, model.text()?.into()).await?;
+        }
+        if let Some(note) = time_note {
+            self.put(TIME, note.encode()).await?;
         }
         let (run, objects) = (self.run.into(), self.objects.into_inner());
         let switched_off = switched_off.into_iter().map(Into::into).collect();
