@@ -12,12 +12,17 @@ The gateway cannot tell which clock is right, and takes only what is safe by bot
 
 Gateways now [leave a note of the time](clock-is-wrong-at-the-start.md). If the two machines have ever agreed, and one has since neither booted nor had its clock set, a new gateway believes that one.
 
-The script is left, since its machines have never agreed, and for that no fix is possible. Add a year to every clock in it, and it is a cluster in which one machine is a year ahead, with the
-gateway and the sender on that machine. Every difference between two readings is the same, and so are the logs. There the call must be refused, or [every punctual call after it is lost](one-machines-clock-empties-graph.md).
+A clock can also be wrong on its face, by giving a time that is known to have passed. So a gateway passes over one that is further behind the last known time than a call may be early, which covers two machines
+that have both booted. It does the same with one that says a year before 2020, as after a flat battery, even in a new cluster. The other is then held against the last known time, as a lone machine is.
+
+The script is left, since its machines have never agreed and both give a plausible time. For that no fix is possible. Add a year to every clock in it, and it is a cluster in which one machine is a year ahead, with the
+gateway and the sender on that machine. Every difference between two readings is the same, and so are the logs. There the call must be refused, or [every punctual call after it is lost](one-machines-clock-empties-graph.md),
+and the contract lets no one bad clock empty the graph. Only a fixed date tells the two apart, and whichever is chosen, the same pair of clusters exists a year after it.
 
 ## Test
 
-`of_two_machines_that_differ_it_believes_the_one_whose_clock_is_undisturbed`, which fails if the note is ignored. The script still exits 1.
+`of_two_machines_that_differ_it_believes_the_one_whose_clock_is_undisturbed`, which fails if the note is ignored, and `of_two_machines_that_have_both_booted_it_passes_over_one_whose_time_is_known_to_have_passed`,
+which failed without the second rule. The script still exits 1.
 
 ## Cost
 

@@ -29,6 +29,9 @@ const UNDISTURBED_MIN: usize = 2;
 /// However short the window, an idle cluster renews its note no more often than this.
 const NOTE_LIFE_MIN_MS: i64 = 600_000;
 
+/// The start of 2020. A clock that says less has been reset, as by a flat battery.
+const EARLIEST: Reading = Reading(1_577_836_800_000);
+
 /// Whose clock was read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Node {
@@ -127,8 +130,12 @@ impl Stream {
 
     /// Whether some gateway has taken an insert that this time would not have allowed.
     fn refutes(self, reading: Reading) -> bool {
-        let lead_ms = 1000 * i64::from(clock_lead_max(self.window)) + WRONG_MS as i64;
-        self.reached.is_some_and(|stream| stream.0 - reading.0 > lead_ms)
+        self.reached.is_some_and(|stream| self.is_far_behind(reading, stream))
+    }
+
+    /// Whether a reading is further behind a time than an insert may be ahead of the present.
+    fn is_far_behind(self, reading: Reading, time: Reading) -> bool {
+        time.0 - reading.0 > 1000 * i64::from(clock_lead_max(self.window)) + WRONG_MS as i64
     }
 }
 
@@ -340,9 +347,18 @@ impl Clocks {
         }
     }
 
+    /// Of two machines that differ, the later, if the earlier gives a time that is known to have passed. It is then held
+    /// against the last known time as a lone machine would be.
+    fn last_credible(&self) -> Option<Reading> {
+        let [earlier, later] = self.witnesses()[..] else { return None };
+        let (stream, known) = (self.stream?, self.memory().map_or(EARLIEST, |(_, known)| known.max(EARLIEST)));
+        let has_passed = |reading| stream.is_far_behind(reading, known);
+        (!self.has_one_machine() && has_passed(earlier) && !has_passed(later) && !self.is_leap(later)).then_some(later)
+    }
+
     fn agree(&mut self) -> Option<Reading> {
         let (precedent, is_of_one_machine) = (self.precedent(), self.has_one_machine());
-        let Some(reading) = self.verdict() else {
+        let Some(reading) = self.verdict().or_else(|| self.last_credible().filter(|_| precedent.is_none())) else {
             // After a pause no clock bears it out, unless that was paused too.
             let is_borne_out = |old: &Reading| self.readings.values().any(|reading| reading.agrees_with(*old));
             let is_refuted = |old: &Reading| self.stream.is_some_and(|stream| stream.refutes(*old));

@@ -254,6 +254,26 @@ fn of_two_machines_that_differ_it_believes_the_one_whose_clock_is_undisturbed() 
 }
 
 #[test]
+fn of_two_machines_that_have_both_booted_it_passes_over_one_whose_time_is_known_to_have_passed() {
+    let (note, reset) = (old_note(2), -i64::from(TRUTH));
+    for (note, behind) in [(Some(&note), -YEAR), (Some(&note), -7200), (None, reset)] {
+        for machines in [[(0, 0), (behind, behind)], [(behind, behind), (0, 0)]] {
+            let clocks = started(note, 9, &machines);
+            assert_eq!(believed(&clocks, machines[0].0), Some(TRUTH), "{machines:?}");
+            assert_eq!(clocks.due_note(Duration::ZERO), None, "only what two agree on is noted");
+        }
+    }
+    for (note, machines) in [
+        (Some(&note), [(0, 0), (7200, 7200)]),
+        (Some(&note), [(YEAR, YEAR), (reset, reset)]),
+        (Some(&note), [(-7200, -7200), (reset, reset)]),
+        (None, [(0, 0), (-YEAR, -YEAR)]),
+    ] {
+        assert_eq!(believed(&started(note, 9, &machines), machines[0].0), None, "{machines:?}");
+    }
+}
+
+#[test]
 fn a_note_is_renewed_only_after_a_boot_or_a_long_lull_or_for_a_second_machine() {
     let is_due = |idle, machines| started(Some(&old_note(1)), idle, machines).due_note(Duration::ZERO).is_some();
     assert!(!is_due(3600, &[(0, -YEAR)]));
