@@ -21,4 +21,4 @@ in its own store lets it go on there after losing every checkpoint. An operator 
 ## Cost
 
 A store that is replaced on purpose needs an operator's step before checkpoints and bulk imports resume. The store has one more object, and the answer that lists the voters has a new version.
-[A copy that every node gets at once](import-lost-with-a-copy-of-the-store.md), or an empty store before the first checkpoint, still cannot be told from the real one.
+[A copy that every node gets at once](import-lost-with-a-copy-of-the-store.md), or an empty store before the first checkpoint, still cannot be told from the real one, so the log now keeps a copy of each import.

@@ -17,6 +17,7 @@
 mod appends;
 mod calls;
 pub mod checkpoint;
+pub mod chunk_copy;
 pub mod compute;
 pub mod containment;
 mod control;

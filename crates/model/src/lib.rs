@@ -2,6 +2,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod chunk_copy;
 mod cluster_id;
 pub mod export;
 pub mod format;
@@ -13,6 +14,7 @@ mod source_change;
 mod update;
 mod window;
 
+pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use import::{FileSamples, FileVersion, Import, KnownFile, RowSample};
 pub use omission::Omission;

@@ -9,7 +9,7 @@ use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
 use crate::{Batch, ClusterId, Edge, Omission, Source, SourceChange, Time};
 
-const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2 };
+pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2 };
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 2 };
 /// A chunk is read six times on its way into two replicas, so its rows are compressed, at zstd's quickest level.
 const CHUNK_LEVEL: i32 = 1;
@@ -29,7 +29,7 @@ const CHUNK_PLAIN_BYTES_MAX: usize = 32 << 20;
 pub enum Record {
     /// Ordinary updates.
     Batch(Batch),
-    /// Inserts that are kept in the object store, because there are too many for the log.
+    /// Inserts that workers fetch from the object store, because there are too many to pass through the leader.
     Bulk(BulkChunk),
     /// Raises stream time as an insert would. A cluster too full to take inserts logs this, so that the window moves.
     Advance(Time),
@@ -46,7 +46,8 @@ pub enum Record {
 /// A record, and the name of the token whose write it is, if the gateway used tokens.
 ///
 /// The name follows the record in the same envelope. The record has no effect at all if that token has been
-/// [shut out](SourceChange::ShutOut) of one of its [sources](Record::sources).
+/// [shut out](SourceChange::ShutOut) of one of its [sources](Record::sources). A [piece of a chunk](crate::ChunkPiece)
+/// may follow all of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Attributed {

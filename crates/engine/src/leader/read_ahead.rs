@@ -113,6 +113,9 @@ fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
             let names = batch.sources.iter().map(|source| size_of_val(source) + source.as_str().len());
             size_of_val(&*batch.updates) + names.sum::<usize>()
         }
+        // Either may have been logged with a piece of a chunk, which is not kept.
+        Record::Bulk(chunk) => 8 * (chunk.source.as_str().len() + chunk.sketch.len()),
+        Record::Advance(_) => 0,
         _ => 8 * logged_bytes,
     };
     (size_of::<Logged>() + contents) as u64

@@ -5,12 +5,12 @@ use futures::channel::oneshot;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::{BulkChunk, ClusterId, Edge, Omission, Position};
 
-use crate::EpochError;
 use crate::leader::Wave;
 use crate::memory::CHUNK_ROW_BYTES;
 use crate::peers::Peers;
 use crate::shared_store::{Loss, read_again};
 use crate::tasks::{RETRY_PAUSE, Task};
+use crate::{EpochError, chunk_copy};
 
 /// Reads this worker's chunk of each wave. All workers wait for the slowest fetch, so the next is begun a wave early.
 #[derive(Default)]
@@ -64,8 +64,8 @@ impl Fetch {
         Self { key, object, _task: task }
     }
 
-    /// A chunk is part of the log, so one that is missing or damaged is as grave as a damaged record. An outage of the
-    /// store is waited out, since a new epoch would only meet it again.
+    /// A chunk is part of the log, so one that is missing or damaged, and has no copy there, is as grave as a damaged
+    /// record. An outage is waited out, since a new epoch would only meet it again.
     async fn finish(
         self,
         host: &Host,
@@ -77,11 +77,24 @@ impl Fetch {
         // The task is dropped unfinished only when the node is shutting down.
         let Ok(mut answer) = self.object.await else { return std::future::pending().await };
         loop {
-            match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {
+            let loss = match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {
                 Ok(rows) => return Ok(rows),
-                Err(Loss::Damaged(error)) => return Err(lost(error.to_string())),
-                Err(Loss::Store(StoreError::Missing(_))) => return Err(lost("that is missing".into())),
-                Err(Loss::Store(error)) => tracing::warn!("could not read an import, and will try again: {error}"),
+                Err(Loss::Damaged(error)) => Some(error.to_string()),
+                Err(Loss::Store(StoreError::Missing(_))) => Some("that is missing".into()),
+                Err(Loss::Store(error)) => {
+                    tracing::warn!("could not read an import, and will try again: {error}");
+                    None
+                }
+            };
+            if let Some(reason) = loss {
+                match chunk_copy::read(host, position, chunk).await {
+                    Ok(Some(object)) => {
+                        tracing::warn!("the log's copy stands in for the import {}, since {reason}", self.key);
+                        return chunk.unpack(&object).map_err(|error| lost(error.to_string()));
+                    }
+                    Ok(None) => return Err(lost(reason)),
+                    Err(error) => tracing::warn!("could not read an import's copy, and will try again: {error}"),
+                }
             }
             host.runtime.sleep(RETRY_PAUSE).await;
             answer = host.store.get(&self.key).await;

@@ -62,7 +62,7 @@ pub async fn log(
         cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let id = cluster.known_id()?;
-    let exported = control.read(|state| ExportedLog::new(id, state));
+    let exported = control.read(|state| ExportedLog::new(control.host(), id, state));
     let lease = account.take(Resource::Exports, 1)?;
     let mut reader = cluster.update_log().await?.read_after(after);
     // The first record is read while a trimmed log can still be refused in words.

@@ -6,10 +6,11 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
+use futures::future::join;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
 use tidewater_engine::memory::EndCounts;
-use tidewater_engine::{GraphSketch, Intent, Reader};
+use tidewater_engine::{GraphSketch, Intent, Reader, chunk_copy};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
@@ -122,8 +123,7 @@ pub async fn store_chunk(
 
 /// Log a stored chunk
 ///
-/// This applies those of its rows whose ids are new. From then on the store holds the only copy of acknowledged data,
-/// so it must keep three synced copies of everything.
+/// This applies those of its rows whose ids are new. Workers read them from the store, and the log keeps a copy.
 #[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport), request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
@@ -144,14 +144,17 @@ pub async fn log_chunk(
     reader.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
+    let copy = object.clone();
     let (chunk, ends) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
     let write = Write::sketched(&Record::Bulk(chunk.clone()), Intent::new(caller.name.as_deref(), seqs), sketch_key);
     let mut write = write.with_ends(&ends);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
-    reader.keep_chunk(&chunk).await?;
-    let position = admitted.append().await?;
+    let copying = chunk_copy::log_first_pieces(cluster.update_log().await?, &copy);
+    let (kept, last_piece) = join(reader.keep_chunk(&chunk), copying).await;
+    kept?;
+    let position = admitted.with_piece(&last_piece?).append().await?;
     if !in_time(reader.is_chunk_kept(&chunk)).await? {
         return Err(Refusal::unavailable("the chunk was stored too long ago"));
     }

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
 use tidewater_engine::{ControlState, GraphSketch, Intent};
-use tidewater_model::{Attributed, BATCH_UPDATES_MAX, Position, Record, SourceChange};
+use tidewater_model::{Attributed, BATCH_UPDATES_MAX, ChunkPiece, Position, Record, SourceChange};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
@@ -98,6 +98,12 @@ pub struct Admitted<'a> {
 }
 
 impl Admitted<'_> {
+    /// The same, for a chunk whose record is to be logged with the last piece of its copy.
+    pub fn with_piece(self, piece: &ChunkPiece) -> Self {
+        let record = Attributed::decode(&self.record).expect("this gateway has encoded it");
+        Self { record: piece.encode_after(record), ..self }
+    }
+
     /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
     pub async fn append(self) -> Result<Position, Refusal> {
         let Self { writes, kind, record, updates, reservation, horizon, yielding } = self;

@@ -55,7 +55,8 @@ async fn an_interrupted_import_may_be_finished_the_other_way() {
 
         // An interrupted import has sent the first of the records that a whole one sends.
         import(&whole, first);
-        let (client, mut log) = (cluster.client(), whole.client().log(3).await.unwrap());
+        let end = whole.client().log_end().await.unwrap().position;
+        let (client, mut log) = (cluster.client(), whole.client().log(end).await.unwrap());
         let mut first_rows = log.next_record().await.unwrap().unwrap();
         while first_rows.0.updates() == 0 {
             first_rows = log.next_record().await.unwrap().unwrap();

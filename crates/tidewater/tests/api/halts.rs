@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_host::Log;
-use tidewater_model::{BulkChunk, Record};
+use tidewater_model::hash::mix;
+use tidewater_model::{BulkChunk, ChunkPiece, Record};
 use tidewater_storage::{LogSpec, open_log};
 
 use super::*;
@@ -94,4 +95,38 @@ async fn a_lost_import_is_left_out_only_on_an_operators_word_and_can_be_sent_aga
     run(&cluster, &["verify"]).unwrap();
     assert_eq!(callers_up_to(&cluster, client.log_chunk(&stored).await.unwrap()).await, [1, 3]);
     run(&cluster, &["verify"]).unwrap();
+}
+
+/// As when every node has had a copy of the store for a while, and is then given the original.
+#[tokio::test]
+async fn an_import_that_the_store_has_lost_is_read_from_the_log_by_workers_and_by_a_backup() {
+    let options = ["--workers", "2", "--placement", "hash", "--checkpoint-interval", "1h"];
+    let mut cluster = start(&options).await;
+    super::restore::await_checkpoint(&cluster, 0).await;
+    cluster.supervisor().stop();
+    let [store, original] = ["data/store", "original"].map(|name| cluster.dir().join(name));
+    assert!(Command::new("cp").arg("-a").args([&store, &original]).status().unwrap().success());
+    cluster.resume(&options);
+
+    let client = cluster.client();
+    let call =
+        |row| Edge { src: mix(mix(row) % 200), dst: mix(200 + mix(!row) % 200), weight: 1, time: mix(!row) as u32 };
+    for (rows, is_in_pieces) in [(0..10, false), (10..150_000, true)] {
+        let (chunk, object) =
+            BulkChunk::pack(Source::new("import").unwrap(), rows.start, &Vec::from_iter(rows.map(call)));
+        assert_eq!(object.len() > ChunkPiece::BYTES_MAX, is_in_pieces);
+        client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap();
+    }
+    cluster.supervisor().stop();
+    for lost in [&store, &cluster.dir().join("nodes")] {
+        fs::remove_dir_all(lost).unwrap();
+    }
+    fs::rename(original, store).unwrap();
+    cluster.resume(&options);
+
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    for cluster in [&cluster, &start_restored(&cluster, "backup", &["--workers", "1"]).await] {
+        assert_eq!(edges(cluster).await.iter().map(|edge| edge[2]).sum::<u64>(), 150_000);
+    }
+    assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }

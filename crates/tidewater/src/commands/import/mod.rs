@@ -46,10 +46,9 @@ pub struct Arguments {
     /// The files are not being written, so take a last line even if it has no line end
     #[arg(long)]
     finished: bool,
-    /// Put the rows in the cluster's object store, and only their names in the log
+    /// Put the rows in the cluster's object store, from which the workers read them side by side
     ///
-    /// The store then holds the only copy of acknowledged data, so it must keep three synced copies of everything, and
-    /// nothing under log/ may be deleted. Rows have the same ids with and without this option.
+    /// The log keeps a compressed copy. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
     /// Take a file that shares many rows with one imported before. Those rows then count a second time
@@ -93,11 +92,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         anyhow::Ok((files, position, parts))
     };
     let (files, position, parts) = prepare.await.context("nothing was imported")?;
-    if bulk {
-        eprintln!(
-            "A bulk import is only as safe as the cluster's object store, which should keep three synced copies."
-        );
-    }
     let sent = send::send(&client, &files, &parts, bulk).await;
     let position =
         sent.context("the import stopped part way; run it again, and each row will apply once")?.max(position);

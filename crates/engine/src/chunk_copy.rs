@@ -1,0 +1,76 @@
+//! Putting a bulk chunk's copy into the update log, and reading it back when the store has lost the chunk.
+//!
+//! A store that has gone back, as from a copy to its original, lacks chunks that were acknowledged meanwhile, and nothing
+//! told the two apart at the time. The copy lasts until the log is trimmed past it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_host::{Host, Log, LogError};
+use tidewater_model::{BulkChunk, ChunkPiece, Position, Record};
+
+/// Other writes wait behind these.
+const PIECES_AT_ONCE: usize = 4;
+/// A log's reader waits through any outage.
+const PIECE_LIMIT: Duration = Duration::from_secs(30);
+
+/// Logs all of an object but its last piece, which is returned, and is to be logged with the chunk's record.
+pub async fn log_first_pieces(log: &dyn Log, object: &Bytes) -> Result<ChunkPiece, LogError> {
+    let mut pieces = Vec::from_iter(object.chunks(ChunkPiece::BYTES_MAX).map(|piece| object.slice_ref(piece)));
+    let last = pieces.pop().unwrap_or_default();
+    let append = |bytes| log.append(ChunkPiece { earlier: Vec::new(), bytes }.encode_after(Record::Advance(0)));
+    let earlier = stream::iter(pieces).map(append).buffered(PIECES_AT_ONCE).try_collect().await?;
+    Ok(ChunkPiece { earlier, bytes: last })
+}
+
+/// The object of the chunk at `position`, if the log has all of it. An outage is an error, and never taken for a loss.
+pub async fn read(host: &Host, position: Position, chunk: &BulkChunk) -> Result<Option<Bytes>, LogError> {
+    let Some(last) = read_piece(host, position).await? else { return Ok(None) };
+    let mut object = Vec::new();
+    for &earlier in last.earlier.iter().filter(|earlier| (1..position).contains(earlier)) {
+        let Some(piece) = read_piece(host, earlier).await? else { return Ok(None) };
+        object.extend_from_slice(&piece.bytes);
+    }
+    object.extend_from_slice(&last.bytes);
+    Ok(chunk.check(&object).is_ok().then(|| object.into()))
+}
+
+async fn read_piece(host: &Host, position: Position) -> Result<Option<ChunkPiece>, LogError> {
+    let mut reader = host.updates.read_after(position - 1);
+    match host.runtime.within(PIECE_LIMIT, reader.next()).await {
+        None => Err(LogError::Unavailable(format!("it has not given position {position}"))),
+        Some(Err(outage @ LogError::Unavailable(_))) => Err(outage),
+        Some(entry) => Ok(entry.ok().and_then(|entry| ChunkPiece::decode(&entry.payload).ok())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::Source;
+    use tidewater_model::hash::{Digest, mix};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_of_any_size_is_read_back_unless_it_is_another_object_or_lacks_a_piece() {
+        let cluster = MemoryCluster::default();
+        let (host, empty) = (cluster.host(), BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0);
+        cluster.block_on(async {
+            for length in [1, ChunkPiece::BYTES_MAX, ChunkPiece::BYTES_MAX + 1, 6 * ChunkPiece::BYTES_MAX] {
+                let object = Bytes::from_iter((0..length as u64).map(|index| mix(index) as u8));
+                let chunk = BulkChunk { digest: Digest::of(&object), ..empty.clone() };
+                let last = log_first_pieces(&*host.updates, &object).await.unwrap();
+                let bare = host.updates.append(Record::Bulk(chunk.clone()).encode()).await.unwrap();
+                let position = host.updates.append(last.encode_after(Record::Bulk(chunk.clone()))).await.unwrap();
+                assert!(read(&host, position, &chunk).await == Ok(Some(object)), "{length}");
+                assert_eq!(read(&host, position, &empty).await, Ok(None));
+                assert_eq!(read(&host, bare, &chunk).await, Ok(None));
+                let partial = ChunkPiece { earlier: vec![bare], ..last };
+                let partial = partial.encode_after(Record::Bulk(chunk.clone()));
+                assert_eq!(read(&host, host.updates.append(partial).await.unwrap(), &chunk).await, Ok(None));
+            }
+        });
+    }
+}
