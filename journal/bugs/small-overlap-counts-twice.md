@@ -14,13 +14,7 @@ A row has no id but its place in its file, and files are compared by samples. Tw
 Where a row is says more than that it is equal. Exports that overlap by any number of rows have the one's last row near the other's beginning, which chance almost never brings about. The samples have always
 held each file's very first and very last row. So a file is now refused if a known file's last row is among its first 64 new rows, or a known file's first row among its last 64. The script exits 0.
 
-## What was tried
-
-Rows from the middle of a known file still count twice if they are few, as `rows_from_the_middle_count_twice` shows. [The guide](../../docs/imports.md) lists all that escapes.
-
-No importer can be right about those. Two files with an equal row are the same bytes whether that is one call exported twice or two calls in the same second, so it can only guess or refuse.
-To refuse every equal row it would have to remember every row, and would turn away sound files: [three synthetic days with one constant time](../files-and-imports.md#knowing-a-file) share about 4% of theirs.
-Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
+[Rows from the middle of a file](rows-from-the-middle-count-twice.md) were taken up later.
 
 ## Test
 

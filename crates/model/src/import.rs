@@ -33,6 +33,7 @@ pub struct KnownFile {
     /// Its first version and its latest few, shortest first. Each begins with the one before.
     pub versions: Vec<FileVersion>,
     /// Samples of its latest version. Only the [`SAMPLED_MAX`](Self::SAMPLED_MAX) latest files keep theirs.
+    #[serde(default, with = "stored_samples")]
     pub samples: Option<FileSamples>,
 }
 
@@ -52,6 +53,50 @@ pub struct FileSamples {
     pub calls: RowSample,
     /// By the rows as they are written, which stay the same under another mapping.
     pub lines: RowSample,
+    /// The hashes of short runs of consecutive calls, evenly spread. Only the
+    /// [`WITH_RUNS_MAX`](KnownFile::WITH_RUNS_MAX) latest files keep theirs.
+    #[serde(default)]
+    pub runs: Vec<u64>,
+}
+
+impl FileSamples {
+    /// The most runs that are kept of one file.
+    pub const RUNS_MAX: usize = 1024;
+}
+
+/// Logs and checkpoints that were written before samples had runs stay readable, since samples without any are still
+/// laid out as an `Option` of the other two.
+mod stored_samples {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{FileSamples, RowSample};
+
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        Forgotten,
+        Rows(RowSample, RowSample),
+        RowsAndRuns(FileSamples),
+    }
+
+    pub fn serialize<S: Serializer>(samples: &Option<FileSamples>, to: S) -> Result<S::Ok, S::Error> {
+        match samples.clone() {
+            samples if to.is_human_readable() => samples.serialize(to),
+            None => Stored::Forgotten.serialize(to),
+            Some(FileSamples { calls, lines, runs }) if runs.is_empty() => Stored::Rows(calls, lines).serialize(to),
+            Some(samples) => Stored::RowsAndRuns(samples).serialize(to),
+        }
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<FileSamples>, D::Error> {
+        if from.is_human_readable() {
+            return Option::deserialize(from);
+        }
+        Ok(match Stored::deserialize(from)? {
+            Stored::Forgotten => None,
+            Stored::Rows(calls, lines) => Some(FileSamples { calls, lines, runs: Vec::new() }),
+            Stored::RowsAndRuns(samples) => Some(samples),
+        })
+    }
 }
 
 /// The hashes of a few rows.
@@ -83,6 +128,8 @@ impl KnownFile {
     pub const VERSIONS_MAX: usize = 8;
     /// How many files keep their samples, which take about 1.3 KB each in every checkpoint.
     pub const SAMPLED_MAX: usize = 1_000;
+    /// How many of those keep their runs too, which take up to 10 KB each. One record may have no more with runs.
+    pub const WITH_RUNS_MAX: usize = 100;
     /// The most files that one record may describe.
     pub const PER_RECORD_MAX: usize = 400;
 
@@ -91,5 +138,16 @@ impl KnownFile {
         self.name.len() <= Self::NAME_BYTES_MAX
             && (1..=Self::VERSIONS_MAX).contains(&self.versions.len())
             && self.samples.iter().all(|samples| samples.calls.is_bounded() && samples.lines.is_bounded())
+            && self.runs().len() <= FileSamples::RUNS_MAX
+    }
+
+    /// The [runs](FileSamples::runs) that are kept of it.
+    pub fn runs(&self) -> &[u64] {
+        self.samples.as_ref().map_or(&[], |samples| &samples.runs)
+    }
+
+    /// Keeps only its other samples.
+    pub fn forget_runs(&mut self) {
+        self.samples.iter_mut().for_each(|samples| samples.runs = Vec::new());
     }
 }

@@ -339,8 +339,16 @@ mod tests {
         let file = crate::KnownFile {
             name: "n".into(),
             versions: vec![crate::FileVersion { rows: 5, hash: [6, 7] }],
-            samples: Some(crate::FileSamples { calls: sample(10), lines: sample(20) }),
+            samples: Some(crate::FileSamples { calls: sample(10), lines: sample(20), runs: Vec::new() }),
         };
+        let mut with_runs = file.clone();
+        with_runs.samples.as_mut().unwrap().runs = vec![30];
+        let with_runs = Record::Source(SourceChange::Files { based_on: 4, files: vec![(source(), with_runs)] });
+        assert_eq!(
+            RECORD.open(&with_runs.encode()).unwrap()[12..],
+            [2, 1, 10, 1, 11, 1, 12, 1, 20, 1, 21, 1, 22, 1, 30]
+        );
+        assert_eq!(Record::decode(&with_runs.encode()), Ok(with_runs));
         let changes = [
             SourceChange::BeginImport(crate::Import { sources: vec![source()], rows: 300, latest: Some(2) }),
             SourceChange::EndImport { began: 3 },

@@ -82,6 +82,7 @@ impl Imports {
         }
         self.files_changed_at = position;
         let files = BTreeMap::from_iter(files);
+        let count = files.len();
         self.sampled.retain(|source| !files.contains_key(source));
         for (source, file) in files {
             self.sampled.push_back(source.clone());
@@ -89,6 +90,12 @@ impl Imports {
         }
         for source in self.sampled.drain(..self.sampled.len().saturating_sub(KnownFile::SAMPLED_MAX)) {
             self.files.entry(source).and_modify(|file| Arc::make_mut(file).samples = None);
+        }
+        // Each file of this record has pushed at most one other out of the latest.
+        for source in self.sampled.iter().rev().skip(KnownFile::WITH_RUNS_MAX).take(count) {
+            if let Some(file) = self.files.get_mut(source).filter(|file| !file.runs().is_empty()) {
+                Arc::make_mut(file).forget_runs();
+            }
         }
     }
 
@@ -108,10 +115,8 @@ mod tests {
     }
 
     fn file(number: u64) -> Vec<(Source, KnownFile)> {
-        vec![(
-            source(number),
-            KnownFile { name: "calls".into(), versions: vec![], samples: Some(FileSamples::default()) },
-        )]
+        let samples = Some(FileSamples { runs: vec![number], ..FileSamples::default() });
+        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples })]
     }
 
     #[test]
@@ -154,5 +159,7 @@ mod tests {
         let is_sampled = |number| imports.file(&source(number)).unwrap().samples.is_some();
         assert_eq!((0..1_500).filter(|&number| is_sampled(number)).count(), KnownFile::SAMPLED_MAX);
         assert_eq!([0, 1, 1_499].map(is_sampled), [true, false, true]);
+        let with_runs = (0..1_500).filter(|&number| !imports.file(&source(number)).unwrap().runs().is_empty());
+        assert!(with_runs.eq([0].into_iter().chain(1_501 - KnownFile::WITH_RUNS_MAX as u64..1_500)));
     }
 }

@@ -69,7 +69,10 @@ pub async fn files(
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let ImportedFiles { based_on, files } = body.receive(BATCH_BODY).await?.json(&headers)?;
-    if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
+    if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len())
+        || !files.values().all(KnownFile::is_well_formed)
+        || files.values().filter(|file| !file.runs().is_empty()).count() > KnownFile::WITH_RUNS_MAX
+    {
         let detail = format!("give from 1 to {} `files`, as `tidewater import` does", KnownFile::PER_RECORD_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }

@@ -281,6 +281,25 @@ async fn importers_that_race_with_versions_of_one_file_count_each_row_once() {
     assert_eq!((calls_in(&cluster).await.len(), accepted[5]), (4_005, 4_005));
 }
 
+fn write_calls(cluster: &Cluster, name: &str, numbers: impl Iterator<Item = u64>) {
+    let lines = String::from_iter(numbers.map(|call| format!("{call}0,{call}1,1,{call},a\n")));
+    fs::write(cluster.dir().join(name), format!("{HEADER}{lines}")).unwrap();
+}
+
+#[tokio::test]
+async fn rows_from_the_middle_of_a_file_are_known_again_after_a_recovery() {
+    let options = ["--workers", "1", "--checkpoint-interval", "100ms"];
+    let mut cluster = start(&options).await;
+    write_calls(&cluster, "monday", 1..10_000);
+    write_calls(&cluster, "tuesday", (5_000..5_030).chain(10_000..20_000));
+    assert_eq!(import(&cluster, &["monday"]).0, 0);
+    super::restore::await_checkpoint(&cluster, cluster.client().log_end().await.unwrap().position).await;
+    cluster.crash();
+    cluster.resume(&options);
+    let (code, said) = import(&cluster, &["tuesday"]);
+    assert!(code == 1 && said.contains("also in monday") && said.contains("in the same order"), "{said}");
+}
+
 #[tokio::test]
 async fn a_first_import_shows_as_a_whole_and_holds_up_no_question_about_sources() {
     let cluster = start(&["--workers", "2"]).await;

@@ -102,8 +102,8 @@ impl CheckedFile {
                 Ok(call) => {
                     let hashes = RowHashes::of(call, fingerprint);
                     hash.add(call);
-                    sampler.add(hashes);
-                    search.look(&hash, hashes, place);
+                    sampler.add(call, hashes);
+                    search.look(&hash, call, hashes, place);
                     summary.add(call);
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push(hash.version());
@@ -121,7 +121,7 @@ impl CheckedFile {
     /// Reads the file again, to look for more than was known at first.
     pub fn search(&mut self, probes: &Probes, progress: &ProgressBar) -> Result<()> {
         let mut search = Search::new(probes);
-        self.read_again(progress, |hash, hashes, place| search.look(hash, hashes, place), |_| Ok(()))?;
+        self.read_again(progress, |hash, call, hashes, place| search.look(hash, call, hashes, place), |_| Ok(()))?;
         self.findings = search.finish();
         Ok(())
     }
@@ -129,13 +129,13 @@ impl CheckedFile {
     /// Delivers the calls a batch at a time, and none of a batch that is not as it was when the file was checked.
     /// Rows that have been appended since are left for the next import.
     pub fn read_batches(&self, deliver: impl FnMut(&[Edge]) -> Result<()>) -> Result<()> {
-        self.read_again(&ProgressBar::hidden(), |_, _, _| (), deliver)
+        self.read_again(&ProgressBar::hidden(), |_, _, _, _| (), deliver)
     }
 
     fn read_again(
         &self,
         progress: &ProgressBar,
-        mut look: impl FnMut(&RunningHash, RowHashes, Place),
+        mut look: impl FnMut(&RunningHash, Edge, RowHashes, Place),
         mut deliver: impl FnMut(&[Edge]) -> Result<()>,
     ) -> Result<()> {
         let mut read = || {
@@ -148,7 +148,7 @@ impl CheckedFile {
                 {
                     if let Ok(call) = row.call {
                         hash.add(call);
-                        look(&hash, RowHashes::of(call, row.fingerprint), row.place);
+                        look(&hash, call, RowHashes::of(call, row.fingerprint), row.place);
                         calls.push(call);
                     }
                 }

@@ -98,6 +98,8 @@ impl KnownFiles {
                 entry.applied = version.rows;
             }
         }
+        // The cluster would forget the others' at once.
+        changes.values_mut().rev().skip(KnownFile::WITH_RUNS_MAX).for_each(KnownFile::forget_runs);
         Ok((parts, changes.into_iter().collect()))
     }
 
@@ -136,6 +138,13 @@ impl KnownFiles {
                 bail!(
                     "{place}: this row is also at one end of {}. The two exports seem to overlap there, so those calls \
                      would count twice. {REMEDY}",
+                    other.describe()
+                );
+            }
+            if let Some(place) = samples.and_then(|samples| findings.shared_run(known_rows..version.rows, samples)) {
+                bail!(
+                    "{place}: this row and those just before it are also in {}, in the same order and with the same \
+                     times, so those calls would count twice. {REMEDY}",
                     other.describe()
                 );
             }

@@ -8,6 +8,7 @@ mod dry_run;
 mod file;
 mod known;
 mod rejects;
+mod runs;
 mod sample;
 mod send;
 #[cfg(test)]

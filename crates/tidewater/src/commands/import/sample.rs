@@ -9,6 +9,8 @@ use tidewater_model::{Edge, FileSamples, FileVersion, KnownFile, RowSample};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use super::runs::{RUN_ROWS, Run, RunSampler};
+
 /// Each end of a file is sampled over this many rows. An overlap of fewer is found only where two files meet.
 const END_ROWS: usize = 64;
 const END_STEP: usize = (END_ROWS - 1) / (RowSample::AT_EACH_END - 1);
@@ -57,11 +59,13 @@ pub struct Sampler {
     bounds: [Option<u64>; 2],
     first: Vec<RowHashes>,
     last: VecDeque<RowHashes>,
+    runs: RunSampler,
 }
 
 impl Sampler {
     #[inline]
-    pub fn add(&mut self, row: RowHashes) {
+    pub fn add(&mut self, call: Edge, row: RowHashes) {
+        self.runs.add(call, row.0[0]);
         for ((smallest, bound), hash) in self.smallest.iter_mut().zip(&mut self.bounds).zip(row.0) {
             if bound.is_none_or(|bound| hash < bound) && smallest.insert(hash) && smallest.len() > RowSample::SMALLEST {
                 smallest.pop_last();
@@ -89,7 +93,7 @@ impl Sampler {
                 last: end(&last),
             }
         });
-        FileSamples { calls, lines }
+        FileSamples { calls, lines, runs: self.runs.finish() }
     }
 }
 
@@ -105,6 +109,7 @@ pub struct Probes {
     lengths: Vec<u64>,
     versions: BTreeSet<FileVersion>,
     rows: Map<u64, ()>,
+    runs: Map<u64, ()>,
 }
 
 impl Probes {
@@ -113,6 +118,7 @@ impl Probes {
         for file in files {
             probes.versions.extend(&file.versions);
             probes.rows.extend(file.samples.iter().flat_map(hashes_of).map(|hash| (hash, ())));
+            probes.runs.extend(file.runs().iter().map(|&hash| (hash, ())));
         }
         probes.lengths = probes.versions.iter().map(|version| version.rows).collect();
         probes.lengths.dedup();
@@ -124,6 +130,7 @@ impl Probes {
 pub struct Search<'a> {
     probes: &'a Probes,
     lengths_ahead: &'a [u64],
+    run: Run,
     findings: Findings,
 }
 
@@ -134,16 +141,18 @@ pub struct Findings {
     versions: BTreeSet<FileVersion>,
     /// The last row with each hash: how many come before it, and where it is.
     rows: Map<u64, (u64, Place)>,
+    /// Likewise the last row of each run.
+    runs: Map<u64, (u64, Place)>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(probes: &'a Probes) -> Self {
-        Self { probes, lengths_ahead: &probes.lengths, findings: Findings::default() }
+        Self { probes, lengths_ahead: &probes.lengths, run: Run::default(), findings: Findings::default() }
     }
 
     /// Looks at the row that has just been added to `hash`.
     #[inline]
-    pub fn look(&mut self, hash: &RunningHash, row: RowHashes, place: Place) {
+    pub fn look(&mut self, hash: &RunningHash, call: Edge, row: RowHashes, place: Place) {
         while let [length, rest @ ..] = self.lengths_ahead
             && *length <= hash.rows()
         {
@@ -152,6 +161,10 @@ impl<'a> Search<'a> {
         }
         for found in row.0.into_iter().filter(|row| self.probes.rows.contains_key(row)) {
             self.findings.rows.insert(found, (hash.rows() - 1, place));
+        }
+        self.run.add(call, row.0[0]);
+        if !self.probes.runs.is_empty() && self.probes.runs.contains_key(&self.run.hash()) {
+            self.findings.runs.insert(self.run.hash(), (hash.rows() - 1, place));
         }
     }
 
@@ -176,6 +189,13 @@ impl Findings {
         };
         let seam = |sample: &RowSample| find(sample.last.last(), &head).or_else(|| find(sample.first.first(), &tail));
         seam(&other.calls).or_else(|| seam(&other.lines))
+    }
+
+    /// Where a run among the file's `rows` ends that another file has too.
+    pub fn shared_run(&self, rows: std::ops::Range<u64>, other: &FileSamples) -> Option<Place> {
+        let ends = rows.start + RUN_ROWS as u64 - 1..rows.end;
+        let found = other.runs.iter().filter_map(|hash| self.runs.get(hash));
+        found.filter(|(end, _)| ends.contains(end)).map(|&(_, place)| place).min()
     }
 
     /// One of the file's `rows` that another file has too, if they share too many for that to be chance.

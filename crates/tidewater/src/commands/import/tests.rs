@@ -156,8 +156,46 @@ fn exports_that_overlap_where_they_meet_are_refused_however_few_rows_they_share(
 fn a_new_file_goes_in_even_if_a_few_rows_are_equal() {
     let memory = after(&calls(0..5_000));
     let scattered = calls((10..5_000).step_by(25).chain(5_000..10_000));
-    for text in [calls(5_000..10_000), calls((0..10).chain(4_989..4_999).chain(5_000..10_000)), scattered, calls([1])] {
+    let near_the_ends = calls((0..20).step_by(2).chain((4_979..4_999).step_by(2)).chain(5_000..10_000));
+    let three_together = calls((2_000..2_100).filter(|number| number % 4 > 0).chain(5_000..10_000));
+    for text in [calls(5_000..10_000), near_the_ends, three_together, scattered, calls([1])] {
         assert_eq!(memory.clone().import(&[&text], ""), Ok(text.lines().count() as u64 - 1));
+    }
+}
+
+#[test]
+fn consecutive_rows_from_anywhere_in_a_known_file_are_refused_wherever_they_come_again() {
+    for (rows, shared) in [(1_000, 4), (10_000, 19), (20_000, 20_000 / 500 + 4)] {
+        let known = calls(0..rows);
+        let memory = after(&known);
+        let with = |first| calls((50_000..50_200).chain(first..first + shared).chain(60_000..63_000));
+        for first in (rows / 2..).take(shared as usize + 1).chain([0, rows - shared]) {
+            assert!(memory.clone().import(&[&with(first)], "").unwrap_err().contains("count twice"), "{first}");
+        }
+        let text = with(rows / 3);
+        assert!(memory.clone().import(&[&text], "").unwrap_err().contains("in the same order"));
+        assert!(Memory::default().import(&[&known, &text], "").unwrap_err().contains("in the same order"));
+        let mut memory = memory.clone();
+        assert_eq!(memory.import(&[&text], "--anyway"), Ok(3_200 + shared));
+        let grown = format!("{text}1,1,1,1\n");
+        assert_eq!(memory.import(&[&grown], ""), Ok(1));
+    }
+}
+
+#[test]
+fn consecutive_rows_that_two_sorted_files_may_share_by_chance_do_not_keep_one_out() {
+    let file = |shared: &str, first: u64, time: u64| {
+        let others = |first: u64| (first..first + 400).map(move |src| format!("{src},1,1,{time}\n"));
+        String::from_iter(
+            [HEADER.into()].into_iter().chain(others(first)).chain([shared.into()]).chain(others(first + 400)),
+        )
+    };
+    for (what, shared, time) in [
+        ("no times", "1,2,1,0\n3,4,1,0\n5,6,1,0\n7,8,1,0\n", 0),
+        ("one caller's day", "1,2,1,0\n1,3,1,0\n1,4,1,0\n1,5,1,0\n", 86_400),
+        ("two calls, each made twice", "1,2,1,0\n1,2,1,0\n1,2,1,7\n1,2,1,7\n", 86_400),
+    ] {
+        assert_eq!(after(&file(shared, 1_000, time)).import(&[&file(shared, 2_000, time)], ""), Ok(804), "{what}");
     }
 }
 
@@ -212,5 +250,6 @@ fn a_file_keeps_its_hashes() {
         known.versions,
         [FileVersion { rows: 100, hash: [5_851_571_409_829_869_540, 6_252_019_861_473_492_618] }]
     );
+    assert_eq!(tidewater_model::hash::mix_all(known.runs().iter().copied()), 10_980_130_064_951_079_244);
     assert_eq!(tidewater_model::hash::mix_all(hashes_of(&known.samples.unwrap())), 13_164_817_537_434_076_902);
 }
