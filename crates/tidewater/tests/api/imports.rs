@@ -301,6 +301,38 @@ async fn rows_from_the_middle_of_a_file_are_known_again_after_a_recovery() {
 }
 
 #[tokio::test]
+async fn a_small_file_that_gets_in_while_a_large_one_is_checked_is_looked_for_in_that() {
+    let cluster = start(&["--workers", "1"]).await;
+    write_calls(&cluster, "large", 1..20_000);
+    write_calls(&cluster, "small", 5_000..5_030);
+    // The large file's importer is heard through a relay, which imports the small one just before it names its own.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let relay = format!("http://{}", listener.local_addr().unwrap());
+    let (url, folder) = (cluster.gateways()[0].clone(), cluster.dir().to_owned());
+    std::thread::spawn(move || {
+        for mut importer in listener.incoming().map(Result::unwrap) {
+            let mut gateway = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+            let (mut answers, mut back) = (gateway.try_clone().unwrap(), importer.try_clone().unwrap());
+            std::thread::spawn(move || (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
+            let mut rival = import_command(&url, &folder, &["small"]);
+            std::thread::spawn(move || {
+                let mut buffer = [0; 1024];
+                while let Ok(length @ 1..) = importer.read(&mut buffer) {
+                    if buffer[..length].starts_with(b"POST /v1/imports/files") {
+                        rival.output().unwrap();
+                    }
+                    gateway.write_all(&buffer[..length]).ok();
+                }
+            });
+        }
+    });
+    let output = import_command(&relay, cluster.dir(), &["large"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains("also in small"), "{said}");
+    assert_eq!(calls_in(&cluster).await.len(), 30);
+}
+
+#[tokio::test]
 async fn a_first_import_shows_as_a_whole_and_holds_up_no_question_about_sources() {
     let cluster = start(&["--workers", "2"]).await;
     let client = cluster.client();

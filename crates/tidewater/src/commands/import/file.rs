@@ -8,7 +8,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileSamples, FileVersion, KnownFi
 use tidewater_records::{CallFile, Flaw, Place, Row};
 
 use super::rejects::Rejects;
-use super::sample::{Findings, Probes, RowHashes, RunningHash, Sampler, Search, hashes_of};
+use super::sample::{Findings, Probes, RowHashes, RunningHash, Sampler, Search};
 use crate::fields::{Fields, describe_row};
 
 /// How to read a file.
@@ -187,11 +187,6 @@ impl CheckedFile {
         let name = self.path.file_name().unwrap_or_default().to_string_lossy();
         let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
         KnownFile { name, versions: Vec::from_iter(self.version()), samples: Some(self.samples.clone()) }
-    }
-
-    /// Whether any row is in the samples of both.
-    pub fn resembles(&self, other: &KnownFile) -> bool {
-        other.samples.iter().flat_map(hashes_of).any(|theirs| hashes_of(&self.samples).any(|ours| ours == theirs))
     }
 
     /// A sentence for each kind of row that an import leaves out.

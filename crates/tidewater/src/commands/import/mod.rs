@@ -151,8 +151,8 @@ async fn register(
             let expected = known;
             (position, known) = known_files(client, client.note_files(&record).await?).await?;
             if !known.has_same_versions(&expected) {
-                // Reading everything again for each of many importers would take too long, so samples are compared first.
-                if known.changed_since(&expected).any(|other| files.iter().any(|file| file.resembles(other))) {
+                // Comparing samples would be quicker, but those of a large file and a small one seldom meet.
+                if known.changed_since(&expected).next().is_some() {
                     block_in_place(|| search_again(files, &known, &ProgressBar::hidden()))?;
                 }
                 continue 'planning;
